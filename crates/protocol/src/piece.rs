@@ -1,0 +1,28 @@
+//! Names for what is saved on host disks and in the store. A piece is written once and never changed.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Step;
+
+/// What a piece holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum PieceKind {
+    /// Part of a step's results.
+    Shard,
+    /// The commit that an attempt is about to ask for, saved by each host before it votes.
+    Seal,
+    /// Part of a snapshot.
+    Slice,
+    /// The list of a finished snapshot's slices.
+    Manifest,
+}
+
+/// The name of a piece. Keys sort by step first, which is the order in which they are let go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PieceKey {
+    pub step: Step,
+    pub kind: PieceKind,
+    /// The attempt's hash or the snapshot's id: failed tries leave pieces too, under other origins.
+    pub origin: u64,
+    pub index: u32,
+}

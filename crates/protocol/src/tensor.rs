@@ -1,0 +1,121 @@
+//! What a submission says about itself: name, type, shape and operation.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Rank;
+
+/// The element types that can be combined.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum DType {
+    F16,
+    Bf16,
+    F32,
+    F64,
+    I32,
+    I64,
+}
+
+impl DType {
+    pub const ALL: [Self; 6] = [Self::F16, Self::Bf16, Self::F32, Self::F64, Self::I32, Self::I64];
+
+    /// Bytes in one element.
+    pub fn size(self) -> usize {
+        match self {
+            Self::F16 | Self::Bf16 => 2,
+            Self::F32 | Self::I32 => 4,
+            Self::F64 | Self::I64 => 8,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::F16 => "f16",
+            Self::Bf16 => "bf16",
+            Self::F32 => "f32",
+            Self::F64 => "f64",
+            Self::I32 => "i32",
+            Self::I64 => "i64",
+        }
+    }
+}
+
+/// How the members' contributions become one result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Op {
+    /// Over members; integers round down.
+    Mean,
+    /// Weighted by each member's samples. A member with none is left out, whatever it sent.
+    SampleMean,
+    Sum,
+    Min,
+    Max,
+    /// The bits of one member; what the others sent is ignored.
+    Broadcast(Rank),
+    /// The bitwise or of all. Members that each fill their own part of zeros gather with it.
+    Gather,
+}
+
+impl fmt::Display for Op {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Mean => f.write_str("mean"),
+            Self::SampleMean => f.write_str("sample_mean"),
+            Self::Sum => f.write_str("sum"),
+            Self::Min => f.write_str("min"),
+            Self::Max => f.write_str("max"),
+            Self::Broadcast(root) => write!(f, "broadcast from rank {root}"),
+            Self::Gather => f.write_str("all_gather"),
+        }
+    }
+}
+
+pub type Shape = SmallVec<[u64; 4]>;
+
+/// Everything that members must agree on before a tensor is combined. `Signature<&str>` has the same encoding.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signature<Name = String> {
+    pub name: Name,
+    pub dtype: DType,
+    pub op: Op,
+    pub shape: Shape,
+}
+
+impl<Name> Signature<Name> {
+    /// The size of the tensor. It saturates, so that an absurd shape fails a bounds check instead of wrapping.
+    pub fn bytes(&self) -> u64 {
+        self.shape.iter().fold(self.dtype.size() as u64, |bytes, &extent| bytes.saturating_mul(extent))
+    }
+
+    /// The room that the tensor takes among a round's results.
+    pub fn padded_bytes(&self) -> u64 {
+        self.bytes().saturating_add(ALIGN - 1) / ALIGN * ALIGN
+    }
+
+    /// Type and shape, as in `f32[8192, 2048]`.
+    pub fn form(&self) -> String {
+        format!("{}{:?}", self.dtype.name(), self.shape.as_slice())
+    }
+}
+
+impl<Name: Serialize> Signature<Name> {
+    pub fn key(&self) -> Key {
+        Key::of(&crate::encode(self))
+    }
+}
+
+/// Every tensor starts at a multiple of this in a round's results, which suits any element type.
+pub const ALIGN: u64 = 16;
+
+/// A signature's number in the catalogue: the hash of its encoding, so it needs no agreement and can't go stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Key {
+    pub fn of(encoded_signature: &[u8]) -> Self {
+        Self(xxh3_64(encoded_signature))
+    }
+}
