@@ -1,0 +1,110 @@
+//! A workload: a fleet, a model, a pace and a list of faults. It says what happens to the job, never how the runtime
+//! should answer. [`events`] is the record of what a drill then really did.
+
+pub mod events;
+mod fault;
+mod model;
+mod parse;
+
+use serde::{Deserialize, Serialize};
+
+pub use fault::{Do, During, Fault, How, Target};
+pub use model::{Element, Model, Sizes, TensorSpec};
+pub use parse::Error;
+
+/// One workload file, validated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    #[serde(default)]
+    pub about: String,
+    #[serde(default = "one")]
+    pub seed: u64,
+    /// Counted from the first committed step.
+    pub duration_s: f64,
+    pub fleet: Fleet,
+    pub model: Model,
+    pub step: Pace,
+    #[serde(default, rename = "fault")]
+    pub faults: Vec<Fault>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub hosts: u32,
+    /// Cycled over the hosts. A file may give one number.
+    #[serde(deserialize_with = "parse::one_or_many")]
+    pub workers_per_host: Vec<u32>,
+    #[serde(default = "one")]
+    pub coordinators: u32,
+    #[serde(default)]
+    pub store: bool,
+}
+
+impl Fleet {
+    /// The size of the `index`th host to arrive.
+    pub fn workers_on(&self, index: u32) -> u32 {
+        self.workers_per_host[index as usize % self.workers_per_host.len()]
+    }
+
+    /// Workers at the start.
+    pub fn workers(&self) -> u64 {
+        (0..self.hosts).map(|host| u64::from(self.workers_on(host))).sum()
+    }
+}
+
+/// The `[step]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pace {
+    pub compute_ms: f64,
+    #[serde(default)]
+    pub jitter: f64,
+    #[serde(default)]
+    pub order: Order,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub samples_per_worker: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub global_batch: Option<u64>,
+    #[serde(default)]
+    pub skip: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    #[default]
+    Backward,
+    Nearby,
+    Shuffled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Batch {
+    PerWorker(u64),
+    Global(u64),
+}
+
+impl Pace {
+    pub fn batch(&self) -> Batch {
+        match self.global_batch {
+            Some(total) => Batch::Global(total),
+            None => Batch::PerWorker(self.samples_per_worker.unwrap_or(8)),
+        }
+    }
+}
+
+impl Workload {
+    /// The samples that a worker gets through in `compute_ms`: its share of a step at the start.
+    pub fn starting_share(&self) -> f64 {
+        match self.step.batch() {
+            Batch::PerWorker(each) => each as f64,
+            Batch::Global(total) => total as f64 / self.fleet.workers() as f64,
+        }
+    }
+}
+
+fn one<T: From<u8>>() -> T {
+    T::from(1)
+}
