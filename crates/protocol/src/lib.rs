@@ -1,6 +1,7 @@
 //! Every decision of instep, as pure state machines: no sockets, clocks, threads or disks.
 #![forbid(unsafe_code)]
 
+pub mod frame;
 pub mod ids;
 pub mod piece;
 pub mod tensor;

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Step;
 
+/// A round's results are exchanged and logged in shards of this size; only its last may be smaller.
+pub const SHARD_BYTES: u64 = 4 << 20;
+
 /// What a piece holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum PieceKind {
