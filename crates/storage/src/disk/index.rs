@@ -1,0 +1,43 @@
+//! Which pieces a disk holds, and where. It lives in memory only, and is rebuilt by reading the segments.
+
+use std::collections::BTreeMap;
+
+use instep_protocol::Step;
+use instep_protocol::piece::PieceKey;
+
+use super::segment::{Name, Place};
+
+#[derive(Default)]
+pub struct Index {
+    pub pieces: BTreeMap<PieceKey, Place>,
+    /// The highest step in each segment.
+    segments: BTreeMap<Name, Step>,
+    /// Each lane's latest segment. A write to it may be under way, so it is never let go.
+    writing: [Option<Name>; 2],
+}
+
+impl Index {
+    pub fn add_found(&mut self, places: Vec<(PieceKey, Place)>) {
+        for (key, place) in places {
+            let highest = self.segments.entry(place.segment).or_default();
+            *highest = key.step.max(*highest);
+            self.pieces.insert(key, place);
+        }
+    }
+
+    pub fn add_written(&mut self, places: Vec<(PieceKey, Place)>) {
+        if let Some((_, place)) = places.first() {
+            self.writing[place.segment.lane as usize] = Some(place.segment);
+        }
+        self.add_found(places);
+    }
+
+    /// Forgets the pieces before `before`, and returns the segments that hold nothing else.
+    pub fn trim(&mut self, before: Step) -> Vec<Name> {
+        while let Some(oldest) = self.pieces.first_entry().filter(|oldest| oldest.key().step < before) {
+            oldest.remove();
+        }
+        let is_free = |name: &Name, highest: &mut Step| *highest < before && !self.writing.contains(&Some(*name));
+        self.segments.extract_if(.., is_free).map(|(name, _)| name).collect()
+    }
+}

@@ -1,0 +1,216 @@
+//! A host's share of the log and of snapshots, as checksummed records in segment files.
+
+mod index;
+mod segment;
+mod writer;
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use index::Index;
+use instep_protocol::Step;
+use instep_protocol::piece::{PieceKey, PieceKind};
+use segment::{Lane, Name, Place};
+use writer::Writer;
+
+use crate::error::{Doing, Error, Result};
+use crate::{files, lock, record};
+
+/// Enough that the crumbs left on a full disk don't pass for room.
+const PROBE_BYTES: usize = 256 << 10;
+
+/// The pieces in one directory. Every method blocks, and any thread may call any of them at any time.
+pub struct Disk {
+    dir: PathBuf,
+    id: u32,
+    index: Mutex<Index>,
+    /// `None` when opened for reading only.
+    writers: Option<[Writer; 2]>,
+    claim: Mutex<Claim>,
+}
+
+/// How far we are in making the directory ours. A full disk can put either step off until the first write.
+#[derive(Default)]
+struct Claim {
+    lock: Option<File>,
+    id_saved: bool,
+}
+
+impl Disk {
+    /// Creates or opens `dir`, and locks it. Every record is verified, and those that are torn or corrupt are left out.
+    pub fn open(dir: &Path) -> Result<Self> {
+        if let Err(error) = files::create_dir(dir) {
+            if !error.is_disk_full() {
+                return Err(error);
+            }
+            tracing::warn!("{error}");
+        }
+        let held = dir.exists().then(|| files::lock_dir(dir)).transpose()?;
+        let names = if held.is_some() { files::names(dir)? } else { Vec::new() };
+        let (mut disk, empty) = Self::load(dir, &names, true);
+        let last_serial = names.iter().filter_map(|name| Name::parse(name)).map(|name| name.serial).max();
+        let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
+        disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir, lane, next_serial)));
+        disk.claim = Mutex::new(Claim { lock: held, id_saved: false });
+        if let Err(error) = disk.writable() {
+            tracing::warn!("{error}");
+        }
+        disk.recycle(&empty);
+        Ok(disk)
+    }
+
+    /// Opens `dir` as it is now, without locking or changing it. If a host is running there, pieces that it lets go
+    /// later read as `None`.
+    pub fn open_read_only(dir: &Path) -> Result<Self> {
+        Ok(Self::load(dir, &files::names(dir)?, false).0)
+    }
+
+    /// Also returns the segments that hold nothing.
+    fn load(dir: &Path, names: &[String], sync: bool) -> (Self, Vec<Name>) {
+        let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
+        segments.sort();
+        let (mut index, mut empty) = (Index::default(), Vec::new());
+        for name in segments {
+            let path = dir.join(name.file());
+            let salvage = salvage(&path, name, sync);
+            if salvage.damaged > 0 {
+                tracing::warn!("left out {} torn or corrupt pieces of {}", salvage.damaged, path.display());
+            }
+            match salvage.error {
+                Some(error) => tracing::warn!("cannot read all of {}: {error}", path.display()),
+                None if salvage.pieces.is_empty() => empty.push(name),
+                None => {}
+            }
+            index.add_found(salvage.pieces);
+        }
+        // The id is an empty file's name: that can't be torn, and needs no free block.
+        let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
+        let id = id.unwrap_or_else(|| files::random() as u32);
+        (Self { dir: dir.into(), id, index: Mutex::new(index), writers: None, claim: Mutex::default() }, empty)
+    }
+
+    /// Drawn at random when the directory is first used.
+    pub fn id(&self) -> u32 {
+        self.id
+    }
+
+    /// Returns once all of `pieces` would survive a power loss. After an error none of them counts.
+    ///
+    /// Batches with a slice in them wait only for each other, and so do those without.
+    pub fn write(&self, pieces: &[(PieceKey, &[u8])]) -> Result<()> {
+        if pieces.is_empty() {
+            return Ok(());
+        }
+        let lane = if pieces.iter().any(|(key, _)| key.kind == PieceKind::Slice) { Lane::Snapshot } else { Lane::Log };
+        let writer = &self.writable()?[lane as usize];
+        self.with_all_space(|| writer.write(pieces, |places| lock(&self.index).add_written(places)))
+    }
+
+    /// A piece that proves corrupt is an error, and is from then on no longer held, so that it can be written again.
+    pub fn read(&self, key: PieceKey) -> Result<Option<Bytes>> {
+        loop {
+            let Some(place) = lock(&self.index).pieces.get(&key).copied() else { return Ok(None) };
+            let path = self.dir.join(place.segment.file());
+            let outcome = read_record(&path, key, place);
+            if let Ok(Some(body)) = outcome {
+                return Ok(Some(body));
+            }
+            let mut index = lock(&self.index);
+            if index.pieces.get(&key) != Some(&place) {
+                // It was let go while we read, and its segment used again.
+                continue;
+            }
+            return match outcome {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    index.pieces.remove(&key);
+                    Ok(None)
+                }
+                Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error).doing("read", &path),
+                _ => {
+                    index.pieces.remove(&key);
+                    Err(Error::Corrupt { key, place: path.display().to_string() })
+                }
+            };
+        }
+    }
+
+    /// Every piece held, in order.
+    pub fn keys(&self) -> Vec<PieceKey> {
+        lock(&self.index).pieces.keys().copied().collect()
+    }
+
+    /// Lets go of the pieces of steps before `before`. Their space comes back a segment at a time, and those that share
+    /// a segment with later ones are found again by the next `open`.
+    pub fn trim(&self, before: Step) {
+        let free = lock(&self.index).trim(before);
+        self.recycle(&free);
+    }
+
+    /// Tests whether the disk takes new data, with a small synced write.
+    pub fn probe(&self) -> Result<()> {
+        self.writable()?;
+        let path = self.dir.join("probe");
+        self.with_all_space(|| {
+            let outcome = File::create(&path).and_then(|mut file| {
+                file.write_all(&vec![1; PROBE_BYTES])?;
+                file.sync_data()
+            });
+            // If it stays, the next probe reuses it.
+            let _ = fs::remove_file(&path);
+            outcome.doing("write", &path)
+        })
+    }
+
+    fn writable(&self) -> Result<&[Writer; 2]> {
+        let writers = self.writers.as_ref().ok_or_else(|| Error::ReadOnly(self.dir.clone()))?;
+        let mut claim = lock(&self.claim);
+        if claim.lock.is_none() {
+            files::create_dir(&self.dir)?;
+            claim.lock = Some(files::lock_dir(&self.dir)?);
+        }
+        if !claim.id_saved {
+            let path = self.dir.join(format!("id-{:08x}", self.id));
+            File::create(&path).and_then(|file| file.sync_all()).doing("create", &path)?;
+            files::sync_dir(&self.dir)?;
+            claim.id_saved = true;
+        }
+        Ok(writers)
+    }
+
+    /// The disk is not full while spare segments take up room on it.
+    fn with_all_space(&self, write: impl Fn() -> Result<()>) -> Result<()> {
+        write().or_else(|error| {
+            let released =
+                error.is_disk_full() && self.writers.iter().flatten().map(Writer::release_spares).sum::<usize>() > 0;
+            if released { write() } else { Err(error) }
+        })
+    }
+
+    fn recycle(&self, segments: &[Name]) {
+        for (lane, writer) in self.writers.iter().flatten().enumerate() {
+            writer.recycle(&segments.iter().copied().filter(|name| name.lane as usize == lane).collect::<Vec<_>>());
+        }
+    }
+}
+
+fn salvage(path: &Path, name: Name, sync: bool) -> segment::Salvage {
+    let file = match File::open(path) {
+        Ok(file) => file,
+        Err(error) => return segment::Salvage { error: Some(error), ..Default::default() },
+    };
+    // The last run may have died between a write and its sync. We are about to say that we hold what we find.
+    if sync && file.sync_data().is_err() {
+        files::drop_cache(&file);
+    }
+    segment::scan(BufReader::with_capacity(1 << 20, file), name)
+}
+
+fn read_record(path: &Path, key: PieceKey, place: Place) -> io::Result<Option<Bytes>> {
+    let mut bytes = vec![0; record::HEADER + place.len as usize];
+    File::open(path)?.read_exact_at(&mut bytes, place.offset)?;
+    Ok(record::verify(bytes.into(), key, place.segment.salt_at(place.offset)))
+}

@@ -1,0 +1,163 @@
+//! Writes the segments of one lane.
+//!
+//! A sync that must also save a file's new size and blocks costs several trips to the device, and a journal commit
+//! that every writer on the file system queues for. Overwriting needs neither. So segments that were let go are
+//! renamed and written again, and small writes to a new segment lay down zeros ahead of themselves.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use instep_protocol::piece::PieceKey;
+
+use super::segment::{self, Lane, Name, Place};
+use crate::error::{Doing, Result};
+use crate::{files, lock};
+
+/// Small, because hundreds of hosts may share a disk in a drill, and each has a part-used segment in each lane.
+const MIN_SEGMENT: u64 = 4 << 20;
+/// Big batches get segments that hold this many, so that starting one stays rare, up to `MAX_SEGMENT`.
+const BATCHES_PER_SEGMENT: u64 = 16;
+const MAX_SEGMENT: u64 = 256 << 20;
+/// A batch of at most `SMALL_BATCH` that makes its file grow adds this many zeros, for the next ones to overwrite.
+const ZEROS_AHEAD: usize = 512 << 10;
+const SMALL_BATCH: u64 = 64 << 10;
+
+pub struct Writer {
+    dir: PathBuf,
+    lane: Lane,
+    next_serial: AtomicU64,
+    /// Held for a whole write, sync included.
+    open: Mutex<Option<OpenSegment>>,
+    /// Empty segments, oldest first, whose names are synced.
+    spares: Mutex<VecDeque<Name>>,
+}
+
+struct OpenSegment {
+    name: Name,
+    path: PathBuf,
+    file: File,
+    /// Where the next batch goes.
+    end: u64,
+    /// The size of the file.
+    size: u64,
+}
+
+impl Writer {
+    pub fn new(dir: &Path, lane: Lane, next_serial: u64) -> Self {
+        let next_serial = AtomicU64::new(next_serial);
+        Self { dir: dir.into(), lane, next_serial, open: Mutex::default(), spares: Mutex::default() }
+    }
+
+    /// Writes and syncs one batch, and hands its places to `saved` before any later batch is written.
+    pub fn write(&self, pieces: &[(PieceKey, &[u8])], saved: impl FnOnce(Vec<(PieceKey, Place)>)) -> Result<()> {
+        let size = segment::batch_size(pieces);
+        let mut open = lock(&self.open);
+        let mut segment = match open.take().filter(|segment| segment.has_room_for(size)) {
+            Some(segment) => segment,
+            None => self.start_segment()?,
+        };
+        match segment.write(pieces, size) {
+            Ok(places) => {
+                saved(places);
+                *open = Some(segment);
+                Ok(())
+            }
+            Err(error) => {
+                segment.abandon();
+                Err(error).doing("write", &segment.path)
+            }
+        }
+    }
+
+    fn start_segment(&self) -> Result<OpenSegment> {
+        let spare = lock(&self.spares).pop_front();
+        let name = spare.unwrap_or_else(|| self.new_name());
+        let path = self.dir.join(name.file());
+        let file = File::options().write(true).create_new(spare.is_none()).open(&path).doing("open", &path)?;
+        let size = file.metadata().doing("open", &path)?.len();
+        let segment = OpenSegment { name, path, file, end: 0, size };
+        if spare.is_none() {
+            files::sync_dir(&self.dir).inspect_err(|_| segment.abandon())?;
+        }
+        Ok(segment)
+    }
+
+    fn new_name(&self) -> Name {
+        Name { lane: self.lane, serial: self.next_serial.fetch_add(1, Ordering::Relaxed), salt: files::random() }
+    }
+
+    /// Empties segments that nothing refers to any more, and keeps them for later writes.
+    pub fn recycle(&self, segments: &[Name]) {
+        if segments.is_empty() {
+            return;
+        }
+        let mut renamed = Vec::new();
+        for old in segments {
+            let new = self.new_name();
+            match fs::rename(self.dir.join(old.file()), self.dir.join(new.file())) {
+                Ok(()) => renamed.push(new),
+                Err(_) => self.delete([*old]),
+            }
+        }
+        // Under its old name, a segment's new records would be invisible.
+        if files::sync_dir(&self.dir).is_err() {
+            return self.delete(renamed);
+        }
+        // What was let go this time is the best guess at what will be needed until the next time.
+        let mut spares = lock(&self.spares);
+        let surplus = spares.len().saturating_sub(1);
+        let surplus: Vec<_> = spares.drain(..surplus).collect();
+        spares.extend(renamed);
+        drop(spares);
+        self.delete(surplus);
+    }
+
+    /// Gives the spares' space back to the file system, and says how many there were.
+    pub fn release_spares(&self) -> usize {
+        let spares = std::mem::take(&mut *lock(&self.spares));
+        self.delete(spares.iter().copied());
+        spares.len()
+    }
+
+    fn delete(&self, segments: impl IntoIterator<Item = Name>) {
+        for name in segments {
+            let path = self.dir.join(name.file());
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!("cannot delete {}: {error}", path.display());
+            }
+        }
+    }
+}
+
+impl OpenSegment {
+    fn has_room_for(&self, batch: u64) -> bool {
+        let wanted = (batch * BATCHES_PER_SEGMENT).clamp(MIN_SEGMENT, MAX_SEGMENT);
+        // A recycled segment of a fair size is not grown: the next spare is quicker.
+        let overwriting = self.size >= wanted / 2 && self.size > self.end;
+        self.end + batch <= if overwriting { self.size } else { wanted }
+    }
+
+    fn write(&mut self, pieces: &[(PieceKey, &[u8])], size: u64) -> io::Result<Vec<(PieceKey, Place)>> {
+        self.file.seek(SeekFrom::Start(self.end))?;
+        let places = segment::write_batch(&mut self.file, self.name, self.end, pieces)?;
+        let mut written = self.end + size;
+        if written > self.size && size <= SMALL_BATCH {
+            // On a nearly full disk, the batch matters and the zeros don't.
+            written += self.file.write(&vec![0; ZEROS_AHEAD]).unwrap_or(0) as u64;
+        }
+        self.file.sync_data()?;
+        self.end += size;
+        self.size = self.size.max(written);
+        Ok(places)
+    }
+
+    /// After a failure nobody knows what the file holds beyond `end`, so that is cut off, and the file is not written
+    /// again. Should the cut fail too, the next start finds either whole pieces or none.
+    fn abandon(&self) {
+        let _ = if self.end == 0 { fs::remove_file(&self.path) } else { self.file.set_len(self.end) };
+    }
+}

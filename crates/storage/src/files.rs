@@ -1,0 +1,66 @@
+//! Directories that survive a power loss, and that one process owns at a time.
+
+use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use crate::error::{Doing, Error, Result};
+
+/// A killed process keeps its lock until its last sync returns, and its successor may be started at once.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Creates `dir` and its parents, and syncs the entries that lead to it.
+pub fn create_dir(dir: &Path) -> Result<()> {
+    let dir = std::path::absolute(dir).doing("find", dir)?;
+    fs::create_dir_all(&dir).doing("create", &dir)?;
+    // Whoever made a parent may not have synced it. Those that we may not open were not made for this job.
+    for parent in dir.ancestors().skip(1) {
+        if let Err(error) = File::open(parent).and_then(|parent| parent.sync_all()) {
+            use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+            if !matches!(error.kind(), PermissionDenied | InvalidInput | ReadOnlyFilesystem) {
+                return Err(error).doing("sync", parent);
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn sync_dir(dir: &Path) -> Result<()> {
+    File::open(dir).and_then(|dir| dir.sync_all()).doing("sync", dir)
+}
+
+/// Holds `dir` until the result is dropped. The lock is on the directory itself, so it needs no free space.
+pub fn lock_dir(dir: &Path) -> Result<File> {
+    let handle = File::open(dir).doing("open", dir)?;
+    let start = Instant::now();
+    loop {
+        match handle.try_lock() {
+            Ok(()) => return Ok(handle),
+            Err(TryLockError::Error(error)) => return Err(error).doing("lock", dir),
+            Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => return Err(Error::Locked(dir.into())),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+/// The names in `dir`. Ours are all UTF-8, so others are left out.
+pub fn names(dir: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(dir).doing("list", dir)? {
+        names.extend(entry.doing("list", dir)?.file_name().into_string());
+    }
+    Ok(names)
+}
+
+/// Forgets the cached pages of `file`. After a failed sync the kernel serves pages that never reached the disk.
+pub fn drop_cache(file: &File) {
+    // Only advice: a file system without a cache may refuse it.
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+/// A number for names that must not repeat. The standard library seeds its hashers from the system's randomness.
+pub fn random() -> u64 {
+    RandomState::new().hash_one(std::process::id())
+}

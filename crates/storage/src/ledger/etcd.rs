@@ -1,0 +1,156 @@
+//! The ledger as keys in etcd. Each call is one transaction, and is safe to send more than once.
+//!
+//! | key | meaning |
+//! | --- | --- |
+//! | `PREFIX/entry/POSITION` | one entry |
+//! | `PREFIX/end` | written with each entry, so its version is the ledger's end, whatever has been compacted |
+//! | `PREFIX/pulse` | its version is the pulse |
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
+
+use super::endpoints::{Endpoints, Pace};
+use super::{Appended, EtcdArgs, Page};
+use crate::{Error, Result};
+
+/// Bounds one answer, so that a long ledger is read in many timely calls and not in one that misses its deadline.
+const ENTRIES_PER_CALL: i64 = 256;
+/// Pulses leave revisions too, also while the job is idle and compacts nothing. This is about ten minutes of them.
+const PULSES_PER_CLEANUP: u64 = 4096;
+
+pub struct Etcd {
+    endpoints: Endpoints,
+    prefix: String,
+    keep_history: bool,
+    pulses: AtomicU64,
+}
+
+impl Etcd {
+    pub fn new(args: &EtcdArgs) -> Result<Self> {
+        Ok(Self {
+            endpoints: Endpoints::new(args.connections()?),
+            prefix: args.prefix().to_owned(),
+            keep_history: args.etcd_keep_history,
+            pulses: AtomicU64::new(0),
+        })
+    }
+
+    pub async fn read(&self, from: u64) -> Result<Page> {
+        let (mut page, mut end) = self.read_some(from).await?;
+        while page.end() < end {
+            let (more, new_end) = self.read_some(page.end()).await?;
+            end = new_end;
+            if more.first < page.end() {
+                return Err(Error::Etcd("the ledger went back while it was being read".into()));
+            } else if more.first > page.end() {
+                // Compaction overtook us, so what we had is no longer part of the ledger.
+                page = more;
+            } else {
+                page.entries.extend(more.entries);
+                page.pulse = more.pulse;
+            }
+        }
+        Ok(page)
+    }
+
+    /// The first entries from `from` on, and the ledger's end.
+    async fn read_some(&self, from: u64) -> Result<(Page, u64)> {
+        let range = GetOptions::new().with_range(self.entry_key(u64::MAX)).with_limit(ENTRIES_PER_CALL);
+        let txn = Txn::new().and_then([
+            TxnOp::get(self.key("end"), None),
+            TxnOp::get(self.key("pulse"), None),
+            TxnOp::get(self.entry_key(from), Some(range)),
+        ]);
+        let [end, pulse, rows] = found(&self.run(Pace::Read, txn).await?)?;
+        let version = |rows: &[KeyValue]| rows.first().map_or(0, |row| row.version().unsigned_abs());
+        let (end, pulse) = (version(&end), version(&pulse));
+        let first = rows.first().map_or(Some(end), |row| row.key_str().ok()?.rsplit('/').next()?.parse().ok());
+        let whole = |&first: &u64| {
+            end.checked_sub(first).is_some_and(|left| rows.len() as u64 == left.min(ENTRIES_PER_CALL as u64))
+                && rows.iter().zip(first..).all(|(row, position)| row.key() == self.entry_key(position).as_bytes())
+        };
+        let Some(first) = first.filter(whole) else {
+            return Err(Error::Etcd(format!("the keys under {} were changed by something else", self.prefix)));
+        };
+        let entries = rows.into_iter().map(|row| row.into_key_value().1).collect();
+        Ok((Page { first, entries, pulse }, end))
+    }
+
+    pub async fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {
+        let txn = Txn::new()
+            .when([Compare::version(self.key("end"), CompareOp::Equal, position.cast_signed())])
+            .and_then([TxnOp::put(self.entry_key(position), entry, None), TxnOp::put(self.key("end"), "", None)])
+            .or_else([TxnOp::get(self.entry_key(position), None)]);
+        let response = self.run(Pace::Write, txn).await?;
+        if response.succeeded() {
+            return Ok(Appended::Yes);
+        }
+        let [held] = found(&response)?;
+        Ok(if held.first().is_some_and(|row| row.value() == entry) { Appended::Yes } else { Appended::Conflict })
+    }
+
+    pub async fn compact(&self, before: u64) -> Result<()> {
+        let Some(last) = before.checked_sub(1).and_then(|last| i64::try_from(last).ok()) else { return Ok(()) };
+        let range = DeleteOptions::new().with_range(self.entry_key(before));
+        let txn = Txn::new()
+            .when([Compare::version(self.key("end"), CompareOp::Greater, last)])
+            .and_then([TxnOp::delete(self.entry_key(0), Some(range))]);
+        let response = self.run(Pace::Write, txn).await?;
+        self.forget_history(&response).await
+    }
+
+    pub async fn pulse(self: &Arc<Self>) -> Result<()> {
+        let response = self.run(Pace::Write, Txn::new().and_then([TxnOp::put(self.key("pulse"), "", None)])).await?;
+        if (self.pulses.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(PULSES_PER_CLEANUP) {
+            let etcd = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = etcd.forget_history(&response).await {
+                    tracing::warn!("etcd's history was not compacted: {error}");
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Deleted and overwritten keys take space until the revisions that hold them are compacted.
+    async fn forget_history(&self, up_to: &TxnResponse) -> Result<()> {
+        let Some(revision) = up_to.header().map(|header| header.revision()).filter(|_| !self.keep_history) else {
+            return Ok(());
+        };
+        let compact = |mut client: etcd_client::Client| async move {
+            match client.compact(revision, None).await {
+                // Someone was quicker, perhaps an earlier copy of this very request.
+                Err(etcd_client::Error::GRpcStatus(status)) if status.code() == tonic::Code::OutOfRange => Ok(()),
+                other => other.map(drop),
+            }
+        };
+        self.endpoints.call(Pace::Write, compact).await
+    }
+
+    async fn run(&self, pace: Pace, txn: Txn) -> Result<TxnResponse> {
+        let send = |client: etcd_client::Client| {
+            let txn = txn.clone();
+            async move { client.kv_client().max_decoding_message_size(usize::MAX).txn(txn).await }
+        };
+        self.endpoints.call(pace, send).await
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}/{name}", self.prefix)
+    }
+
+    fn entry_key(&self, position: u64) -> String {
+        format!("{}/entry/{position:020}", self.prefix)
+    }
+}
+
+/// The rows that each of a transaction's `N` reads found.
+fn found<const N: usize>(response: &TxnResponse) -> Result<[Vec<KeyValue>; N]> {
+    let reads = response.op_responses().into_iter().filter_map(|answer| match answer {
+        TxnOpResponse::Get(mut read) => Some(read.take_kvs()),
+        _ => None,
+    });
+    reads.collect::<Vec<_>>().try_into().map_err(|_| Error::Etcd("its answer doesn't match the request".into()))
+}

@@ -1,0 +1,107 @@
+//! The ledger: a sequence of opaque entries with compare-and-append, in an embedded file or in etcd.
+
+mod args;
+mod embedded;
+pub(crate) mod endpoints;
+mod etcd;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use args::EtcdArgs;
+use embedded::Embedded;
+use etcd::Etcd;
+
+use crate::{Result, unblock};
+
+/// The tail of the ledger at one instant.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Page {
+    /// The position of `entries[0]`, or the ledger's end if there are none.
+    pub first: u64,
+    pub entries: Vec<Vec<u8>>,
+    /// Moves with every [`Ledger::pulse`].
+    pub pulse: u64,
+}
+
+impl Page {
+    /// The position that the next append must name.
+    pub fn end(&self) -> u64 {
+        self.first + self.entries.len() as u64
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Appended {
+    /// The slot holds these bytes, durably.
+    Yes,
+    /// The position is not the end, and its slot doesn't hold these bytes.
+    Conflict,
+}
+
+/// A handle on one job's ledger. Positions count from 0.
+#[derive(Clone)]
+pub struct Ledger(Backend);
+
+#[derive(Clone)]
+enum Backend {
+    Embedded(Arc<Embedded>),
+    Etcd(Arc<Etcd>),
+}
+
+impl Ledger {
+    /// Opens or creates the ledger in `dir`, and locks it. A corrupt file is moved aside, and the ledger opens empty.
+    pub fn embedded(dir: &Path) -> Result<Self> {
+        Ok(Self(Backend::Embedded(Arc::new(Embedded::open(dir)?))))
+    }
+
+    /// Fails only on bad arguments. Connections are made in the background, and made again when they break.
+    pub async fn etcd(args: &EtcdArgs) -> Result<Self> {
+        Ok(Self(Backend::Etcd(Arc::new(Etcd::new(args)?))))
+    }
+
+    /// Whether other coordinators can use this ledger too.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.0, Backend::Etcd(_))
+    }
+
+    /// Every entry from `from` on, linearizably. The page starts later than `from` if those entries were compacted,
+    /// and earlier, with no entries, if the ledger has gone back.
+    pub async fn read(&self, from: u64) -> Result<Page> {
+        match self.0.clone() {
+            Backend::Embedded(file) => unblock(move || file.read(from)).await,
+            Backend::Etcd(etcd) => etcd.read(from).await,
+        }
+    }
+
+    /// Appends `entry` if `position` is exactly the end. After an error the entry may have landed, or may land later:
+    /// only repeating the call settles it.
+    pub async fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {
+        match self.0.clone() {
+            Backend::Embedded(file) => {
+                let entry = entry.to_vec();
+                unblock(move || file.append(position, &entry)).await
+            }
+            Backend::Etcd(etcd) => etcd.append(position, entry).await,
+        }
+    }
+
+    /// Drops the entries before `before`. A position beyond the end drops nothing: it was meant for a ledger that has
+    /// since gone back.
+    pub async fn compact(&self, before: u64) -> Result<()> {
+        match self.0.clone() {
+            Backend::Embedded(file) => unblock(move || file.compact(before)).await,
+            Backend::Etcd(etcd) => etcd.compact(before).await,
+        }
+    }
+
+    /// Shows standbys that the leader is alive, by moving [`Page::pulse`] by one or more.
+    pub async fn pulse(&self) -> Result<()> {
+        match &self.0 {
+            Backend::Embedded(file) => file.pulse(),
+            Backend::Etcd(etcd) => etcd.pulse().await?,
+        }
+        Ok(())
+    }
+}

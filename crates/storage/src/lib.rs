@@ -1,0 +1,27 @@
+//! Where instep keeps bytes: the [`Ledger`] of decisions, and the pieces of the log and of snapshots, on a host's
+//! [`Disk`] and in a [`Store`]. Nothing here knows what the bytes mean.
+#![forbid(unsafe_code)]
+
+mod disk;
+mod error;
+pub mod etcd_member;
+mod files;
+mod latency;
+mod ledger;
+mod record;
+mod store;
+
+pub use disk::Disk;
+pub use error::{Error, Result};
+pub use ledger::{Appended, EtcdArgs, Ledger, Page};
+pub use store::Store;
+
+/// Locks state that every holder leaves whole at each point where it could panic.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}
+
+/// Runs file work away from the runtime's threads, which carry heartbeats.
+async fn unblock<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Error::Interrupted(error.to_string()))?
+}
