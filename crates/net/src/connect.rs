@@ -1,0 +1,197 @@
+//! Making TCP connections and taking them. Nobody gets one until the handshake is over.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::handshake::{Side, shake};
+use crate::{Error, Reader, Security, Writer};
+
+/// A whole fleet may reconnect in the same moment.
+const BACKLOG: u32 = 4096;
+/// Three round trips, with room for lost packets and a busy machine.
+const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(10);
+/// The most handshakes at once. They also get at most a quarter of the process's descriptors.
+const MAX_HANDSHAKES: u64 = 2048;
+/// With no room for another handshake, the oldest makes way, but only once it has had this long.
+const FAIR_CHANCE: Duration = Duration::from_millis(100);
+/// How long to leave the socket alone after `accept` fails, as it does when descriptors run out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// A flood of strangers gets one log line this often.
+const COMPLAINT_GAP: Duration = Duration::from_secs(5);
+/// Frees the sockets of machines that vanished. Liveness is judged elsewhere, and far sooner.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+
+/// Connects to `HOST:PORT` and runs the handshake. The caller sets the deadline.
+pub async fn dial(addr: &str, security: &Security) -> Result<(Reader, Writer), Error> {
+    let tcp = TcpStream::connect(resolve(addr, security).await?.as_slice()).await?;
+    // Dialling a dead local port in the ephemeral range can connect a socket to itself, which is no rejection.
+    if tcp.local_addr()? == tcp.peer_addr()? {
+        return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
+    }
+    tune(&tcp)?;
+    shake(tcp, Side::Dialler, security).await
+}
+
+async fn resolve(addr: &str, security: &Security) -> Result<Vec<SocketAddr>, Error> {
+    let (allowed, refused): (Vec<_>, Vec<_>) = lookup_host(addr).await?.partition(|&found| security.allows(found));
+    if allowed.is_empty() && !refused.is_empty() {
+        return Err(Error::NotLoopback(addr.to_owned()));
+    }
+    Ok(allowed)
+}
+
+fn tune(tcp: &TcpStream) -> io::Result<()> {
+    tcp.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(tcp, true)?;
+    sockopt::set_tcp_keepidle(tcp, KEEPALIVE)?;
+    Ok(sockopt::set_tcp_keepintvl(tcp, KEEPALIVE)?)
+}
+
+/// A listening socket that yields only connections that have proved the token.
+pub struct Listener {
+    socket: TcpListener,
+    local: SocketAddr,
+    security: Security,
+    handshakes: JoinSet<(Arrival, Outcome)>,
+    /// The running handshakes, oldest first.
+    pending: BTreeMap<Arrival, AbortHandle>,
+    room: usize,
+    paused_until: Option<Instant>,
+    complaints: Complaints,
+}
+
+type Arrival = (Instant, SocketAddr);
+type Outcome = Result<(Reader, Writer), Error>;
+
+impl Listener {
+    /// Listens on `HOST:PORT`, which must be a loopback address if there is no token.
+    pub async fn bind(addr: &str, security: &Security) -> Result<Self, Error> {
+        let failed = |cause| Error::Bind { addr: addr.to_owned(), cause };
+        let found = resolve(addr, security).await.map_err(|error| match error {
+            Error::Io(cause) => failed(cause),
+            other => other,
+        })?;
+        let none = Err(io::ErrorKind::AddrNotAvailable.into());
+        let socket = found.into_iter().fold(none, |bound, at| bound.or_else(|_| listen(at))).map_err(failed)?;
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Ok(Self {
+            local: socket.local_addr()?,
+            socket,
+            security: security.clone(),
+            handshakes: JoinSet::new(),
+            pending: BTreeMap::new(),
+            room: (descriptors / 4).clamp(1, MAX_HANDSHAKES) as usize,
+            paused_until: None,
+            complaints: Complaints::default(),
+        })
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    /// The next connection that proved the token, and where it came from. Cancel-safe.
+    pub async fn accept(&mut self) -> (Reader, Writer, SocketAddr) {
+        loop {
+            let wait = self.next_chance();
+            tokio::select! {
+                biased;
+                Some(ended) = self.handshakes.join_next() => {
+                    let Ok((arrival @ (_, peer), outcome)) = ended else { continue };
+                    self.pending.remove(&arrival);
+                    match outcome {
+                        Ok((reader, writer)) => return (reader, writer, peer),
+                        // Port probes and diallers that gave up are routine.
+                        Err(Error::Closed) => tracing::debug!("{peer} hung up during the handshake"),
+                        Err(error) => self.complaints.turned_away(peer, &error),
+                    }
+                }
+                () = async { if let Some(at) = wait { sleep_until(at).await } }, if wait.is_some() => {}
+                accepted = self.socket.accept(), if wait.is_none() => match accepted {
+                    Ok((tcp, peer)) => self.begin(tcp, peer),
+                    Err(error) => self.back_off(&error),
+                },
+            }
+        }
+    }
+
+    /// When the next connection may be taken, if not now. Until then it waits in the kernel's backlog.
+    fn next_chance(&self) -> Option<Instant> {
+        let full = self.pending.len() >= self.room;
+        let eviction = self.pending.keys().next().filter(|_| full).map(|&(since, _)| since + FAIR_CHANCE);
+        eviction.max(self.paused_until).filter(|&at| at > Instant::now())
+    }
+
+    fn begin(&mut self, tcp: TcpStream, peer: SocketAddr) {
+        if !self.security.allows(peer) {
+            return self.complaints.turned_away(peer, &Error::NotLoopback(peer.ip().to_string()));
+        }
+        if self.pending.len() >= self.room {
+            self.evict_oldest();
+        }
+        let (arrival, security) = ((Instant::now(), peer), self.security.clone());
+        let task = self.handshakes.spawn(async move {
+            let handshake = async {
+                tune(&tcp)?;
+                shake(tcp, Side::Listener, &security).await
+            };
+            (arrival, timeout(HANDSHAKE_DEADLINE, handshake).await.unwrap_or(Err(Error::Slow)))
+        });
+        self.pending.insert(arrival, task);
+    }
+
+    fn back_off(&mut self, error: &io::Error) {
+        self.complaints.say(format_args!("can't take a connection on {}: {error}", self.local));
+        self.paused_until = Some(Instant::now() + ACCEPT_PAUSE);
+        if self.pending.keys().next().is_some_and(|(since, _)| since.elapsed() >= FAIR_CHANCE) {
+            self.evict_oldest();
+        }
+    }
+
+    fn evict_oldest(&mut self) {
+        if let Some(((_, peer), task)) = self.pending.pop_first() {
+            task.abort();
+            self.complaints.turned_away(peer, &Error::Slow);
+        }
+    }
+}
+
+fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if addr.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(addr)?;
+    socket.listen(BACKLOG)
+}
+
+/// Warnings that strangers can cause, and so must not be able to fill a disk with.
+#[derive(Default)]
+struct Complaints {
+    last: Option<Instant>,
+    withheld: u64,
+}
+
+impl Complaints {
+    fn turned_away(&mut self, peer: SocketAddr, why: &Error) {
+        self.say(format_args!("turned away {peer}: {why}"));
+    }
+
+    fn say(&mut self, line: std::fmt::Arguments<'_>) {
+        if self.last.is_some_and(|last| last.elapsed() < COMPLAINT_GAP) {
+            self.withheld += 1;
+            return tracing::debug!("{line}");
+        }
+        self.last = Some(Instant::now());
+        match std::mem::take(&mut self.withheld) {
+            0 => tracing::warn!("{line}"),
+            more => tracing::warn!("{line} (and {more} more since the last such line)"),
+        }
+    }
+}

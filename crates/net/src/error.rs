@@ -1,0 +1,65 @@
+//! What can go wrong with a connection, in words that tell an operator what to change.
+
+use std::io;
+use std::path::PathBuf;
+
+/// A failure to set up or use a connection. After any of them the connection is of no further use.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the connection was closed")]
+    Closed,
+    #[error(transparent)]
+    Io(io::Error),
+    #[error(transparent)]
+    Frame(#[from] instep_protocol::frame::Error),
+    #[error("a message can't be decoded: {0}")]
+    Decode(#[from] postcard::Error),
+    #[error("can't listen on {addr}: {cause}")]
+    Bind { addr: String, cause: io::Error },
+    #[error("the other end does not speak instep's protocol")]
+    Stranger,
+    #[error("the other end did not prove the job's token in time")]
+    Slow,
+    #[error("the other end speaks protocol version {theirs} and this one {ours}; run the same release everywhere")]
+    Version { ours: u16, theirs: u16 },
+    #[error("{} uses TLS; give --tls on every machine or on none", only(*.here))]
+    TlsOnOneSide { here: bool },
+    #[error("{} has a token; give every machine the same INSTEP_TOKEN or --token-file", only(*.here))]
+    TokenOnOneSide { here: bool },
+    #[error("the two ends have different tokens; give every machine the same INSTEP_TOKEN or --token-file")]
+    WrongToken,
+    #[error("{0} is not a loopback address, and other machines need a token; set INSTEP_TOKEN or give --token-file")]
+    NotLoopback(String),
+    #[error("--tls needs a token, which is what proves the other end; set INSTEP_TOKEN or give --token-file")]
+    TlsWithoutToken,
+    #[error("can't take a token from {}: {cause}", .path.display())]
+    TokenFile { path: PathBuf, cause: io::Error },
+    #[error("the token is empty or is not UTF-8")]
+    BadToken,
+    #[error("TLS failed: {0}")]
+    Tls(String),
+}
+
+fn only(here: bool) -> &'static str {
+    if here { "only this end" } else { "only the other end" }
+}
+
+impl Error {
+    /// Whether the two ends are set up differently, so that trying again won't help.
+    pub fn is_rejection(&self) -> bool {
+        matches!(
+            self,
+            Self::Version { .. }
+                | Self::TlsOnOneSide { .. }
+                | Self::TokenOnOneSide { .. }
+                | Self::WrongToken
+                | Self::NotLoopback(_)
+        )
+    }
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof { Self::Closed } else { Self::Io(error) }
+    }
+}

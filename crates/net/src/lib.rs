@@ -1,0 +1,28 @@
+//! Authenticated, framed connections between machines. It knows nothing of what the messages mean.
+#![forbid(unsafe_code)]
+
+mod connect;
+mod error;
+mod handshake;
+mod outbox;
+mod reader;
+mod security;
+mod tls;
+mod writer;
+
+pub use connect::{Listener, dial};
+pub use error::Error;
+pub use handshake::VERSION;
+pub use outbox::{Outbox, Queue};
+pub use reader::Reader;
+pub use security::{Security, SecurityArgs, TOKEN_ENV};
+use tokio::io::{AsyncRead, AsyncWrite};
+pub use writer::{Frame, Writer};
+
+/// Frames a stream with no handshake. It is for sockets that only the job's user can open.
+pub fn framed(
+    read: impl AsyncRead + Send + Unpin + 'static,
+    write: impl AsyncWrite + Send + Unpin + 'static,
+) -> (Reader, Writer) {
+    (Reader::new(read, ([0, 0, 0, 0], 0).into()), Writer::new(write))
+}

@@ -1,0 +1,93 @@
+//! The receiving half of a connection.
+
+use std::net::SocketAddr;
+
+use bytes::{BufMut, Bytes};
+use instep_protocol::frame::{HEADER_BYTES, Header};
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::Error;
+
+/// One read takes in many small frames. It is also the most of a payload that is ever copied.
+const READ_BYTES: usize = 32 << 10;
+/// The most that is allocated on a header's word alone: enough for any shard. Beyond it, room doubles as bytes arrive.
+const TRUSTED_BYTES: usize = 16 << 20;
+
+/// Reads frames. All progress is kept here and none in a future, which is what makes `recv` cancel-safe.
+pub struct Reader {
+    stream: Box<dyn AsyncRead + Send + Unpin>,
+    local: SocketAddr,
+    buffer: Vec<u8>,
+    /// Where the next frame starts in `buffer`.
+    start: usize,
+    /// What has come of the payload of the frame at `start`, while the rest is read past the buffer.
+    payload: Option<Vec<u8>>,
+}
+
+impl Reader {
+    pub(crate) fn new(stream: impl AsyncRead + Send + Unpin + 'static, local: SocketAddr) -> Self {
+        Self { stream: Box::new(stream), local, buffer: Vec::new(), start: 0, payload: None }
+    }
+
+    /// This end's address, which tells a host by what address the other end reaches it. `0.0.0.0:0` if not on TCP.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    /// The next frame's head and payload. The payload is an allocation of its own. Cancel-safe.
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<(T, Bytes), Error> {
+        let header = loop {
+            let unread = &self.buffer[self.start..];
+            match Header::parse(unread)? {
+                Some(header) if unread.len() >= HEADER_BYTES + header.head_len => break header,
+                _ => self.fill().await?,
+            }
+        };
+        let head = self.start + HEADER_BYTES..self.start + HEADER_BYTES + header.head_len;
+        let mut end = head.end + header.payload_len;
+        let payload = match self.buffer.get(head.end..end) {
+            Some(buffered) => buffered.to_vec(),
+            None => {
+                end = self.buffer.len();
+                self.read_payload(head.end, header.payload_len).await?
+            }
+        };
+        self.start = end;
+        let head = &self.buffer[head];
+        header.verify(head, &payload)?;
+        Ok((instep_protocol::decode(head)?, payload.into()))
+    }
+
+    async fn fill(&mut self) -> Result<(), Error> {
+        self.buffer.drain(..std::mem::take(&mut self.start));
+        if self.buffer.is_empty() {
+            // One huge head shouldn't hold its memory for as long as the connection lasts.
+            self.buffer.shrink_to(2 * READ_BYTES);
+        }
+        self.buffer.reserve(READ_BYTES);
+        match self.stream.read_buf(&mut self.buffer).await? {
+            0 => Err(Error::Closed),
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads a payload of `len` bytes whose beginning is the rest of the buffer from `at`.
+    async fn read_payload(&mut self, at: usize, len: usize) -> Result<Vec<u8>, Error> {
+        let payload = self.payload.get_or_insert_with(|| {
+            let mut payload = Vec::with_capacity(len.min(TRUSTED_BYTES));
+            payload.extend_from_slice(&self.buffer[at..]);
+            payload
+        });
+        while payload.len() < len {
+            let missing = len - payload.len();
+            if payload.len() == payload.capacity() {
+                payload.reserve_exact(missing.min(payload.len()));
+            }
+            if self.stream.read_buf(&mut (&mut *payload).limit(missing)).await? == 0 {
+                return Err(Error::Closed);
+            }
+        }
+        Ok(self.payload.take().unwrap_or_default())
+    }
+}

@@ -1,0 +1,96 @@
+//! The job's token and the choice of TLS: where they come from, and what is proved with them.
+
+use std::env::{self, VarError};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::{fmt, fs};
+
+use ring::hmac;
+
+use crate::Error;
+use crate::tls::Tls;
+
+/// Where the token is found when there is no `--token-file`. It is never an argument, which any user could read.
+pub const TOKEN_ENV: &str = "INSTEP_TOKEN";
+
+// The flags of every command that opens a connection. A doc comment here would replace that command's own help.
+#[derive(clap::Args, Clone, Debug, Default)]
+pub struct SecurityArgs {
+    /// A file with the job's token [default: $INSTEP_TOKEN; with no token, only loopback is served]
+    #[arg(long, value_name = "FILE")]
+    pub token_file: Option<PathBuf>,
+    /// Encrypt traffic between machines; needs a token, and no certificates
+    #[arg(long)]
+    pub tls: bool,
+}
+
+impl SecurityArgs {
+    /// Reads the token from the file, or else from the environment.
+    pub fn load(&self) -> Result<Security, Error> {
+        let token = match &self.token_file {
+            Some(path) => {
+                Some(fs::read_to_string(path).map_err(|cause| Error::TokenFile { path: path.clone(), cause })?)
+            }
+            None => match env::var(TOKEN_ENV) {
+                Ok(token) => Some(token).filter(|token| !token.is_empty()),
+                Err(VarError::NotPresent) => None,
+                Err(VarError::NotUnicode(_)) => return Err(Error::BadToken),
+            },
+        };
+        Security::new(token.as_deref(), self.tls)
+    }
+}
+
+/// What a process asks of the other end of a connection. The default has no token, so it keeps to loopback.
+#[derive(Clone, Default)]
+pub struct Security {
+    key: Option<hmac::Key>,
+    tls: Option<Tls>,
+}
+
+impl Security {
+    /// White space around the token is dropped, so that a file's final newline doesn't count.
+    pub fn new(token: Option<&str>, tls: bool) -> Result<Self, Error> {
+        match token.map(str::trim) {
+            Some("") => Err(Error::BadToken),
+            None if tls => Err(Error::TlsWithoutToken),
+            token => Ok(Self { key: token.map(key_of), tls: tls.then(Tls::new).transpose()? }),
+        }
+    }
+
+    pub fn has_token(&self) -> bool {
+        self.key.is_some()
+    }
+
+    /// Whether this is the job's token, in a time that doesn't depend on ours. With no token, anything is admitted.
+    pub fn admits(&self, presented_token: &str) -> bool {
+        const LABEL: &[u8] = b"instep page";
+        self.key.as_ref().is_none_or(|key| {
+            hmac::verify(key, LABEL, hmac::sign(&key_of(presented_token.trim()), LABEL).as_ref()).is_ok()
+        })
+    }
+
+    /// Whether this address may be served, dialled or listened on.
+    pub fn allows(&self, addr: SocketAddr) -> bool {
+        self.has_token() || addr.ip().to_canonical().is_loopback()
+    }
+
+    pub(crate) fn key(&self) -> Option<&hmac::Key> {
+        self.key.as_ref()
+    }
+
+    pub(crate) fn tls(&self) -> Option<&Tls> {
+        self.tls.as_ref()
+    }
+}
+
+/// Hashed first, because HMAC pads a short key with zeros and would take "a" and "a\0" for the same.
+fn key_of(token: &str) -> hmac::Key {
+    hmac::Key::new(hmac::HMAC_SHA256, ring::digest::digest(&ring::digest::SHA256, token.as_bytes()).as_ref())
+}
+
+impl fmt::Debug for Security {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Security").field("token", &self.has_token()).field("tls", &self.tls.is_some()).finish()
+    }
+}

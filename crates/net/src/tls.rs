@@ -1,0 +1,110 @@
+//! TLS 1.3 with a certificate made at start-up and trusted by nobody.
+//!
+//! TLS only encrypts here. The token proves who is at the other end, over a value that TLS derives for this one
+//! session. Someone in the middle has two sessions with two values, so a proof from one is worthless in the other.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, DigitallySignedStruct, ServerConfig, SignatureScheme};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::Error;
+
+const NAME: &str = "instep";
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-instep-token";
+
+/// A value that both ends of one TLS session have, and no other session.
+pub(crate) type Binding = [u8; 32];
+
+#[derive(Clone)]
+pub(crate) struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new() -> Result<Self, Error> {
+        // Deprecated only for having no post-quantum key exchange, which we do without: see journal/handshake.md.
+        #[allow(deprecated)]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let identity = rcgen::generate_simple_self_signed([NAME.to_owned()]).map_err(failed)?;
+        let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(vec![identity.cert.into()], key))
+            .map_err(failed)?;
+        server.send_tls13_tickets = 0;
+
+        let verifier = Arc::new(AnyCertificate(provider.signature_verification_algorithms));
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .map_err(failed)?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
+            .with_no_client_auth();
+        client.resumption = Resumption::disabled();
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+
+    pub async fn connect(&self, tcp: TcpStream) -> Result<(TlsStream<TcpStream>, Binding), Error> {
+        let stream = self.connector.connect(ServerName::try_from(NAME).map_err(failed)?, tcp).await?;
+        let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(failed)?;
+        Ok((stream.into(), binding))
+    }
+
+    pub async fn accept(&self, tcp: TcpStream) -> Result<(TlsStream<TcpStream>, Binding), Error> {
+        let stream = self.acceptor.accept(tcp).await?;
+        let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(failed)?;
+        Ok((stream.into(), binding))
+    }
+}
+
+fn failed(error: impl Display) -> Error {
+    Error::Tls(error.to_string())
+}
+
+/// Takes any certificate whose key the other end holds.
+#[derive(Debug)]
+struct AnyCertificate(WebPkiSupportedAlgorithms);
+
+impl ServerCertVerifier for AnyCertificate {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, certificate, signature, &self.0)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls13_signature(message, certificate, signature, &self.0)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_schemes()
+    }
+}

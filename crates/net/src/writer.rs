@@ -1,0 +1,95 @@
+//! The sending half of a connection, and the frames that it sends.
+
+use std::io::{self, IoSlice};
+
+use bytes::Bytes;
+use instep_protocol::frame::{HEADER_BYTES, Header};
+use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+
+use crate::{Error, Queue};
+
+/// A frame is two slices, and Linux takes 1,024 in one write.
+const BATCH_FRAMES: usize = 512;
+/// A batch is freed only when all of it is written, so it is kept to about a socket's buffer.
+const BATCH_BYTES: usize = 4 << 20;
+
+/// A message, encoded and checksummed once. Clones share its bytes.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// The header and the head.
+    prefix: Bytes,
+    payload: Bytes,
+    header: Header,
+}
+
+impl Frame {
+    pub fn new(head: &impl Serialize, payload: Bytes) -> Self {
+        let head = instep_protocol::encode(head);
+        let header = Header::of(&head, &payload);
+        let mut prefix = Vec::with_capacity(HEADER_BYTES + head.len());
+        prefix.extend_from_slice(&header.to_bytes());
+        prefix.extend_from_slice(&head);
+        Self { prefix: prefix.into(), payload, header }
+    }
+
+    /// A frame with no payload.
+    pub fn of(head: &impl Serialize) -> Self {
+        Self::new(head, Bytes::new())
+    }
+
+    /// Its size on the wire.
+    pub fn bytes(&self) -> usize {
+        self.prefix.len() + self.payload.len()
+    }
+}
+
+/// Writes frames.
+pub struct Writer {
+    stream: Box<dyn AsyncWrite + Send + Unpin>,
+}
+
+impl Writer {
+    pub(crate) fn new(stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream) }
+    }
+
+    /// Writes and flushes one frame. If this is cancelled, part of it may have gone: drop the connection.
+    pub async fn send(&mut self, frame: Frame) -> Result<(), Error> {
+        self.write(&[frame]).await
+    }
+
+    /// Writes whatever is pushed, many frames to a system call, until the last outbox is dropped or a write fails.
+    pub async fn drain(mut self, mut queue: Queue) -> Result<(), Error> {
+        let mut batch = Vec::new();
+        while let Some(first) = queue.next().await {
+            let mut bytes = first.bytes();
+            batch.push(first);
+            while batch.len() < BATCH_FRAMES
+                && bytes < BATCH_BYTES
+                && let Some(frame) = queue.next_now()
+            {
+                bytes += frame.bytes();
+                batch.push(frame);
+            }
+            self.write(&batch).await?;
+            batch.clear();
+            queue.written(bytes);
+        }
+        Ok(self.stream.shutdown().await?)
+    }
+
+    async fn write(&mut self, frames: &[Frame]) -> Result<(), Error> {
+        frames.iter().try_for_each(|frame| frame.header.check_lengths())?;
+        let parts = frames.iter().flat_map(|frame| [&frame.prefix, &frame.payload]);
+        let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut rest = slices.as_mut_slice();
+        while !rest.is_empty() {
+            match self.stream.write_vectored(rest).await? {
+                0 => return Err(io::Error::from(io::ErrorKind::WriteZero).into()),
+                written => IoSlice::advance_slices(&mut rest, written),
+            }
+        }
+        Ok(self.stream.flush().await?)
+    }
+}
