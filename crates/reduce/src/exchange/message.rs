@@ -1,0 +1,103 @@
+//! What an exchange says to other hosts, and what it asks of the shell around it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use instep_protocol::AttemptId;
+use serde::{Deserialize, Serialize};
+
+use crate::Layout;
+use crate::sum::{Totals, merge};
+
+/// What a chunk is. Which bytes it covers follows from who sends it to whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkHead {
+    pub attempt: AttemptId,
+    pub round: u32,
+    pub shard: u32,
+    /// 0 within a group, or among all if there are no groups; 1 across groups.
+    pub level: u8,
+    pub kind: ChunkKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChunkKind {
+    /// The sender's partial of the part that the receiver owns.
+    Partial,
+    /// The result for the part that the sender owns.
+    Result,
+}
+
+/// Why a chunk was refused. It has changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadChunk {
+    #[error("a chunk belongs to another attempt")]
+    OtherAttempt,
+    #[error("a chunk came twice")]
+    Duplicate,
+    #[error("a chunk is of a shard that its round doesn't have")]
+    NoSuchShard,
+    #[error("a chunk came from a host that has no such chunk to send here")]
+    WrongSender,
+    #[error("a chunk has {got} bytes instead of {expected}")]
+    WrongLength { expected: usize, got: usize },
+    #[error("a chunk came sooner than its sender could have made it")]
+    TooEarly,
+}
+
+/// Something for the shell to do. Actions may be carried out in any order, and at the same time.
+#[derive(Debug)]
+pub enum Action {
+    /// Call [`sum_local`](crate::sum_local) on `range`, and give the partial to `handle_local`.
+    SumLocal { round: u32, shard: u32, range: Range<u64> },
+    /// Run the task, and give what it returns to `handle_done`.
+    Compute(Task),
+    /// Have each of these hosts call `handle_chunk`.
+    Send { to: Vec<usize>, head: ChunkHead, payload: Bytes },
+    /// A shard's result is `parts` end to end. Shards finish in order.
+    Finished { round: u32, shard: u32, parts: Vec<Bytes> },
+}
+
+/// Work on bytes, which may be too slow for the thread that runs the exchange.
+#[derive(Debug)]
+pub struct Task {
+    /// The chunk that the output is: a partial to share out at that level, or a result to send round at it.
+    pub(super) makes: ChunkHead,
+    pub(super) inputs: Vec<Bytes>,
+    pub(super) work: Work,
+}
+
+#[derive(Debug)]
+pub(super) enum Work {
+    Merge { layout: Arc<Layout>, range: Range<u64>, totals: Option<Totals> },
+    Concatenate,
+}
+
+impl Task {
+    /// How much it reads, by which the shell can judge whether it is worth another thread.
+    pub fn bytes(&self) -> u64 {
+        self.inputs.iter().map(|input| input.len() as u64).sum()
+    }
+
+    pub fn run(self) -> Done {
+        let output = match self.work {
+            Work::Merge { layout, range, totals } => merge(&layout, range, &self.inputs, totals),
+            Work::Concatenate => self.inputs.concat().into(),
+        };
+        Done { made: self.makes, output }
+    }
+}
+
+/// The outcome of a [`Task`].
+#[derive(Debug)]
+pub struct Done {
+    pub(super) made: ChunkHead,
+    pub(super) output: Bytes,
+}
+
+impl Done {
+    pub fn attempt(&self) -> AttemptId {
+        self.made.attempt
+    }
+}

@@ -1,0 +1,192 @@
+//! One host's side of the all-reduce of every shard in one attempt, as a pure state machine.
+//!
+//! This file decides which shards are under way. [`plan`] says who owns what, and [`shard`] moves one shard's bytes.
+
+mod message;
+mod plan;
+mod shard;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use self::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task};
+use self::plan::Circle;
+pub use self::plan::{Team, Tuning};
+use self::shard::{Actions, Shard};
+use crate::Layout;
+
+/// A round, and a shard of it. Shards start and finish in this order.
+type Place = (u32, u32);
+
+struct Round {
+    layout: Arc<Layout>,
+    /// The turn of its first shard: see [`Circle::cut`].
+    turn: u64,
+}
+
+/// Events go in by `handle_*`. After each, call [`poll`](Self::poll) until it gives `None`.
+pub struct Exchange {
+    team: Team,
+    circles: Arc<[Circle]>,
+    rounds: Vec<Round>,
+    /// The first shard that has not been started.
+    next: Place,
+    /// Started and unfinished, oldest first.
+    started: VecDeque<Place>,
+    /// Those started, and those that a faster host has sent a partial of.
+    shards: BTreeMap<Place, Shard>,
+    /// Partials of rounds that this host has not yet heard of, with their senders.
+    early: BTreeMap<(ChunkHead, usize), Bytes>,
+    refused: VecDeque<(usize, BadChunk)>,
+    actions: Actions,
+}
+
+impl Exchange {
+    pub fn new(team: Team) -> Self {
+        assert!(team.me < team.hosts && team.tuning.window > 0, "{team:?} can't exchange anything");
+        Self {
+            circles: Circle::all_of(&team).into(),
+            team,
+            rounds: Vec::new(),
+            next: (0, 0),
+            started: VecDeque::new(),
+            shards: BTreeMap::new(),
+            early: BTreeMap::new(),
+            refused: VecDeque::new(),
+            actions: Actions::new(),
+        }
+    }
+
+    /// A round was announced. Rounds must be given in order, from 0.
+    pub fn handle_round(&mut self, round: u32, layout: Arc<Layout>) {
+        assert_eq!(round as usize, self.rounds.len(), "rounds come in order");
+        let after = |last: &Round| last.turn.wrapping_add(last.layout.shards().into());
+        self.rounds.push(Round { layout, turn: self.rounds.last().map_or(self.team.attempt.index, after) });
+        while let Some(entry) = self.early.first_entry().filter(|entry| entry.key().0.round == round) {
+            let ((head, from), payload) = entry.remove_entry();
+            if let Err(why) = self.deliver(from, head, payload) {
+                self.refused.push_back((from, why));
+            }
+        }
+        self.advance();
+    }
+
+    /// The answer to this exchange's own [`Action::SumLocal`]. The caller must drop answers to an earlier attempt's.
+    pub fn handle_local(&mut self, round: u32, shard: u32, partial: Bytes) {
+        let state = self.shards.get_mut(&(round, shard)).filter(|_| (round, shard) < self.next);
+        state.expect("a partial that was asked for").share_out(0, partial, &mut self.actions);
+    }
+
+    /// A chunk came from another host.
+    pub fn handle_chunk(&mut self, from: usize, head: ChunkHead, payload: Bytes) -> Result<(), BadChunk> {
+        if head.attempt != self.team.attempt {
+            return Err(BadChunk::OtherAttempt);
+        }
+        if head.round as usize >= self.rounds.len() {
+            return self.keep(from, head, payload);
+        }
+        self.deliver(from, head, payload)?;
+        self.advance();
+        Ok(())
+    }
+
+    /// The answer to an [`Action::Compute`]. One that another attempt asked for is ignored.
+    pub fn handle_done(&mut self, done: Done) {
+        if done.attempt() == self.team.attempt
+            && let Some(shard) = self.shards.get_mut(&(done.made.round, done.made.shard))
+        {
+            shard.handle_done(done, &mut self.actions);
+            self.advance();
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// A chunk that came before its round and proved bad once the round was known, with its sender, who stays awaited.
+    pub fn poll_refused(&mut self) -> Option<(usize, BadChunk)> {
+        self.refused.pop_front()
+    }
+
+    /// The hosts that owe a chunk of a started shard, in order. They may themselves be waiting for someone else.
+    pub fn awaited(&self) -> Vec<usize> {
+        let started = self.shards.range(..self.next);
+        started.flat_map(|(_, shard)| shard.awaited()).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The hosts that this one may ever send to, in order. They are also those that may send to it.
+    pub fn peers(&self) -> Vec<usize> {
+        let mut peers: Vec<_> = self.circles.iter().flat_map(Circle::others).collect();
+        peers.sort_unstable();
+        peers
+    }
+
+    /// Holds a chunk until its round is known, after the checks that can be made without it.
+    fn keep(&mut self, from: usize, head: ChunkHead, payload: Bytes) -> Result<(), BadChunk> {
+        let circle = self.circles.get(usize::from(head.level));
+        if from == self.team.me || circle.is_none_or(|circle| circle.hosts.binary_search(&from).is_err()) {
+            return Err(BadChunk::WrongSender);
+        }
+        if self.early.contains_key(&(head, from)) {
+            return Err(BadChunk::Duplicate);
+        }
+        // Nobody finishes a shard without this host, so nobody is more than a window ahead, or has a result.
+        let room = self.team.hosts.saturating_mul(self.team.tuning.window);
+        if head.kind == ChunkKind::Result || self.early.len() >= room {
+            return Err(BadChunk::TooEarly);
+        }
+        self.early.insert((head, from), payload);
+        Ok(())
+    }
+
+    fn deliver(&mut self, from: usize, head: ChunkHead, payload: Bytes) -> Result<(), BadChunk> {
+        let place = (head.round, head.shard);
+        if head.shard >= self.rounds[head.round as usize].layout.shards() {
+            return Err(BadChunk::NoSuchShard);
+        }
+        if place < *self.started.front().unwrap_or(&self.next) {
+            return Err(BadChunk::Duplicate);
+        }
+        let (shard, actions) = self.open(place);
+        shard.handle_chunk(from, head, payload, actions)
+    }
+
+    /// The state of an unfinished shard of a known round.
+    fn open(&mut self, place: Place) -> (&mut Shard, &mut Actions) {
+        let shard = self.shards.entry(place).or_insert_with(|| {
+            let Round { layout, turn } = &self.rounds[place.0 as usize];
+            Shard::new(&self.team, self.circles.clone(), layout.clone(), place, turn.wrapping_add(place.1.into()))
+        });
+        (shard, &mut self.actions)
+    }
+
+    /// Finishes what can be finished, and starts what the window then has room for.
+    fn advance(&mut self) {
+        while self.finish_oldest() || self.start_next() {}
+    }
+
+    fn finish_oldest(&mut self) -> bool {
+        let Some(&(round, shard)) = self.started.front() else { return false };
+        let Some(parts) = self.shards.get_mut(&(round, shard)).and_then(Shard::take_result) else { return false };
+        self.started.pop_front();
+        self.shards.remove(&(round, shard));
+        self.actions.push_back(Action::Finished { round, shard, parts });
+        true
+    }
+
+    fn start_next(&mut self) -> bool {
+        let place @ (round, shard) = self.next;
+        let Some(Round { layout, .. }) = self.rounds.get(round as usize) else { return false };
+        if self.started.len() >= self.team.tuning.window {
+            return false;
+        }
+        self.next = if shard + 1 < layout.shards() { (round, shard + 1) } else { (round + 1, 0) };
+        self.started.push_back(place);
+        let (shard, actions) = self.open(place);
+        shard.start(actions);
+        true
+    }
+}

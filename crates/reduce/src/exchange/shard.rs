@@ -1,0 +1,217 @@
+//! One shard's way through the levels: partials go up to their owners, and results come back down.
+//!
+//! At each level a host shares its partial out among the owners, and an owner sums what it gets. At the top level that
+//! sum is finished. Below it, the sum is the owner's partial for the next level, whose result it then passes on.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task, Work};
+use super::plan::{Circle, Cut, Team};
+use crate::Layout;
+use crate::sum::Totals;
+
+pub(super) type Actions = VecDeque<Action>;
+
+pub(super) struct Shard {
+    /// The head of this shard's first chunks, from which the others are made.
+    head: ChunkHead,
+    layout: Arc<Layout>,
+    totals: Totals,
+    circles: Arc<[Circle]>,
+    /// One for each circle, up to the first in which this host owns nothing. An empty shard has none.
+    levels: Vec<Level>,
+    result: Option<Vec<Bytes>>,
+}
+
+struct Level {
+    cut: Cut,
+    /// The part that this host owns.
+    mine: Option<usize>,
+    /// Whether this host has shared its partial out. No result can exist before that.
+    shared: bool,
+    /// Of this host's part, by seat.
+    partials: Slots,
+    /// By part.
+    results: Slots,
+}
+
+impl Shard {
+    pub fn new(
+        team: &Team,
+        circles: Arc<[Circle]>,
+        layout: Arc<Layout>,
+        (round, shard): (u32, u32),
+        turn: u64,
+    ) -> Self {
+        let mut levels = Vec::new();
+        let mut next = Some(layout.shard(shard)).filter(|range| !range.is_empty());
+        for circle in circles.iter() {
+            let Some(range) = next else { break };
+            let cut = circle.cut(range, team.tuning.min_chunk, turn);
+            let mine = cut.owned_by(circle.my_seat);
+            next = mine.map(|part| cut.part(part));
+            let partials = Slots::new(mine.map_or(0, |_| circle.hosts.len()));
+            levels.push(Level { mine, shared: false, partials, results: Slots::new(cut.parts), cut });
+        }
+        Self {
+            head: ChunkHead { attempt: team.attempt, round, shard, level: 0, kind: ChunkKind::Partial },
+            totals: Totals { members: team.members, weight: team.total_weight },
+            result: levels.is_empty().then(Vec::new),
+            layout,
+            circles,
+            levels,
+        }
+    }
+
+    pub fn start(&self, actions: &mut Actions) {
+        if let Some(level) = self.levels.first() {
+            let ChunkHead { round, shard, .. } = self.head;
+            actions.push_back(Action::SumLocal { round, shard, range: level.cut.range.clone() });
+        }
+    }
+
+    pub fn take_result(&mut self) -> Option<Vec<Bytes>> {
+        self.result.take()
+    }
+
+    /// Cuts this host's partial for `level`, and sends each part to its owner.
+    pub fn share_out(&mut self, level: usize, partial: Bytes, actions: &mut Actions) {
+        let (head, circle) = (self.head(level, ChunkKind::Partial), &self.circles[level]);
+        let Level { cut, mine, shared, .. } = &mut self.levels[level];
+        assert!(!*shared && partial.len() == self.layout.partial_bytes(&cut.range), "not the partial asked for");
+        *shared = true;
+        let slice = |part: usize| {
+            let Range { start, end } = cut.part(part);
+            let offset = |at| self.layout.partial_bytes(&(cut.range.start..at));
+            partial.slice(offset(start)..offset(end))
+        };
+        // Each host starts at another part, so that no owner is everybody's first.
+        let parts = (0..cut.parts).map(|nth| (circle.my_seat + nth) % cut.parts);
+        for part in parts.filter(|&part| Some(part) != *mine) {
+            actions.push_back(Action::Send { to: vec![circle.hosts[cut.owner(part)]], head, payload: slice(part) });
+        }
+        if let Some(own) = mine.map(slice) {
+            self.add_partial(level, circle.my_seat, own, actions);
+        }
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        from: usize,
+        head: ChunkHead,
+        payload: Bytes,
+        actions: &mut Actions,
+    ) -> Result<(), BadChunk> {
+        let index = usize::from(head.level);
+        let level = self.levels.get(index).ok_or(BadChunk::WrongSender)?;
+        let circle = &self.circles[index];
+        let seat = circle.hosts.binary_search(&from).ok().filter(|&seat| seat != circle.my_seat);
+        let seat = seat.ok_or(BadChunk::WrongSender)?;
+        match head.kind {
+            ChunkKind::Partial => {
+                let range = level.cut.part(level.mine.ok_or(BadChunk::WrongSender)?);
+                level.partials.check(seat, self.layout.partial_bytes(&range), &payload)?;
+                self.add_partial(index, seat, payload, actions);
+            }
+            ChunkKind::Result if !level.shared => return Err(BadChunk::TooEarly),
+            ChunkKind::Result => {
+                let part = level.cut.owned_by(seat).ok_or(BadChunk::WrongSender)?;
+                let range = level.cut.part(part);
+                level.results.check(part, (range.end - range.start) as usize, &payload)?;
+                self.add_result(index, part, payload, actions);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_done(&mut self, Done { made, output }: Done, actions: &mut Actions) {
+        match made.kind {
+            ChunkKind::Partial => self.share_out(made.level.into(), output, actions),
+            ChunkKind::Result => self.send_round(made.level.into(), output, actions),
+        }
+    }
+
+    /// The hosts that owe a chunk, perhaps more than once. An owner owes no result until it has been sent our partial.
+    pub fn awaited(&self) -> impl Iterator<Item = usize> {
+        self.levels.iter().zip(self.circles.iter()).flat_map(|(level, circle)| {
+            let owners = level.results.missing().filter(|_| level.shared).map(|part| level.cut.owner(part));
+            let seats = level.partials.missing().chain(owners);
+            seats.filter(|&seat| seat != circle.my_seat).map(|seat| circle.hosts[seat])
+        })
+    }
+
+    fn add_partial(&mut self, level: usize, seat: usize, partial: Bytes, actions: &mut Actions) {
+        let Level { cut, mine, partials, .. } = &mut self.levels[level];
+        let (Some(inputs), Some(part)) = (partials.fill(seat, partial), *mine) else { return };
+        let range = cut.part(part);
+        let (makes, totals) = if level + 1 == self.circles.len() {
+            (self.head(level, ChunkKind::Result), Some(self.totals))
+        } else {
+            (self.head(level + 1, ChunkKind::Partial), None)
+        };
+        let work = Work::Merge { layout: self.layout.clone(), range, totals };
+        actions.push_back(Action::Compute(Task { makes, inputs, work }));
+    }
+
+    /// Sends the result for this host's part to the rest of the circle.
+    fn send_round(&mut self, level: usize, result: Bytes, actions: &mut Actions) {
+        let Some(part) = self.levels[level].mine else { return };
+        let to: Vec<_> = self.circles[level].others().collect();
+        if !to.is_empty() {
+            actions.push_back(Action::Send { to, head: self.head(level, ChunkKind::Result), payload: result.clone() });
+        }
+        self.add_result(level, part, result, actions);
+    }
+
+    fn add_result(&mut self, level: usize, part: usize, result: Bytes, actions: &mut Actions) {
+        let Some(mut inputs) = self.levels[level].results.fill(part, result) else { return };
+        match level.checked_sub(1) {
+            None => self.result = Some(inputs),
+            Some(below) if inputs.len() == 1 => self.send_round(below, inputs.remove(0), actions),
+            // One small copy saves a message for each part and each host of the group.
+            Some(below) => {
+                let makes = self.head(below, ChunkKind::Result);
+                actions.push_back(Action::Compute(Task { makes, inputs, work: Work::Concatenate }));
+            }
+        }
+    }
+
+    fn head(&self, level: usize, kind: ChunkKind) -> ChunkHead {
+        ChunkHead { level: level as u8, kind, ..self.head }
+    }
+}
+
+/// Chunks that arrive in any order and are used in a fixed one.
+struct Slots {
+    chunks: Vec<Option<Bytes>>,
+    missing: usize,
+}
+
+impl Slots {
+    fn new(count: usize) -> Self {
+        Self { chunks: vec![None; count], missing: count }
+    }
+
+    fn check(&self, slot: usize, expected: usize, chunk: &Bytes) -> Result<(), BadChunk> {
+        match self.chunks[slot] {
+            Some(_) => Err(BadChunk::Duplicate),
+            None if chunk.len() != expected => Err(BadChunk::WrongLength { expected, got: chunk.len() }),
+            None => Ok(()),
+        }
+    }
+
+    /// Hands all the chunks over when the last comes. The slots stay filled, so that a duplicate is still noticed.
+    fn fill(&mut self, slot: usize, chunk: Bytes) -> Option<Vec<Bytes>> {
+        self.chunks[slot] = Some(chunk);
+        self.missing -= 1;
+        (self.missing == 0).then(|| self.chunks.iter_mut().flatten().map(std::mem::take).collect())
+    }
+
+    fn missing(&self) -> impl Iterator<Item = usize> {
+        (0..self.chunks.len()).filter(|&slot| self.chunks[slot].is_none())
+    }
+}

@@ -1,0 +1,182 @@
+//! The hot loop, written once for every type and operation. The arithmetic itself is in [`rules`].
+//!
+//! Each element is a left fold over the sources, so vector width and block size can't change a bit of it.
+
+mod float;
+mod rules;
+
+use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
+use instep_protocol::tensor::{DType, Op, Signature};
+use multiversion::multiversion;
+
+use self::float::{Bf16, F16};
+use self::rules::{BitOr, FloatExtreme, FloatSum, IntExtreme, IntMean, IntSum, Rule};
+
+/// The running sums stay in the first-level cache while every source streams past them.
+const BLOCK_BYTES: usize = 16 << 10;
+/// Sources read side by side in one pass over a block.
+const SOURCES_A_PASS: usize = 4;
+
+/// Room for one block of running sums, shared by all the tensors of a call.
+#[repr(align(64))]
+pub(crate) struct Block([u8; BLOCK_BYTES]);
+
+impl Block {
+    pub fn new() -> Self {
+        Self([0; BLOCK_BYTES])
+    }
+}
+
+/// One term of a sum.
+pub(crate) struct Source<'a> {
+    pub bytes: &'a [u8],
+    pub weight: u64,
+}
+
+/// A [`Rule`] applied to runs of bytes. Each method folds `sources` of `len` bytes each, and appends to `out`.
+pub(crate) trait Kernel {
+    /// Bytes of a partial for each byte of a tensor.
+    fn widening(&self) -> usize;
+    /// From tensors to a partial.
+    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>);
+    /// From partials to a partial, or to the result if there is a `divisor`.
+    fn merge(&self, sources: &[Source], len: usize, divisor: Option<u64>, block: &mut Block, out: &mut Vec<u8>);
+}
+
+/// The kernel for a tensor's type and operation.
+pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
+    macro_rules! float {
+        ($float:ty) => {
+            match signature.op {
+                Op::Sum | Op::Mean => &FloatSum::<$float, false>::RULE,
+                Op::SampleMean => &FloatSum::<$float, true>::RULE,
+                Op::Min => &FloatExtreme::<$float, false>::RULE,
+                Op::Max => &FloatExtreme::<$float, true>::RULE,
+                Op::Broadcast(_) | Op::Gather => &BitOr,
+            }
+        };
+    }
+    macro_rules! int {
+        ($int:ty, $sum:ty) => {
+            match signature.op {
+                Op::Sum => &IntSum::<$int>::RULE,
+                Op::Mean => &IntMean::<$int, $sum>::RULE,
+                Op::SampleMean => &IntMean::<$int, i128>::RULE,
+                Op::Min => &IntExtreme::<$int, false>::RULE,
+                Op::Max => &IntExtreme::<$int, true>::RULE,
+                Op::Broadcast(_) | Op::Gather => &BitOr,
+            }
+        };
+    }
+    match signature.dtype {
+        DType::F16 => float!(F16),
+        DType::Bf16 => float!(Bf16),
+        DType::F32 => float!(f32),
+        DType::F64 => float!(f64),
+        DType::I32 => int!(i32, i64),
+        DType::I64 => int!(i64, i128),
+    }
+}
+
+impl<R: Rule> Kernel for R {
+    fn widening(&self) -> usize {
+        size_of::<R::Wide>() / size_of::<R::Narrow>()
+    }
+
+    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>) {
+        fold::<R, Tensors>(sources, len, None, block, out);
+    }
+
+    fn merge(&self, sources: &[Source], len: usize, divisor: Option<u64>, block: &mut Block, out: &mut Vec<u8>) {
+        fold::<R, Partials>(sources, len, divisor, block, out);
+    }
+}
+
+/// What the sources of a fold hold.
+trait Input<R: Rule> {
+    type Element: Pod;
+    fn term(element: Self::Element, weight: u64) -> R::Wide;
+}
+
+struct Tensors;
+
+impl<R: Rule> Input<R> for Tensors {
+    type Element = R::Narrow;
+
+    #[inline(always)]
+    fn term(element: R::Narrow, weight: u64) -> R::Wide {
+        R::widen(element, weight)
+    }
+}
+
+struct Partials;
+
+impl<R: Rule> Input<R> for Partials {
+    type Element = R::Wide;
+
+    #[inline(always)]
+    fn term(element: R::Wide, _: u64) -> R::Wide {
+        element
+    }
+}
+
+/// Bytes from a socket or from a worker may start anywhere.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Unaligned<T>(T);
+
+/// Everything that this calls is inlined, so that it is all compiled anew for each target.
+#[multiversion(targets("x86_64+avx2"))]
+fn fold<R: Rule, I: Input<R>>(
+    sources: &[Source],
+    len: usize,
+    divisor: Option<u64>,
+    block: &mut Block,
+    out: &mut Vec<u8>,
+) {
+    let block: &mut [R::Wide] = cast_slice_mut(&mut block.0);
+    let (elements, step) = (len / size_of::<I::Element>(), block.len());
+    let (passes, rest) = sources.as_chunks::<SOURCES_A_PASS>();
+    for at in (0..elements).step_by(step) {
+        let sums = &mut block[..step.min(elements - at)];
+        sums.fill(R::identity());
+        for sources in passes {
+            pass::<R, I, SOURCES_A_PASS>(sums, sources, at);
+        }
+        for source in rest {
+            pass::<R, I, 1>(sums, std::array::from_ref(source), at);
+        }
+        match divisor {
+            None => out.extend_from_slice(cast_slice(sums)),
+            Some(divisor) => finish::<R>(sums, divisor, out),
+        }
+    }
+}
+
+#[inline(always)]
+fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[Source; N], at: usize) {
+    let mut columns: [(&[Unaligned<I::Element>], u64); N] = [(&[], 0); N];
+    for (column, source) in columns.iter_mut().zip(sources) {
+        *column = (&cast_slice(source.bytes)[at..][..sums.len()], source.weight);
+    }
+    // With one index for all, the bounds checks go and the loop vectorises.
+    for i in 0..sums.len() {
+        let mut sum = sums[i];
+        for &(elements, weight) in &columns {
+            sum = R::combine(sum, I::term(elements[i].0, weight));
+        }
+        sums[i] = sum;
+    }
+}
+
+/// A divisor of 0 is a mean of nothing, which is left as zeros.
+#[inline(always)]
+fn finish<R: Rule>(sums: &[R::Wide], divisor: u64, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.resize(start + sums.len() * size_of::<R::Narrow>(), 0);
+    if divisor != 0 {
+        for (result, &sum) in cast_slice_mut(&mut out[start..]).iter_mut().zip(sums) {
+            *result = Unaligned(R::finish(sum, divisor));
+        }
+    }
+}

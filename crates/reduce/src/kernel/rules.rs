@@ -1,0 +1,235 @@
+//! What each operation does to one element.
+
+use std::marker::PhantomData;
+
+use bytemuck::Pod;
+use num_traits::{AsPrimitive, Bounded, Euclid, Float as _, PrimInt, WrappingAdd, WrappingMul, Zero};
+
+use super::float::Float;
+
+/// One operation on one type. Partials of all-zero bits must combine and finish to all-zero bits: they are the padding.
+pub(super) trait Rule {
+    /// An element of a tensor.
+    type Narrow: Pod;
+    /// An element of a partial.
+    type Wide: Pod;
+
+    /// Combined with anything, it gives that thing exactly. It is the partial of a host with nothing to add.
+    fn identity() -> Self::Wide;
+    fn widen(element: Self::Narrow, weight: u64) -> Self::Wide;
+    fn combine(left: Self::Wide, right: Self::Wide) -> Self::Wide;
+    /// `divisor` is never 0, and is 1 for anything but a mean.
+    fn finish(sum: Self::Wide, divisor: u64) -> Self::Narrow;
+}
+
+/// Sums and both means of floats. A product is rounded before it is added: not every CPU can fuse the two.
+pub(super) struct FloatSum<F, const WEIGHTED: bool>(PhantomData<F>);
+
+impl<F, const WEIGHTED: bool> FloatSum<F, WEIGHTED> {
+    pub const RULE: Self = Self(PhantomData);
+}
+
+impl<F: Float, const WEIGHTED: bool> Rule for FloatSum<F, WEIGHTED>
+where
+    u64: AsPrimitive<F::Wide>,
+{
+    type Narrow = F::Bits;
+    type Wide = F::Wide;
+
+    /// Not +0, which would turn a sum of -0s into +0.
+    #[inline(always)]
+    fn identity() -> F::Wide {
+        F::Wide::neg_zero()
+    }
+
+    #[inline(always)]
+    fn widen(element: F::Bits, weight: u64) -> F::Wide {
+        if WEIGHTED { F::widen(element) * weight.as_() } else { F::widen(element) }
+    }
+
+    #[inline(always)]
+    fn combine(left: F::Wide, right: F::Wide) -> F::Wide {
+        left + right
+    }
+
+    /// Which NaN an addition yields is up to the CPU and the compiler, so all become one.
+    #[inline(always)]
+    fn finish(sum: F::Wide, divisor: u64) -> F::Bits {
+        let result = sum / divisor.as_();
+        if result.is_nan() { F::NAN } else { F::round(result) }
+    }
+}
+
+/// The least or greatest float. A partial is an integer that sorts as the float does, with -0 below +0, and with
+/// every NaN at the end that wins.
+pub(super) struct FloatExtreme<F, const MAX: bool>(PhantomData<F>);
+
+impl<F: Float, const MAX: bool> FloatExtreme<F, MAX> {
+    pub const RULE: Self = Self(PhantomData);
+
+    /// Turns sign and magnitude into two's complement order, and back.
+    #[inline(always)]
+    fn reorder(bits: F::Bits) -> F::Bits {
+        if bits < F::Bits::zero() { bits ^ F::Bits::max_value() } else { bits }
+    }
+
+    #[inline(always)]
+    fn is_nan(bits: F::Bits) -> bool {
+        bits & F::Bits::max_value() > F::INFINITY
+    }
+}
+
+impl<F: Float, const MAX: bool> Rule for FloatExtreme<F, MAX> {
+    type Narrow = F::Bits;
+    type Wide = F::Bits;
+
+    #[inline(always)]
+    fn identity() -> F::Bits {
+        IntExtreme::<F::Bits, MAX>::identity()
+    }
+
+    #[inline(always)]
+    fn widen(element: F::Bits, _: u64) -> F::Bits {
+        if Self::is_nan(element) { !Self::identity() } else { Self::reorder(element) }
+    }
+
+    #[inline(always)]
+    fn combine(left: F::Bits, right: F::Bits) -> F::Bits {
+        IntExtreme::<F::Bits, MAX>::combine(left, right)
+    }
+
+    #[inline(always)]
+    fn finish(extreme: F::Bits, _: u64) -> F::Bits {
+        let bits = Self::reorder(extreme);
+        if Self::is_nan(bits) { F::NAN } else { bits }
+    }
+}
+
+/// The sum of integers, which wraps.
+pub(super) struct IntSum<I>(PhantomData<I>);
+
+impl<I> IntSum<I> {
+    pub const RULE: Self = Self(PhantomData);
+}
+
+impl<I: Pod + PrimInt + WrappingAdd> Rule for IntSum<I> {
+    type Narrow = I;
+    type Wide = I;
+
+    #[inline(always)]
+    fn identity() -> I {
+        I::zero()
+    }
+
+    #[inline(always)]
+    fn widen(element: I, _: u64) -> I {
+        element
+    }
+
+    #[inline(always)]
+    fn combine(left: I, right: I) -> I {
+        left.wrapping_add(&right)
+    }
+
+    #[inline(always)]
+    fn finish(sum: I, _: u64) -> I {
+        sum
+    }
+}
+
+/// Both means of integers, rounded down. `W` holds any honest sum; it wraps only so that a bad partial can't panic.
+pub(super) struct IntMean<I, W>(PhantomData<(I, W)>);
+
+impl<I, W> IntMean<I, W> {
+    pub const RULE: Self = Self(PhantomData);
+}
+
+impl<I, W> Rule for IntMean<I, W>
+where
+    I: Pod + AsPrimitive<W>,
+    W: Pod + PrimInt + WrappingAdd + WrappingMul + Euclid + AsPrimitive<I>,
+    u64: AsPrimitive<W>,
+{
+    type Narrow = I;
+    type Wide = W;
+
+    #[inline(always)]
+    fn identity() -> W {
+        W::zero()
+    }
+
+    #[inline(always)]
+    fn widen(element: I, weight: u64) -> W {
+        element.as_().wrapping_mul(&weight.as_())
+    }
+
+    #[inline(always)]
+    fn combine(left: W, right: W) -> W {
+        left.wrapping_add(&right)
+    }
+
+    #[inline(always)]
+    fn finish(sum: W, divisor: u64) -> I {
+        sum.div_euclid(&divisor.as_()).as_()
+    }
+}
+
+/// The least or greatest integer.
+pub(super) struct IntExtreme<I, const MAX: bool>(PhantomData<I>);
+
+impl<I, const MAX: bool> IntExtreme<I, MAX> {
+    pub const RULE: Self = Self(PhantomData);
+}
+
+impl<I: Pod + PrimInt, const MAX: bool> Rule for IntExtreme<I, MAX> {
+    type Narrow = I;
+    type Wide = I;
+
+    #[inline(always)]
+    fn identity() -> I {
+        if MAX { I::min_value() } else { I::max_value() }
+    }
+
+    #[inline(always)]
+    fn widen(element: I, _: u64) -> I {
+        element
+    }
+
+    #[inline(always)]
+    fn combine(left: I, right: I) -> I {
+        if MAX { left.max(right) } else { left.min(right) }
+    }
+
+    #[inline(always)]
+    fn finish(extreme: I, _: u64) -> I {
+        extreme
+    }
+}
+
+/// A gather, and a broadcast, where only the root is a source. No bit is interpreted, so NaNs keep their payloads.
+pub(super) struct BitOr;
+
+impl Rule for BitOr {
+    type Narrow = u8;
+    type Wide = u8;
+
+    #[inline(always)]
+    fn identity() -> u8 {
+        0
+    }
+
+    #[inline(always)]
+    fn widen(element: u8, _: u64) -> u8 {
+        element
+    }
+
+    #[inline(always)]
+    fn combine(left: u8, right: u8) -> u8 {
+        left | right
+    }
+
+    #[inline(always)]
+    fn finish(bits: u8, _: u64) -> u8 {
+        bits
+    }
+}

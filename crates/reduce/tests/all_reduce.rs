@@ -1,0 +1,195 @@
+//! Whole fleets against the reference: every type and operation, any number of hosts, any cut, any order of events.
+
+mod common;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::reference::expected;
+use common::{ATTEMPT, Event, Fleet, Job, signature};
+use fastrand::Rng;
+use instep_protocol::tensor::{DType, Op, Signature};
+use instep_protocol::{AttemptId, Rank};
+use instep_reduce::{Action, BadChunk, ChunkHead, ChunkKind, Exchange, Layout, SHARD_BYTES, Team, Tuning, sum_local};
+use proptest::prelude::*;
+
+fn every_kind(members: usize, longest: u64, rng: &mut Rng) -> Vec<Arc<Signature>> {
+    let root = Rank(rng.u32(..members as u32));
+    let ops = [Op::Mean, Op::SampleMean, Op::Sum, Op::Min, Op::Max, Op::Broadcast(root), Op::Gather];
+    let mut kinds: Vec<_> = DType::ALL.iter().flat_map(|&dtype| ops.map(|op| (dtype, op))).collect();
+    rng.shuffle(&mut kinds);
+    // Some come twice running, which is summed as one run with padding inside it.
+    let repeated = kinds.into_iter().flat_map(|kind| vec![kind; rng.usize(1..=2)]).collect::<Vec<_>>();
+    repeated.into_iter().map(|(dtype, op)| signature(dtype, op, rng.u64(..=longest))).collect()
+}
+
+fn random_job(hosts: usize, most_workers: usize, longest: u64, rng: &mut Rng) -> Job {
+    let workers: Vec<_> = (0..hosts).map(|_| rng.usize(1..=most_workers)).collect();
+    Job::new(&workers, every_kind(workers.iter().sum(), longest, rng), rng)
+}
+
+fn randomly_cut<'a>(job: &'a Job, direct_up_to: usize, rng: &mut Rng) -> Fleet<'a> {
+    let tuning = Tuning { direct_up_to, min_chunk: rng.u64(..100), window: rng.usize(1..10) };
+    Fleet::new(job, tuning, 1 << rng.u32(..8), 16 << rng.u32(..10))
+}
+
+/// One worker a host, each with one f32 tensor.
+fn plain_job(hosts: usize, elements: u64) -> Job {
+    Job::new(&vec![1; hosts], vec![signature(DType::F32, Op::Mean, elements)], &mut Rng::with_seed(1))
+}
+
+fn whole(job: &Job) -> Fleet<'_> {
+    Fleet::new(job, Tuning::default(), job.tensors.len(), SHARD_BYTES)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 64, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn every_cut_and_order_gives_the_bits_of_the_reference(hosts in 1..14usize, direct_up_to in 0..14usize, seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let job = random_job(hosts, 10, 70, rng);
+        let expected = expected(&job, direct_up_to);
+        for _ in 0..3 {
+            prop_assert!(randomly_cut(&job, direct_up_to, rng).run(rng) == expected);
+        }
+    }
+
+    #[test]
+    fn bad_chunks_at_any_moment_are_refused_and_change_nothing(hosts in 2..12usize, direct_up_to in 0..12usize, seed: u64) {
+        let rng = &mut Rng::with_seed(seed);
+        let job = random_job(hosts, 1, 20, rng);
+        let mut fleet = randomly_cut(&job, direct_up_to, rng);
+        let mut delivered = Vec::new();
+        while !fleet.events.is_empty() {
+            let (me, event) = fleet.events.swap_remove(rng.usize(..fleet.events.len()));
+            let Event::Chunk(from, head, payload) = &event else { fleet.handle(me, event); continue };
+            let (from, head, payload) = (*from, *head, payload.clone());
+            let exchange = &mut fleet.hosts[me].exchange;
+            let stale = ChunkHead { attempt: AttemptId { hash: 1, ..ATTEMPT }, ..head };
+            let junk = Bytes::from(vec![0x55; payload.len()]);
+            prop_assert_eq!(exchange.handle_chunk(from, stale, junk.clone()), Err(BadChunk::OtherAttempt));
+            prop_assert!(exchange.handle_chunk(me, head, junk.clone()).is_err());
+            prop_assert!(exchange.handle_chunk(hosts, head, junk.clone()).is_err());
+            let too_high = ChunkHead { level: 2, ..head };
+            prop_assert!(exchange.handle_chunk(from, too_high, junk.clone()).is_err());
+            fleet.handle(me, event);
+            delivered.push((me, from, head, junk));
+            let (me, from, head, junk) = delivered[rng.usize(..delivered.len())].clone();
+            prop_assert_eq!(fleet.hosts[me].exchange.handle_chunk(from, head, junk), Err(BadChunk::Duplicate));
+        }
+        prop_assert!(fleet.run(rng) == expected(&job, direct_up_to));
+    }
+}
+
+#[test]
+fn every_fleet_from_1_to_200_hosts_agrees_with_the_reference() {
+    for hosts in 1..=200 {
+        let rng = &mut Rng::with_seed(hosts as u64);
+        let job = random_job(hosts, 2, 12, rng);
+        let tuning = Tuning { min_chunk: 16, window: 2, ..Tuning::default() };
+        assert!(Fleet::new(&job, tuning, 50, 1024).run(rng) == expected(&job, tuning.direct_up_to), "{hosts} hosts");
+    }
+}
+
+#[test]
+fn tensors_of_several_blocks_agree_with_the_reference() {
+    let rng = &mut Rng::with_seed(1);
+    let job = Job::new(&[5, 1], every_kind(6, 20_000, rng), rng);
+    assert!(whole(&job).run(rng) == expected(&job, 2));
+}
+
+#[test]
+fn zeros_keep_their_signs_and_halves_are_rounded_once() {
+    let f16 = |value: f32| Bytes::copy_from_slice(&half::f16::from_f32(value).to_le_bytes());
+    for (op, inputs, result) in [
+        (Op::Sum, [-0.0, -0.0, -0.0], -0.0),
+        (Op::Min, [0.0, -0.0, 0.0], -0.0),
+        (Op::Max, [-0.0, 0.0, -0.0], 0.0),
+        (Op::Sum, [2048.0, 1.0, 1.0], 2050.0),
+        (Op::Mean, [65504.0, 65504.0, 65504.0], 65504.0),
+    ] {
+        let rng = &mut Rng::with_seed(1);
+        let mut job = Job::new(&[2, 1], vec![signature(DType::F16, op, 1)], rng);
+        job.inputs = inputs.iter().map(|&input| vec![f16(input)]).collect();
+        assert_eq!(whole(&job).run(rng)[..2], f16(result), "{op} of {inputs:?}");
+    }
+}
+
+#[test]
+fn a_round_of_empty_tensors_finishes_with_no_messages() {
+    let job = plain_job(3, 0);
+    let mut fleet = whole(&job);
+    assert!(fleet.run(&mut Rng::with_seed(1)).is_empty());
+    assert!(fleet.hosts.iter().all(|host| host.sent_messages == 0));
+}
+
+#[test]
+fn no_host_sends_much_more_than_twice_the_shard_or_talks_to_everyone() {
+    for (hosts, most_peers) in [(32, 31), (61, 14), (200, 27)] {
+        let job = plain_job(hosts, 1 << 14);
+        let mut fleet = Fleet::new(&job, Tuning { min_chunk: 256, ..Tuning::default() }, 1, SHARD_BYTES);
+        fleet.run(&mut Rng::with_seed(1));
+        for host in &fleet.hosts {
+            assert!(host.sent_bytes <= (1 << 16) * 22 / 10, "{} bytes among {hosts}", host.sent_bytes);
+            assert!(host.exchange.peers().len() <= most_peers && host.sent_messages <= 2 * most_peers);
+        }
+    }
+}
+
+#[test]
+fn small_shards_have_one_owner_each_and_hosts_take_turns() {
+    let job = plain_job(8, 8 * 4);
+    let mut fleet = Fleet::new(&job, Tuning::default(), 1, 16);
+    fleet.run(&mut Rng::with_seed(1));
+    assert!(fleet.hosts.iter().all(|host| host.sent_messages == 7 + 7));
+}
+
+#[test]
+fn a_silent_host_is_awaited_by_all_and_nothing_finishes() {
+    let job = plain_job(4, 1 << 14);
+    let mut fleet = whole(&job);
+    while let Some((me, event)) = fleet.events.pop() {
+        if me != 2 {
+            fleet.handle(me, event);
+        }
+    }
+    assert!(fleet.hosts.iter().all(|host| host.result.is_empty()));
+    assert_eq!(fleet.hosts[0].exchange.awaited(), [1, 2, 3]);
+    assert!(fleet.hosts[2].exchange.awaited().is_empty());
+}
+
+#[test]
+fn a_chunk_of_the_wrong_length_is_refused_even_if_it_came_before_its_round() {
+    let job = plain_job(2, 1 << 14);
+    let mut exchange = Exchange::new(job.team(0, Tuning::default()));
+    let head = ChunkHead { attempt: ATTEMPT, round: 0, shard: 0, level: 0, kind: ChunkKind::Partial };
+    let (short, wrong) = (Bytes::from_static(b"abc"), BadChunk::WrongLength { expected: 1 << 15, got: 3 });
+    exchange.handle_chunk(1, head, short.clone()).unwrap();
+    exchange.handle_round(0, Arc::new(Layout::new(job.tensors.clone())));
+    assert_eq!(exchange.poll_refused(), Some((1, wrong)));
+    assert_eq!(exchange.awaited(), [1]);
+    assert_eq!(exchange.handle_chunk(1, head, short.clone()), Err(wrong));
+    assert_eq!(exchange.handle_chunk(1, ChunkHead { shard: 1, ..head }, short.clone()), Err(BadChunk::NoSuchShard));
+    let flood = (1..100).map(|round| exchange.handle_chunk(1, ChunkHead { round, ..head }, short.clone()));
+    assert_eq!(flood.filter(Result::is_ok).count(), 2 * Tuning::default().window);
+}
+
+#[test]
+fn a_task_of_a_void_attempt_does_not_finish_the_next_one() {
+    let job = plain_job(1, 4);
+    let layout = Arc::new(Layout::new(job.tensors.clone()));
+    let computing = |attempt| {
+        let mut exchange = Exchange::new(Team { attempt, ..job.team(0, Tuning::default()) });
+        exchange.handle_round(0, layout.clone());
+        let Some(Action::SumLocal { range, .. }) = exchange.poll() else { panic!("it starts with a local sum") };
+        exchange.handle_local(0, 0, sum_local(&layout, range, &job.hosts[0], |_, _| &job.inputs[0][0]));
+        let Some(Action::Compute(task)) = exchange.poll() else { panic!("one host has only to finish") };
+        (exchange, task)
+    };
+    let ((_, stale), (mut exchange, task)) = (computing(AttemptId::default()), computing(ATTEMPT));
+    exchange.handle_done(stale.run());
+    assert!(exchange.poll().is_none());
+    exchange.handle_done(std::thread::spawn(|| task.run()).join().unwrap());
+    assert!(matches!(exchange.poll(), Some(Action::Finished { .. })));
+}

@@ -1,0 +1,103 @@
+//! What the result must be, one element at a time, with none of the crate's code.
+
+use std::ops::{Add, Div, Mul};
+
+use half::{bf16, f16};
+use instep_protocol::tensor::{DType, Op, Signature};
+
+use super::Job;
+
+/// One member's part in one element.
+#[derive(Clone, Copy)]
+struct Term {
+    bits: u64,
+    weight: u64,
+}
+
+/// Terms by group, then by host, then by member.
+type Tree = Vec<Vec<Vec<Term>>>;
+
+/// Every tensor's result with its padding, end to end.
+pub fn expected(job: &Job, direct_up_to: usize) -> Vec<u8> {
+    let hosts = job.hosts.len();
+    let groups = if hosts <= direct_up_to { 1 } else { hosts.isqrt() };
+    let mut out = Vec::new();
+    for (index, tensor) in job.tensors.iter().enumerate() {
+        let size = tensor.dtype.size();
+        for at in (0..tensor.bytes() as usize).step_by(size) {
+            let term = |member: &instep_reduce::Contributor| {
+                let bytes = &job.inputs[member.rank.0 as usize][index][at..at + size];
+                let bits = bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
+                Term { bits, weight: if tensor.op == Op::SampleMean { member.weight } else { 1 } }
+            };
+            let mut each = job.hosts.iter().map(|members| members.iter().map(term).collect());
+            let sizes = (0..groups).map(|group| hosts / groups + usize::from(group < hosts % groups));
+            let tree = sizes.map(|size| each.by_ref().take(size).collect()).collect();
+            out.extend_from_slice(&element(tensor, &tree).to_le_bytes()[..size]);
+        }
+        out.resize(out.len().next_multiple_of(16), 0);
+    }
+    out
+}
+
+fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
+    let terms: Vec<Term> = tree.iter().flatten().flatten().copied().collect();
+    let divisor = if op == Op::Sum { 1 } else { terms.iter().map(|term| term.weight).sum() };
+    let floats = terms.iter().map(|term| to_float(dtype, term.bits));
+    match (op, dtype) {
+        (Op::Broadcast(root), _) => terms[root.0 as usize].bits,
+        (Op::Gather, _) => terms.iter().fold(0, |bits, term| bits | term.bits),
+        _ if divisor == 0 => 0,
+        (_, DType::I32 | DType::I64) => integer(dtype, op, &terms, divisor) as u64,
+        (Op::Min | Op::Max, _) if floats.clone().any(f64::is_nan) => from_float(dtype, f64::NAN),
+        (Op::Min, _) => from_float(dtype, floats.min_by(f64::total_cmp).unwrap()),
+        (Op::Max, _) => from_float(dtype, floats.max_by(f64::total_cmp).unwrap()),
+        (_, DType::F64) => from_float(dtype, mean(tree, f64::from_bits, |count| count as f64, divisor)),
+        _ => from_float(dtype, mean(tree, |bits| to_float(dtype, bits) as f32, |count| count as f32, divisor).into()),
+    }
+}
+
+fn integer(dtype: DType, op: Op, terms: &[Term], divisor: u64) -> i128 {
+    let value =
+        |term: &Term| if dtype == DType::I32 { i128::from(term.bits as i32) } else { (term.bits as i64).into() };
+    let values = terms.iter().map(|term| value(term) * i128::from(term.weight));
+    match op {
+        Op::Min => values.min().unwrap(),
+        Op::Max => values.max().unwrap(),
+        _ => values.sum::<i128>().div_euclid(divisor.into()),
+    }
+}
+
+fn mean<F>(tree: &Tree, value: impl Fn(u64) -> F, count: impl Fn(u64) -> F, divisor: u64) -> F
+where
+    F: Add<Output = F> + Mul<Output = F> + Div<Output = F>,
+{
+    let host = |terms: &Vec<Term>| {
+        terms.iter().filter(|term| term.weight > 0).map(|term| value(term.bits) * count(term.weight)).reduce(F::add)
+    };
+    let group = |hosts: &Vec<Vec<Term>>| hosts.iter().filter_map(host).reduce(F::add);
+    tree.iter().filter_map(group).reduce(F::add).unwrap() / count(divisor)
+}
+
+fn to_float(dtype: DType, bits: u64) -> f64 {
+    match dtype {
+        DType::F16 => f16::from_bits(bits as u16).to_f64(),
+        DType::Bf16 => bf16::from_bits(bits as u16).to_f64(),
+        DType::F32 => f32::from_bits(bits as u32).into(),
+        _ => f64::from_bits(bits),
+    }
+}
+
+/// Unless `dtype` is f64, `value` is one that an f32 holds exactly.
+fn from_float(dtype: DType, value: f64) -> u64 {
+    match (dtype, value.is_nan()) {
+        (DType::F16, true) => 0x7e00,
+        (DType::Bf16, true) => 0x7fc0,
+        (DType::F32, true) => 0x7fc0_0000,
+        (_, true) => 0x7ff8 << 48,
+        (DType::F16, _) => f16::from_f32(value as f32).to_bits().into(),
+        (DType::Bf16, _) => bf16::from_f32(value as f32).to_bits().into(),
+        (DType::F32, _) => (value as f32).to_bits().into(),
+        _ => value.to_bits(),
+    }
+}
