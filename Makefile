@@ -1,0 +1,59 @@
+# Every target installs what it needs into .venv and .tools, given only Rust and Python 3.10 or later.
+
+PYTHON ?= python3
+BIN := $(CURDIR)/.venv/bin
+RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
+
+# A test is a cluster of several processes, and a starved one loses members.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: build wheel test lint format test-rust test-python tools clean
+.NOTPARALLEL:
+
+build: .venv/run.installed
+	cargo build --release --package instep-cli --package instep-python
+	install -C $(RELEASE)/instep $(BIN)/instep
+	install -C $(RELEASE)/libinstep_native.so python/instep/_native.abi3.so
+
+wheel: .venv/created
+	$(BIN)/pip wheel --no-deps --wheel-dir dist .
+
+test: lint test-rust test-python
+
+lint: .venv/run.installed .venv/lint.installed .venv/test.installed
+	cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+format: .venv/lint.installed
+	cargo fmt --all
+	$(BIN)/ruff check --fix-only
+	$(BIN)/ruff format
+
+test-rust: tools
+	cargo test --workspace --exclude instep-python
+
+test-python: build tools .venv/test.installed
+	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone'
+	$(BIN)/pytest -m alone
+
+tools:
+	scripts/install-tools.sh
+
+clean:
+	rm -rf target dist .venv .tools python/instep/_native.abi3.so
+
+# The package is used from the source tree, so a change to its Python needs no build.
+.venv/created:
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet 'pip>=25.1'
+	echo $(CURDIR)/python > "$$($(BIN)/python -c 'import site; print(site.getsitepackages()[0])')/instep.pth"
+	touch $@
+
+.venv/%.installed: pyproject.toml .venv/created
+	$(BIN)/pip install --quiet --group $*
+	touch $@

@@ -1,0 +1,75 @@
+"""Everything that instep raises. The native module looks these classes up by name."""
+
+import operator
+from typing import Any
+
+
+class Error(Exception):
+    """The base of all of instep's errors."""
+
+
+class Refused(Error):
+    """The attempt is void. Go on with the loop, which offers the next step to be done."""
+
+
+class MismatchError(Error):
+    """The members did not submit the same tensors. All get this error; if it is caught, the step is offered again."""
+
+    def __init__(
+        self,
+        message: str,
+        kind: str,
+        tensor: str,
+        ranks: list[int],
+        groups: dict[str, list[int]],
+        step: int,
+        epoch: int,
+    ) -> None:
+        super().__init__(message, kind, tensor, ranks, groups, step, epoch)
+        self.kind = kind
+        """`shape`, `dtype`, `op`, `name`, `missing`, `extra`, `twice` or `cycle`."""
+        self.tensor = tensor
+        self.ranks = ranks
+        """Those that differ from the largest group; on a tie, all involved."""
+        self.groups = groups
+        """From what was sent, or waited for, to the ranks that did."""
+        self.step = step
+        self.epoch = epoch
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
+class StateMismatch(Error):
+    """This worker's model is not the job's."""
+
+
+class Unreachable(Error):
+    """Nothing moved for `timeout` seconds. From `commit`, it means that the verdict is unknown."""
+
+
+class DataLost(Error):
+    """A committed step can't be rebuilt."""
+
+
+class HostError(Error, OSError):
+    """This machine let the worker down: shared memory is full, say, or the agent is gone."""
+
+
+class UsageError(Error, ValueError):
+    """A call with a bad argument, or at the wrong moment."""
+
+
+class UnsupportedType(UsageError, TypeError):
+    """A value of a type that can't be combined or saved."""
+
+
+def whole_number(name: str, value: Any, least: int = 0) -> int:
+    """Checks an argument that counts something."""
+    try:
+        number = operator.index(value)
+    except TypeError:
+        raise UnsupportedType(f"{name} must be an integer, not {value!r}") from None
+    if not least <= number < 2**63:
+        raise UsageError(f"{name} is {number}; it must be at least {least}, and below 2**63")
+    return number

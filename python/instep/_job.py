@@ -1,0 +1,132 @@
+"""A worker's place in a job, from joining to leaving."""
+
+import atexit
+import contextlib
+import numbers
+import os
+import shutil
+import sysconfig
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from . import _native
+from ._errors import UnsupportedType, UsageError, whole_number
+from ._records import Receipt
+from ._replica import Replica, Stateful, Update
+from ._step import Step
+
+_FOREVER_S = 100 * 365 * 86_400
+
+
+class Job:
+    """What `join` returns. Use it in a `with` statement, which leaves the job at the end."""
+
+    def __init__(self, native: _native.Job, replica: Replica, on_resize: Callable[[Receipt], object] | None) -> None:
+        self._native = native
+        self._replica = replica
+        self._on_resize = on_resize
+        self._epoch: int | None = None
+        self._loop_ended = False
+        replica.applied = native.applied()
+        atexit.register(self._at_exit)
+
+    @property
+    def worker(self) -> str:
+        """A string that no other process of this job ever has."""
+        return self._native.worker
+
+    @property
+    def applied(self) -> int:
+        """The number of the last step in this worker's state. During `apply`, that is the step before the update's."""
+        return self._replica.applied
+
+    def steps(self, until: int | None = None) -> Iterator[Step]:
+        """Yields the steps to be done, catching up between them when it must.
+
+        Ends once step `until` is applied, the job ends, or this worker is told to leave.
+        """
+        return self._steps(None if until is None else whole_number("until", until))
+
+    def _steps(self, until: int | None) -> Iterator[Step]:
+        while True:
+            offer = self._native.next_step(until)
+            # Catching up may have loaded a snapshot, which moves the count without any `apply`.
+            self._replica.applied = self._native.applied()
+            self._loop_ended = offer is None
+            if offer is None:
+                return
+            yield Step(self._native, *offer, self._on_receipt)
+
+    @contextlib.contextmanager
+    def aside(self) -> Iterator[None]:
+        """For long work between steps: the job goes on without this worker, which catches up at its next step."""
+        self._native.step_aside()
+        yield
+
+    def upcoming(self, k: int) -> list[list[int]]:
+        """This worker's samples in the next `k` steps, after the one on offer, if nothing changes."""
+        return self._native.upcoming(whole_number("k", k))
+
+    def close(self) -> None:
+        """Leaves the job cleanly, as the end of `with` does. The last workers to leave save a final snapshot."""
+        self._close(leave=True)
+
+    def __enter__(self) -> "Job":
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        # After an error the state may be half updated, so it must not go into a snapshot.
+        self._close(leave=error is None or (isinstance(error, SystemExit) and error.code in (0, None)))
+
+    def _at_exit(self) -> None:
+        self._close(leave=self._loop_ended)
+
+    def _close(self, *, leave: bool) -> None:
+        atexit.unregister(self._at_exit)
+        self._native.close(leave)
+
+    def _on_receipt(self, receipt: Receipt) -> None:
+        resized, self._epoch = receipt.epoch != self._epoch, receipt.epoch
+        if resized and self._on_resize is not None:
+            self._on_resize(receipt)
+
+
+def join(
+    state: dict[Any, Any] | Stateful,
+    apply: Callable[[Update], object],
+    *,
+    batch: int | None = None,
+    global_batch: int | None = None,
+    samples: int | None = None,
+    timeout: float = 600,
+    on_resize: Callable[[Receipt], object] | None = None,
+) -> Job:
+    """Joins the job of the surrounding `instep run`, or else starts a job of one worker.
+
+    Args:
+        state: A dict of arrays, which is restored in place, or an object with `state_dict` and `load_state_dict`.
+        apply: Called once for each committed step, in order, also while catching up. Only it may change `state`,
+            and it must do so deterministically.
+        batch: Samples for each worker in each step.
+        global_batch: Instead of `batch`, samples in each step whatever the membership.
+        samples: Ends the job once this many are consumed.
+        timeout: Seconds without progress after which a wait raises `Unreachable`.
+        on_resize: Called by `commit` with this worker's first receipt of each epoch. It ties no step.
+    """
+    if (batch is None) == (global_batch is None):
+        raise UsageError("give exactly one of batch= and global_batch=")
+    size = whole_number("batch", batch, 1) if global_batch is None else whole_number("global_batch", global_batch, 1)
+    limit = None if samples is None else whole_number("samples", samples)
+    if not isinstance(timeout, numbers.Real) or not timeout > 0:
+        raise UsageError(f"timeout must be a positive number of seconds, not {timeout!r}")
+    if on_resize is not None and not callable(on_resize):
+        raise UnsupportedType(f"on_resize must be a function of one receipt, not {on_resize!r}")
+    replica = Replica(state, apply)
+    native = _native.Job(replica, size, batch is None, limit, min(float(timeout), _FOREVER_S), _program())
+    return Job(native, replica, on_resize)
+
+
+def _program() -> str:
+    """The `instep` command that was installed with this package, even if its environment is not activated."""
+    installed = [sysconfig.get_path("scripts"), sysconfig.get_path("scripts", f"{os.name}_user")]
+    return shutil.which("instep", path=os.pathsep.join(installed + os.get_exec_path())) or "instep"

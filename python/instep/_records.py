@@ -1,0 +1,36 @@
+"""What the job tells a worker about a step."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Membership:
+    """The epoch that a step runs in."""
+
+    epoch: int
+    rank: int
+    members: list[str]
+    """Worker strings in rank order. One list serves the whole epoch, so don't change it."""
+    total_samples: int
+
+
+@dataclass(frozen=True, slots=True)
+class Cursor:
+    """The committed samples are exactly `range(next)` less `owed`."""
+
+    next: int
+    owed: list[range]
+
+
+@dataclass(frozen=True, slots=True)
+class Receipt:
+    """Proof that a step is committed and saved."""
+
+    step: int
+    epoch: int
+    rank: int
+    members: list[str]
+    """Worker strings in rank order. One list serves the whole epoch, so don't change it."""
+    samples: list[int]
+    """This worker's."""
+    cursor: Cursor

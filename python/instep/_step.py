@@ -1,0 +1,149 @@
+"""One try at one step: what a worker submits to it, and how it learns the verdict."""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, Generic, Literal, TypeVar
+
+import numpy as np
+
+from . import _native
+from ._errors import UnsupportedType, UsageError, whole_number
+from ._records import Cursor, Membership, Receipt
+from ._tensors import Array, Convert, numpy_dtype, to_numpy
+
+Op = Literal["mean", "sample_mean", "sum", "min", "max"]
+T = TypeVar("T")
+
+
+class Handle(Generic[T]):
+    """A submitted tensor."""
+
+    __slots__ = ("_convert", "_index", "_step")
+
+    def __init__(self, step: "Step", index: int, convert: Convert | None) -> None:
+        self._step = step
+        self._index = index
+        self._convert = convert
+
+    def wait(self) -> T:
+        """A copy of the result, of the same kind as what was submitted. Call it before `commit`.
+
+        It ties the step to its epoch, and raises `Refused` if the attempt is void.
+        """
+        result: Any = self._step._job.wait(self._step._ticket, self._index)
+        return result if self._convert is None else self._convert(result)  # type: ignore[no-any-return]
+
+
+class Buffer:
+    """Shared memory to compute a tensor into, which saves the copy that `Step.submit` makes."""
+
+    __slots__ = ("_index", "_step", "array")
+
+    def __init__(self, step: "Step", index: int, array: Array) -> None:
+        self._step = step
+        self._index = index
+        self.array = array
+        """Not zeroed: write every element."""
+
+    def submit(self) -> Handle[Array]:
+        """Hands the memory over. Neither `array` nor any view of it may be written afterwards."""
+        handle = self._step._job.publish(self._step._ticket, self._index)
+        self.array.flags.writeable = False
+        return Handle(self._step, handle, None)
+
+
+class Step:
+    """What `Job.steps` yields. Any thread may submit to it."""
+
+    __slots__ = ("_job", "_membership", "_on_receipt", "_ticket", "number", "samples")
+
+    def __init__(
+        self, job: _native.Job, ticket: int, number: int, samples: list[int], on_receipt: Callable[[Receipt], None]
+    ) -> None:
+        self._job = job
+        self._ticket = ticket
+        self._on_receipt = on_receipt
+        self._membership: Membership | None = None
+        self.number = number
+        self.samples = samples
+        """This worker's sample positions."""
+
+    def __repr__(self) -> str:
+        return f"<instep.Step {self.number}, {len(self.samples)} samples>"
+
+    @property
+    def membership(self) -> Membership:
+        """Reading it ties this worker's step to that epoch: a resize then refuses it."""
+        if self._membership is None:
+            self._membership = Membership(*self._job.membership(self._ticket))
+        return self._membership
+
+    def submit(self, name: str, tensor: T, op: Op = "mean") -> Handle[T]:
+        """Copies the tensor and returns at once. Every member must submit the same names, in any order."""
+        array: Any = tensor
+        convert = None
+        if type(array) is not np.ndarray or not array.dtype.isnative:
+            array, convert = to_numpy(tensor, name)
+        try:
+            return Handle(self, self._job.submit(self._ticket, name, array, op, 0), convert)
+        except (TypeError, UnicodeError):
+            _check_text(name=name, op=op)
+            raise
+
+    def submit_group(self, tensors: Mapping[str, T], op: Op = "mean") -> dict[str, Handle[T]]:
+        """Submits several tensors back to back, so that they tend to share a round."""
+        if not isinstance(tensors, Mapping):
+            raise UnsupportedType(f"submit_group takes a mapping from name to tensor, not a {type(tensors).__name__}")
+        return {name: self.submit(name, tensor, op) for name, tensor in tensors.items()}
+
+    def buffer(self, name: str, shape: int | Sequence[int], dtype: Any = "float32", op: Op = "mean") -> Buffer:
+        """Room for a tensor: fill its `array`, then call its `submit`."""
+        _check_text(name=name, op=op)
+        extents = [whole_number("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])]
+        return Buffer(self, *self._job.reserve(self._ticket, name, extents, numpy_dtype(dtype), op))
+
+    def broadcast(self, name: str, tensor: T, root: int = 0) -> Handle[T]:
+        """The result is the tensor of rank `root`; the others give one of the same shape and type. Ties the step."""
+        _check_text(name=name)
+        array, convert = to_numpy(tensor, name)
+        root, size = whole_number("root", root), len(self.membership.members)
+        if root >= size:
+            raise UsageError(f"root is {root}, but epoch {self.membership.epoch} has ranks 0 to {size - 1}")
+        return Handle(self, self._job.submit(self._ticket, name, array, "instep::broadcast", root), convert)
+
+    def all_gather(self, name: str, tensor: Any) -> Handle[Any]:
+        """The result is all members' tensors, joined in rank order along a first axis whose length may differ.
+
+        It waits until every member has called it, to learn those lengths, so it ties the step and may raise `Refused`.
+        """
+        _check_text(name=name)
+        array, convert = to_numpy(tensor, name)
+        rows, rank = np.atleast_1d(array), self.membership.rank
+        lengths = np.zeros(len(self.membership.members), np.int64)
+        lengths[rank] = len(rows)
+        lengths = self.submit(f"instep::lengths of {name}", lengths, "sum").wait()
+        start = lengths[:rank].sum()
+        whole = np.zeros((lengths.sum(), *rows.shape[1:]), rows.dtype)
+        whole[start : start + len(rows)] = rows
+        index = self._job.submit(self._ticket, name, whole, "instep::gather", 0)
+        return Handle(self, index, None if isinstance(tensor, int | float) else convert)
+
+    def barrier(self, name: str = "barrier") -> None:
+        """Returns once every member has called it with this name. Ties the step, and may raise `Refused`."""
+        _check_text(name=name)
+        self.submit(f"instep::barrier {name}", 0, "sum").wait()
+
+    def commit(self) -> Receipt | None:
+        """Waits for the verdict. If the step is committed, calls `apply` and returns the receipt; otherwise `None`."""
+        verdict = self._job.commit(self._ticket)
+        if verdict is None:
+            return None
+        step, epoch, rank, members, samples, fresh, owed = verdict
+        receipt = Receipt(step, epoch, rank, members, samples, Cursor(fresh, [range(*ends) for ends in owed]))
+        self._on_receipt(receipt)
+        return receipt
+
+
+def _check_text(**arguments: object) -> None:
+    for argument, value in arguments.items():
+        if not isinstance(value, str) or value.encode(errors="replace").decode() != value:
+            raise UnsupportedType(f"{argument} must be a string of valid Unicode, not {value!r}") from None

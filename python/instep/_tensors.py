@@ -1,0 +1,77 @@
+"""Other libraries' tensors as NumPy arrays, and back. PyTorch is used only if the user has imported it."""
+
+import sys
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._errors import UnsupportedType
+
+Array = NDArray[Any]
+Convert = Callable[[Array], Any]
+
+_INTEGER_OF_SIZE = {1: "int8", 2: "int16"}
+
+
+def is_torch(value: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.Tensor)
+
+
+def numpy_dtype(dtype: Any) -> np.dtype[Any]:
+    """The NumPy type for a PyTorch type or a name, bfloat16 and the 8-bit floats included."""
+    if type(dtype).__module__ == "torch":
+        dtype = str(dtype).removeprefix("torch.")
+    try:
+        return np.dtype(dtype)  # type: ignore[no-any-return]
+    except TypeError:
+        import ml_dtypes
+
+        if not isinstance(dtype, str) or not hasattr(ml_dtypes, dtype):
+            raise UnsupportedType(f"{dtype!r} is not a type that NumPy can hold") from None
+        return np.dtype(getattr(ml_dtypes, dtype))  # type: ignore[no-any-return]
+
+
+def from_torch(tensor: Any, name: str) -> Array:
+    """A view of a tensor in host memory, or a copy of one on an accelerator."""
+    torch = sys.modules["torch"]
+    try:
+        if tensor.itemsize <= 2 and tensor.is_floating_point() and tensor.dtype != torch.float16:
+            bits = tensor.detach().view(getattr(torch, _INTEGER_OF_SIZE[tensor.itemsize]))
+            return bits.numpy(force=True).view(numpy_dtype(tensor.dtype))  # type: ignore[no-any-return]
+        return tensor.numpy(force=True)  # type: ignore[no-any-return]
+    except (TypeError, NotImplementedError) as error:
+        raise UnsupportedType(f'"{name}" is not a dense tensor with data: {error}') from None
+
+
+def to_torch(array: Array, device: Any = "cpu") -> Any:
+    """A tensor that shares the memory of a writable array, unless it goes to an accelerator."""
+    import torch
+
+    if array.dtype.type.__module__ == "ml_dtypes":
+        bits = torch.from_numpy(array.view(_INTEGER_OF_SIZE[array.itemsize]))
+        return bits.view(getattr(torch, array.dtype.name)).to(device)
+    return torch.from_numpy(array).to(device)
+
+
+def to_numpy(tensor: Any, name: str) -> tuple[Array, Convert | None]:
+    """The tensor as an array, and what turns a result back into the same kind of thing."""
+    if isinstance(tensor, np.ndarray):
+        return (tensor if tensor.dtype.isnative else tensor.astype(tensor.dtype.newbyteorder())), None
+    if is_torch(tensor):
+        return from_torch(tensor, name), partial(to_torch, device=tensor.device)
+    if isinstance(tensor, np.generic):
+        return np.asarray(tensor), lambda result: result[()]
+    if isinstance(tensor, int | float):
+        return np.asarray(tensor), np.ndarray.item
+    if hasattr(tensor, "__dlpack__"):
+        from ._dlpack import from_dlpack
+
+        namespace = getattr(tensor, "__array_namespace__", None)
+        return from_dlpack(tensor, name), namespace().asarray if namespace else None
+    raise UnsupportedType(
+        f'"{name}" is a {type(tensor).__name__}; submit a NumPy, PyTorch or DLPack tensor, or a number'
+    )
