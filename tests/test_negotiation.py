@@ -1,0 +1,80 @@
+"""The commands that make a job, and tensors that come in any order and change from step to step."""
+
+import random
+import time
+
+import numpy as np
+
+import exact_sums
+import instep
+from harness import await_flag, local_rank, log
+from harness.cluster import ROOT
+
+
+def test_an_embedded_job_needs_nothing_else_and_resumes(cluster):
+    for until in (5, 10):
+        cluster.finish(cluster.host(exact_sums.train, 3, {"until": until}, dir=cluster.dir / "job"))
+    receipts = exact_sums.check(cluster)
+    assert [len(receipt.members) for receipt in receipts.values()] == [3] * 10
+
+
+def test_the_numpy_example_under_instep_run(cluster):
+    host = cluster.host(ROOT / "examples/numpy/train.py", 2)
+    cluster.finish()
+    assert "step 300, 2 workers: w = [ 2.  -1.   0.5]" in host.output()
+
+
+def test_hosts_keep_trying_until_their_coordinator_is_there(cluster):
+    address = cluster.free_address()
+    for workers in (1, 3):
+        cluster.host(exact_sums.train, workers, {"until": 5}, join=address)
+    time.sleep(2)
+    cluster.coordinator(listen=address, min_workers=4)
+    cluster.finish()
+    assert len(exact_sums.check(cluster)[5].members) == 4
+
+
+def submit_changing_sets():
+    def shapes(number):
+        """New names, old names in new shapes, and now and then nothing at all."""
+        draw = random.Random(number)
+        names = [f"old {index}" for index in draw.sample(range(40), 20)] + [f"new {number}.{k}" for k in range(20)]
+        return {name: (draw.randint(1, 3), draw.randint(0, 50)) for name in names} if number % 7 else {}
+
+    def apply(update):
+        assert {name: result.shape for name, result in update.items()} == shapes(update.step)
+        assert all((result == 10 * update.step * len(name)).all() for name, result in update.items())
+
+    with instep.join({}, apply, batch=1) as job:
+        for step in job.steps(until=300):
+            items = list(shapes(step.number).items())
+            for name, shape in random.sample(items, len(items)):
+                step.submit(name, np.full(shape, (step.membership.rank + 1) * step.number * len(name)), "sum")
+            step.commit()
+    log("done", applied=job.applied)
+
+
+def test_the_set_of_tensors_changes_every_step(cluster):
+    cluster.run(submit_changing_sets, patience=30)
+    assert [event.applied for event in cluster.events("done")] == [300] * 4
+
+
+def wait_in_mid_compute():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps(until=1):
+            early = step.submit("early", 1, "sum")
+            if local_rank() == 0:
+                log("result", value=early.wait())
+            else:
+                await_flag("go on")
+            step.submit("late", 1, "sum")
+            assert step.commit()
+
+
+def test_a_round_runs_while_other_workers_still_compute(cluster):
+    cluster.coordinator(min_workers=4)
+    for _ in range(2):
+        cluster.host(wait_in_mid_compute, 2)
+    assert [event.value for event in cluster.wait_events("result", 2)] == [4, 4]
+    cluster.flag("go on")
+    cluster.finish()
