@@ -1,0 +1,57 @@
+# The PyTorch adapter
+
+All numbers: PyTorch 2.16 on one shared 32-core Xeon with AVX-512, CPU only.
+
+## What makes an optimizer round differently
+Replay needs the same bits on every worker. We expected AdamW to differ between AVX2 and AVX-512, and
+`ATEN_CPU_CAPABILITY=avx2` to be the cure. We hashed the weights after five steps, on 131 tensors of 1 to 100,031
+elements and one thread. Equal letters in a column are equal bits.
+
+| setting | AdamW f32 | AdamW bf16 | fused AdamW f32 |
+| --- | --- | --- | --- |
+| none (AVX-512) | a | a | a |
+| `ATEN_CPU_CAPABILITY=avx2` | a | a | a |
+| `ATEN_CPU_CAPABILITY=default` | b | b | b |
+| `MKL_ENABLE_INSTRUCTIONS=AVX2` | c | a | a |
+| `MKL_CBWR=COMPATIBLE` | d | a | a |
+| the last two together | d | a | a |
+
+So the guess was wrong: that variable changes nothing here. The difference is MKL's (we suppose its square root), and
+`MKL_CBWR=COMPATIBLE` removes it. Our first plan, to compare `get_cpu_capability()`, would have passed a joiner that
+differs and turned away one that doesn't. Instead the state carries a digest of three real AdamW steps by the first
+worker, and a joiner compares its own when it loads. Leaving it to the runtime's hashes alone would let in a worker that
+had nothing to replay, only to remove it for drifting, again and again.
+
+The second surprise was threads. On one tensor of 1,000,003 elements, 1 and 3 threads gave different bits in f32 for SGD and
+AdamW with clipping, and for Adafactor even without; bf16 was alike. A fleet with two sizes of machine would have met
+that at once. Refusing such joiners would be useless, and one thread for all would be slow on a large model. So the first
+worker's thread count is state, and `apply` switches to it. Two switches and two small sums took 0.2 ms.
+
+Two more were closed by reading `Optimizer.load_state_dict`: it casts state to the parameter's type, and keeps the strides
+of what it is given, while a snapshot is always contiguous. The adapter rebuilds the loaded tensors.
+
+## When a hook may submit
+A submission can't be taken back, and a hook can't tell that it is the last.
+
+| option | verdict |
+| --- | --- |
+| submit everything in `commit` | always right, and no overlap; kept as `overlap=False` |
+| a `no_sync` context | reentrant checkpointing fires twice inside one backward, and forgetting it is an error |
+| send corrections under second names | all must agree on whether there are any, which takes a wait, which forbids carrying |
+| predict the count, and void the attempt when wrong | chosen |
+
+Voiding needs nothing new: the worker submits `torch/redo` twice, every member gets that mismatch, and the adapter turns
+it into `None`. The first rule was "the most firings ever seen". With a layer that only some micro-batches use, it failed
+in the first run of our test model, and would fail once for each worker and each such layer. Now any variation at all
+sends a parameter to `commit` for good. That model still submits 6 of its 8 live gradients during backward.
+A model of experts should use `overlap=False`.
+
+## Unused parameters and buffers
+Which gradients exist is known only after the average, and asking first would tie the step. So everyone submits
+everything, zeros included, plus a vector of flags under `max` that `apply` reads. Buffers work the same way, with a flag for
+"changed", so that a constant is never replaced by a rounded mean of itself. The state holds shadows of the buffers,
+because the runtime hashes the state in the background while the next forward pass writes to the real ones.
+
+## The loader
+A `DataLoader` can't un-order a batch. Restarting it at each resize forks its processes again, so the sampler instead
+remembers what it ordered, and drains the batches that turn out wrong.

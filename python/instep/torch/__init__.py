@@ -1,0 +1,6 @@
+"""Trains a PyTorch model on instep. See docs/pytorch.md."""
+
+from ._job import Job, Step, join
+from ._sampler import Sampler, Shuffle
+
+__all__ = ["Job", "Sampler", "Shuffle", "Step", "join"]

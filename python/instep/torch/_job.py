@@ -1,0 +1,169 @@
+"""`join` for PyTorch: the core's job and step, with the gradients and the optimizer taken care of."""
+
+import contextlib
+from collections.abc import Callable, Iterator, Mapping
+
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim.lr_scheduler import LRScheduler
+
+from .. import _job, _step
+from .._errors import MismatchError, StateMismatch, UsageError
+from .._records import Membership, Receipt
+from .._replica import Stateful, Update
+from ._arithmetic import ADVICE
+from ._gradients import Gradients
+from ._training import Training
+from ._wire import REDO
+
+
+class Step:
+    """An `instep.Step` that submits the model's gradients and buffers by itself."""
+
+    def __init__(self, step: _step.Step, training: Training, gradients: Gradients) -> None:
+        self._step = step
+        self._training = training
+        self._gradients = gradients
+        self.number = step.number
+        self.samples = step.samples
+        self.submit = step.submit
+        self.submit_group = step.submit_group
+        self.buffer = step.buffer
+        self.broadcast = step.broadcast
+        self.all_gather = step.all_gather
+        self.barrier = step.barrier
+
+    @property
+    def membership(self) -> Membership:
+        """Reading it ties this worker's step to that epoch: a resize then refuses it."""
+        return self._step.membership
+
+    def commit(self) -> Receipt | None:
+        """Averages, saves, clips, and steps the optimizer and the scheduler. `None` if the step is refused.
+
+        Either way, it leaves no gradients behind, and the buffers are the job's.
+        """
+        self._training.check_untouched()
+        self._gradients.finish(self._step)
+        self._training.buffers.submit(self._step)
+        self._training.buffers.reset()
+        try:
+            with _with_advice():
+                return self._step.commit()
+        except MismatchError as error:
+            if error.tensor != REDO:
+                raise
+            return None
+
+
+class Job:
+    """An `instep.Job` whose state is a model and its optimizer."""
+
+    def __init__(self, job: _job.Job, training: Training, gradients: Gradients) -> None:
+        self._job = job
+        self._training = training
+        self._gradients = gradients
+        self.worker = job.worker
+        self.aside = job.aside
+        self.upcoming = job.upcoming
+
+    @property
+    def applied(self) -> int:
+        """The number of the last step in this worker's model."""
+        return self._job.applied
+
+    @property
+    def grad_norm(self) -> float | None:
+        """With `clip_grad_norm`, the norm of the last averaged gradient that was applied here, before clipping."""
+        return self._training.grad_norm
+
+    @property
+    def skipped(self) -> bool:
+        """Whether that gradient was not finite, so that the step left the model and the optimizer as they were."""
+        return self._training.skipped
+
+    def steps(self, until: int | None = None) -> Iterator[Step]:
+        """Yields the steps to be done, each with no gradients yet, and catches up between them when it must."""
+        with _with_advice():
+            for step in self._job.steps(until):
+                self._training.buffers.reset()
+                self._gradients.begin(step)
+                yield Step(step, self._training, self._gradients)
+        self._training.buffers.reset()
+        self._gradients.discard()
+
+    def close(self) -> None:
+        """Leaves the job cleanly, as the end of `with` does."""
+        self.__exit__(None, None, None)
+
+    def __enter__(self) -> "Job":
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
+        self._gradients.close()
+        self._job.__exit__(kind, error, traceback)
+
+
+@contextlib.contextmanager
+def _with_advice() -> Iterator[None]:
+    """The probe at joining can miss a difference that the hashes of the state then find."""
+    try:
+        yield
+    except StateMismatch as error:
+        if ADVICE in str(error):
+            raise
+        raise StateMismatch(f"{error}. {ADVICE}, and let nothing in on_apply= depend on the worker") from None
+
+
+def join(
+    model: torch.nn.Module,
+    optimizer: torch.optim.Optimizer,
+    *,
+    batch: int | None = None,
+    global_batch: int | None = None,
+    scheduler: LRScheduler | None = None,
+    scaler: GradScaler | None = None,
+    clip_grad_norm: float | None = None,
+    wire_dtype: torch.dtype | None = None,
+    overlap: bool = True,
+    extra_state: Mapping[str, Stateful] | None = None,
+    on_apply: Callable[[Update], object] | None = None,
+    samples: int | None = None,
+    timeout: float = 600,
+    on_resize: Callable[[Receipt], object] | None = None,
+) -> Job:
+    """Joins the job, and loads its state into the model and the optimizer. Each loss must be a mean over its samples.
+
+    Args:
+        scheduler: Stepped once for each committed step.
+        scaler: Scale the loss with it; `commit` unscales and updates.
+        clip_grad_norm: The largest norm of the averaged gradient.
+        wire_dtype: The type that gradients are sent and logged in, such as `torch.bfloat16`. By default, their own.
+        overlap: False submits nothing before `commit`.
+        extra_state: More objects to replicate and save, such as an average of the weights.
+        on_apply: Called after the optimizer in every committed step, also while catching up. It may change the state,
+            deterministically, and read the results of the tensors that the loop submitted.
+
+    The other arguments are those of `instep.join`.
+    """
+    if wire_dtype not in (None, torch.float16, torch.bfloat16, torch.float32, torch.float64):
+        raise UsageError(f"wire_dtype must be torch.float16, bfloat16, float32 or float64, not {wire_dtype!r}")
+    training = Training(
+        model,
+        optimizer,
+        scheduler=scheduler,
+        scaler=scaler,
+        clip_grad_norm=clip_grad_norm,
+        extra_state=extra_state or {},
+        on_apply=on_apply,
+    )
+    job = _job.join(
+        training,
+        training.apply,
+        batch=batch,
+        global_batch=global_batch,
+        samples=samples,
+        timeout=timeout,
+        on_resize=on_resize,
+    )
+    return Job(job, training, Gradients(training.parameters, wire_dtype, overlap))

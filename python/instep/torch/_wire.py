@@ -1,0 +1,22 @@
+"""The names that the adapter submits under, and the way back from a result to a tensor."""
+
+import numpy as np
+import torch
+
+from .._tensors import Array, from_torch
+
+GRADIENT = "torch/grad/"
+BUFFER = "torch/buffer/"
+USED = "torch/used"
+"""One flag a parameter: some worker has a gradient for it."""
+CHANGED = "torch/changed"
+"""One flag a buffer: some worker's forward pass changed it."""
+REDO = "torch/redo"
+"""Submitted twice, which voids the attempt, by a worker that sent a gradient too early."""
+
+
+def tensor_like(model: torch.Tensor, result: Array) -> torch.Tensor:
+    """A copy of a result, which is read-only and short-lived, with the type, strides and device of `model`."""
+    staged = torch.empty_like(model, device="cpu")
+    np.copyto(from_torch(staged, "result"), result, casting="unsafe")
+    return staged.to(model.device)

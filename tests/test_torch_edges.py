@@ -1,0 +1,136 @@
+"""The PyTorch adapter's errors, its options, and the order of samples."""
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+import instep
+import instep.torch
+from harness import flagged, log, wait_until
+
+
+def line():
+    model = torch.nn.Linear(3, 1, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    return model, torch.optim.SGD(model.parameters(), lr=1)
+
+
+def train_until_told():
+    model = torch.nn.Linear(3, 1)
+    try:
+        with instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1) as job:
+            for step in job.steps():
+                if flagged("done"):
+                    break
+                model(torch.ones(3)).backward()
+                if step.commit() and step.number % 20 == 0:
+                    log("trained")
+    except instep.StateMismatch as error:
+        log("turned away", message=str(error))
+
+
+@pytest.mark.skipif(not torch.backends.cpu.get_cpu_capability().startswith("AVX"), reason="needs two sets of kernels")
+def test_a_joiner_with_other_kernels_is_told_what_to_set_and_that_works(cluster):
+    advised = {"ATEN_CPU_CAPABILITY": "avx2", "MKL_CBWR": "COMPATIBLE"}
+    cluster.coordinator()
+    cluster.host(train_until_told, env=advised)
+    cluster.wait_events("trained")
+    cluster.host(train_until_told, env={"ATEN_CPU_CAPABILITY": "default"})
+    cluster.host(train_until_told, env=advised | {"MKL_ENABLE_INSTRUCTIONS": "AVX2"})
+    (error,) = cluster.wait_events("turned away")
+    cluster.wait_events("trained", count=2, host="host-2")
+    cluster.flag("done")
+    cluster.finish()
+    assert error.host == "host-1"
+    assert all(f"{name}={value}" in error.message for name, value in advised.items())
+
+
+@pytest.mark.parametrize("leftover", ["optimizer", "scheduler"])
+@pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.step")
+def test_a_step_call_left_in_the_loop_is_an_error(leftover):
+    model, optimizer = line()
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
+    with (
+        pytest.raises(instep.UsageError, match="changed outside commit"),
+        instep.torch.join(model, optimizer, scheduler=scheduler, batch=1) as job,
+    ):
+        for step in job.steps(until=1):
+            model(torch.ones(3)).backward()
+            {"optimizer": optimizer, "scheduler": scheduler}[leftover].step()
+            step.commit()
+
+
+@pytest.mark.parametrize(("overlap", "refusals"), [(True, [3]), (False, [])])
+def test_a_gradient_edited_after_backward_counts_as_edited(overlap, refusals):
+    model, optimizer = line()
+    refused = []
+    with instep.torch.join(model, optimizer, batch=1, overlap=overlap) as job:
+        for step in job.steps(until=5):
+            model(torch.ones(3)).backward()
+            if step.number >= 3:
+                model.weight.grad.mul_(10)
+            if not step.commit():
+                refused.append(step.number)
+    assert refused == refusals
+    assert model.weight.tolist() == [[-32, -32, -32]]
+
+
+def train_with_an_average(until):
+    model, optimizer = line()
+    average = torch.optim.swa_utils.AveragedModel(model)
+    with instep.torch.join(
+        model, optimizer, batch=1, extra_state={"average": average}, on_apply=lambda _: average.update_parameters(model)
+    ) as job:
+        for step in job.steps(until=until):
+            model(torch.ones(3)).backward()
+            step.commit()
+    log("average", weight=average.module.weight.tolist())
+
+
+def test_extra_state_is_saved_with_the_model(cluster):
+    for until in (2, 5):
+        cluster.finish(cluster.host(train_with_an_average, args={"until": until}, dir=cluster.dir / "job"))
+    assert [event.weight for event in cluster.events("average")] == [[[-1.5] * 3], [[-3] * 3]]
+
+
+def test_parameters_outside_the_model_are_an_error():
+    with pytest.raises(instep.UsageError, match="ModuleDict"):
+        instep.torch.join(line()[0], line()[1], batch=1)
+
+
+class Watched:
+    """A data set that shows, across processes, which items have been read."""
+
+    def __init__(self):
+        self.read = torch.zeros(100, dtype=torch.bool).share_memory_()
+
+    def __getitem__(self, index):
+        self.read[index] = True
+        return index
+
+
+def test_the_loader_runs_ahead_of_the_job_and_ends_with_the_samples():
+    data, batches = Watched(), []
+    with instep.torch.join(*line(), batch=4, samples=14) as job:
+        sampler = instep.torch.Sampler(job, 100, shuffle=False)
+        loader = DataLoader(data, batch_sampler=sampler, num_workers=1, prefetch_factor=2)
+        for step, batch in sampler.steps(loader):
+            wait_until(lambda: data.read[:12].all(), "two more steps' items to be read")
+            batches.append(batch.tolist())
+            assert step.commit()
+    assert batches == [[0, 1, 2, 3], [4, 5, 6, 7], [8, 9, 10, 11], [12, 13]]
+
+
+@pytest.mark.parametrize("size", [1, 2, 255, 256, 257, 1000])
+def test_each_pass_takes_every_item_once(size):
+    shuffle = instep.torch.Shuffle(size, seed=1)
+    for lap in range(2):
+        assert sorted(shuffle(lap * size + offset) for offset in range(size)) == list(range(size))
+
+
+def test_the_order_depends_on_the_pass_and_the_seed():
+    orders = [
+        tuple(instep.torch.Shuffle(100, seed)(lap * 100 + offset) for offset in range(100))
+        for seed, lap in [(0, 0), (0, 1), (1, 0)]
+    ]
+    assert len({*orders, tuple(range(100))}) == 4
