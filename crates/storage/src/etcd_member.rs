@@ -26,6 +26,7 @@ use std::{env, fs, io};
 
 use etcd_client::{Client, MemberAddOptions};
 use futures_util::future::{join_all, select_ok};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::{Doing, Error, Result};
@@ -33,7 +34,9 @@ use crate::ledger::endpoints::describe;
 
 /// How long members that are up get to elect a leader, before we conclude that they can't.
 const ELECTION_GRACE: Duration = Duration::from_secs(3);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A refusal takes one round trip.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_EVERY: Duration = Duration::from_millis(50);
 
@@ -89,8 +92,9 @@ impl Member {
         Ok(client)
     }
 
-    async fn is_up(&self) -> bool {
-        ask(PROBE_TIMEOUT, async { Client::connect([self.client_url()], None).await?.status().await }).await.is_ok()
+    /// Only a refusal proves that it is down. Silence may be a busy machine.
+    async fn may_be_up(&self) -> bool {
+        !matches!(timeout(REFUSAL_TIMEOUT, TcpStream::connect(self.client)).await, Ok(Err(_)))
     }
 
     fn is(&self, listed: &etcd_client::Member) -> bool {
@@ -164,12 +168,12 @@ impl Cluster {
     async fn others_have_quorum(&self, index: usize) -> bool {
         let start = Instant::now();
         while start.elapsed() < ELECTION_GRACE {
-            if quorum(self.others(index)).await.is_ok() {
-                return true;
-            }
-            let up = join_all(self.others(index).map(Member::is_up)).await.into_iter().filter(|up| *up).count();
+            let up = join_all(self.others(index).map(Member::may_be_up)).await.into_iter().filter(|up| *up).count();
             if up <= self.members.len() / 2 {
                 return false;
+            }
+            if quorum(self.others(index)).await.is_ok() {
+                return true;
             }
             sleep(RETRY_EVERY).await;
         }

@@ -5,19 +5,19 @@ use std::collections::BTreeMap;
 use instep_protocol::Step;
 use instep_protocol::piece::PieceKey;
 
-use super::segment::{Name, Place};
+use super::segment::{Lane, Name, Place};
 
 #[derive(Default)]
 pub struct Index {
     pub pieces: BTreeMap<PieceKey, Place>,
     /// The highest step in each segment.
     segments: BTreeMap<Name, Step>,
-    /// Each lane's latest segment. A write to it may be under way, so it is never let go.
+    /// Each lane's open segment. A write to it may be under way, so it is never let go.
     writing: [Option<Name>; 2],
 }
 
 impl Index {
-    pub fn add_found(&mut self, places: Vec<(PieceKey, Place)>) {
+    pub fn add(&mut self, places: Vec<(PieceKey, Place)>) {
         for (key, place) in places {
             let highest = self.segments.entry(place.segment).or_default();
             *highest = key.step.max(*highest);
@@ -25,11 +25,8 @@ impl Index {
         }
     }
 
-    pub fn add_written(&mut self, places: Vec<(PieceKey, Place)>) {
-        if let Some((_, place)) = places.first() {
-            self.writing[place.segment.lane as usize] = Some(place.segment);
-        }
-        self.add_found(places);
+    pub fn set_writing(&mut self, lane: Lane, segment: Option<Name>) {
+        self.writing[lane as usize] = segment;
     }
 
     /// Forgets the pieces before `before`, and returns the segments that hold nothing else.

@@ -1,5 +1,6 @@
 //! A host's share of the log and of snapshots, as checksummed records in segment files.
 
+mod direct;
 mod index;
 mod segment;
 mod writer;
@@ -85,7 +86,7 @@ impl Disk {
                 None if salvage.pieces.is_empty() => empty.push(name),
                 None => {}
             }
-            index.add_found(salvage.pieces);
+            index.add(salvage.pieces);
         }
         // The id is an empty file's name: that can't be torn, and needs no free block.
         let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
@@ -107,7 +108,7 @@ impl Disk {
         }
         let lane = if pieces.iter().any(|(key, _)| key.kind == PieceKind::Slice) { Lane::Snapshot } else { Lane::Log };
         let writer = &self.writable()?[lane as usize];
-        self.with_all_space(|| writer.write(pieces, |places| lock(&self.index).add_written(places)))
+        self.with_all_space(|| writer.write(pieces, &self.index))
     }
 
     /// A piece that proves corrupt is an error, and is from then on no longer held, so that it can be written again.

@@ -4,7 +4,7 @@
 //! of its own, so damage costs only the records that it touches. Headers are salted with their offset and with a random
 //! number in the file's name, so renaming a file empties it, and nothing inside a body can pass for a record.
 
-use std::io::{self, BufRead, IoSlice, Read};
+use std::io::{self, BufRead, Read};
 
 use instep_protocol::piece::PieceKey;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -82,29 +82,18 @@ pub fn write_batch(
     start: u64,
     pieces: &[(PieceKey, &[u8])],
 ) -> io::Result<Vec<(PieceKey, Place)>> {
-    let (mut offset, mut places, mut headers) = (start, Vec::new(), Vec::new());
+    let (mut offset, mut places) = (start, Vec::new());
     for &(key, body) in pieces {
         let header = Header::of(key, body);
-        headers.push(header.encode(segment.salt_at(offset)));
+        let size = record_size(header.len);
+        out.write_all(&header.encode(segment.salt_at(offset)))?;
+        out.write_all(body)?;
+        out.write_all(&PADDING[..size as usize - HEADER - body.len()])?;
         places.push((key, Place { segment, offset, len: header.len }));
-        offset += record_size(header.len);
+        offset += size;
     }
-    let mut parts = Vec::new();
-    for (header, (_, body)) in headers.iter().zip(pieces) {
-        let padding = record_size(body.len() as u64) as usize - HEADER - body.len();
-        parts.extend([&header[..], body, &PADDING[..padding]].map(IoSlice::new));
-    }
-    parts.push(IoSlice::new(&PADDING[..(offset.next_multiple_of(PAGE) - offset) as usize]));
-    let mut left = &mut parts[..];
-    IoSlice::advance_slices(&mut left, 0);
-    while !left.is_empty() {
-        match out.write_vectored(left) {
-            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
-            Ok(written) => IoSlice::advance_slices(&mut left, written),
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
+    out.write_all(&PADDING[..(offset.next_multiple_of(PAGE) - offset) as usize])?;
+    out.flush()?;
     Ok(places)
 }
 
@@ -158,5 +147,81 @@ fn consume(mut input: impl BufRead, mut see: impl FnMut(&[u8])) -> io::Result<u6
         see(chunk);
         input.consume(len);
         total += len as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use instep_protocol::Step;
+    use instep_protocol::piece::PieceKind;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    const NAME: Name = Name { lane: Lane::Log, serial: 1, salt: 0x1234_5678_9abc_def0 };
+
+    fn key(step: usize) -> PieceKey {
+        PieceKey { step: Step(step as u64), kind: PieceKind::Shard, origin: 7, index: 0 }
+    }
+
+    fn build(name: Name, batches: &[Vec<Vec<u8>>]) -> (Vec<u8>, Vec<(PieceKey, Place)>) {
+        let (mut bytes, mut places) = (Vec::new(), Vec::new());
+        for batch in batches {
+            let pieces: Vec<_> = (places.len()..).map(key).zip(batch.iter().map(Vec::as_slice)).collect();
+            let start = bytes.len() as u64;
+            places.extend(write_batch(&mut bytes, name, start, &pieces).unwrap());
+            assert_eq!(bytes.len() as u64, start + batch_size(&pieces));
+        }
+        (bytes, places)
+    }
+
+    fn batches() -> impl Strategy<Value = Vec<Vec<Vec<u8>>>> {
+        vec(vec(vec(any::<u8>(), 0..1500), 1..4), 1..5)
+    }
+
+    proptest! {
+        #[test]
+        fn exactly_the_untouched_records_are_found(
+            batches in batches(),
+            smears in vec((any::<Index>(), vec(any::<u8>(), 1..100)), 0..8),
+            torn_at in proptest::option::of(any::<Index>()),
+        ) {
+            let (sound, mut places) = build(NAME, &batches);
+            let mut bytes = sound.clone();
+            for (at, smear) in smears {
+                bytes[at.index(sound.len())..].iter_mut().zip(smear).for_each(|(byte, new)| *byte = new);
+            }
+            bytes.truncate(torn_at.map_or(sound.len(), |at| at.index(sound.len())));
+            places.retain(|(_, place)| {
+                let record = place.offset as usize..(place.offset + place.len) as usize + HEADER;
+                bytes.get(record.clone()) == sound.get(record)
+            });
+            prop_assert_eq!(scan(io::BufReader::with_capacity(700, &bytes[..]), NAME).pieces, places);
+        }
+
+        #[test]
+        fn a_reused_segment_shows_nothing_of_its_past(old in batches(), new in batches()) {
+            let (past, _) = build(Name { salt: 99, ..NAME }, &old);
+            let (mut bytes, places) = build(NAME, &new);
+            bytes.extend(past.get(bytes.len()..).unwrap_or_default());
+            prop_assert_eq!(scan(&bytes[..], NAME).pieces, places);
+        }
+
+        #[test]
+        fn a_header_that_lies_about_its_length_is_harmless(len: u64, checksum: u64, rest in vec(any::<u8>(), 0..2000)) {
+            let bytes = [&Header { key: key(0), len, checksum }.encode(NAME.salt_at(0))[..], &rest].concat();
+            let salvage = scan(&bytes[..], NAME);
+            prop_assert_eq!((salvage.pieces.len(), salvage.damaged), (0, 1));
+        }
+    }
+
+    #[test]
+    fn a_record_inside_a_body_is_not_a_record() {
+        let (inner, _) = build(NAME, &[vec![b"decoy".to_vec()]]);
+        let (mut bytes, _) = build(NAME, &[vec![[&[0; SECTOR as usize - HEADER], &inner[..]].concat()]]);
+        bytes[0] ^= 1;
+        assert_eq!(scan(&bytes[..], NAME).pieces, []);
     }
 }

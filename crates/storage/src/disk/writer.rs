@@ -6,13 +6,16 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use instep_protocol::piece::PieceKey;
 
+use super::direct::{self, Buffer};
+use super::index::Index;
 use super::segment::{self, Lane, Name, Place};
 use crate::error::{Doing, Result};
 use crate::{files, lock};
@@ -31,7 +34,7 @@ pub struct Writer {
     lane: Lane,
     next_serial: AtomicU64,
     /// Held for a whole write, sync included.
-    open: Mutex<Option<OpenSegment>>,
+    open: Mutex<(Option<OpenSegment>, Buffer)>,
     /// Empty segments, oldest first, whose names are synced.
     spares: Mutex<VecDeque<Name>>,
 }
@@ -49,28 +52,23 @@ struct OpenSegment {
 impl Writer {
     pub fn new(dir: &Path, lane: Lane, next_serial: u64) -> Self {
         let next_serial = AtomicU64::new(next_serial);
-        Self { dir: dir.into(), lane, next_serial, open: Mutex::default(), spares: Mutex::default() }
+        Self { dir: dir.into(), lane, next_serial, open: Mutex::new((None, Buffer::new())), spares: Mutex::default() }
     }
 
-    /// Writes and syncs one batch, and hands its places to `saved` before any later batch is written.
-    pub fn write(&self, pieces: &[(PieceKey, &[u8])], saved: impl FnOnce(Vec<(PieceKey, Place)>)) -> Result<()> {
+    /// Writes and syncs one batch, and only then adds it to `index`.
+    pub fn write(&self, pieces: &[(PieceKey, &[u8])], index: &Mutex<Index>) -> Result<()> {
         let size = segment::batch_size(pieces);
-        let mut open = lock(&self.open);
-        let mut segment = match open.take().filter(|segment| segment.has_room_for(size)) {
-            Some(segment) => segment,
-            None => self.start_segment()?,
-        };
-        match segment.write(pieces, size) {
-            Ok(places) => {
-                saved(places);
-                *open = Some(segment);
-                Ok(())
-            }
-            Err(error) => {
-                segment.abandon();
-                Err(error).doing("write", &segment.path)
-            }
-        }
+        let (open, buffer) = &mut *lock(&self.open);
+        let segment = open.take().filter(|segment| segment.has_room_for(size));
+        let written = segment.map_or_else(|| self.start_segment(), Ok).and_then(|mut segment| {
+            let places = segment.write(buffer, pieces, size).inspect_err(|_| segment.abandon());
+            let places = places.doing("write", &segment.path)?;
+            *open = Some(segment);
+            Ok(places)
+        });
+        let mut index = lock(index);
+        index.set_writing(self.lane, open.as_ref().map(|segment| segment.name));
+        written.map(|places| index.add(places))
     }
 
     fn start_segment(&self) -> Result<OpenSegment> {
@@ -78,6 +76,7 @@ impl Writer {
         let name = spare.unwrap_or_else(|| self.new_name());
         let path = self.dir.join(name.file());
         let file = File::options().write(true).create_new(spare.is_none()).open(&path).doing("open", &path)?;
+        direct::enable(&file);
         let size = file.metadata().doing("open", &path)?.len();
         let segment = OpenSegment { name, path, file, end: 0, size };
         if spare.is_none() {
@@ -141,17 +140,25 @@ impl OpenSegment {
         self.end + batch <= if overwriting { self.size } else { wanted }
     }
 
-    fn write(&mut self, pieces: &[(PieceKey, &[u8])], size: u64) -> io::Result<Vec<(PieceKey, Place)>> {
-        self.file.seek(SeekFrom::Start(self.end))?;
-        let places = segment::write_batch(&mut self.file, self.name, self.end, pieces)?;
-        let mut written = self.end + size;
-        if written > self.size && size <= SMALL_BATCH {
+    fn write(
+        &mut self,
+        buffer: &mut Buffer,
+        pieces: &[(PieceKey, &[u8])],
+        size: u64,
+    ) -> io::Result<Vec<(PieceKey, Place)>> {
+        let mut out = buffer.writer(&self.file, self.end);
+        let places = segment::write_batch(&mut out, self.name, self.end, pieces)?;
+        if self.end + size > self.size && size <= SMALL_BATCH {
             // On a nearly full disk, the batch matters and the zeros don't.
-            written += self.file.write(&vec![0; ZEROS_AHEAD]).unwrap_or(0) as u64;
+            let _ = out.write_all(&vec![0; ZEROS_AHEAD]).and_then(|()| out.flush());
         }
         self.file.sync_data()?;
+        let metadata = self.file.metadata()?;
+        if metadata.nlink() == 0 {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "something else deleted the file"));
+        }
         self.end += size;
-        self.size = self.size.max(written);
+        self.size = metadata.len();
         Ok(places)
     }
 

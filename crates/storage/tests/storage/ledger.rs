@@ -1,0 +1,90 @@
+//! What every ledger promises, checked on both backends.
+
+use futures_util::future::join_all;
+use instep_storage::Appended::{Conflict, Yes};
+use instep_storage::{Ledger, Page};
+
+use crate::body;
+use crate::cluster::Etcd;
+
+pub fn entry(position: u64) -> Vec<u8> {
+    body(position, 100)
+}
+
+pub async fn fill(ledger: &Ledger, positions: std::ops::Range<u64>) {
+    for position in positions {
+        assert_eq!(ledger.append(position, &entry(position)).await.unwrap(), Yes);
+    }
+}
+
+pub async fn assert_holds(ledger: &Ledger, from: u64, positions: std::ops::Range<u64>) {
+    let page = ledger.read(from).await.unwrap();
+    assert_eq!(page.first..page.end(), positions);
+    assert!(page.entries.into_iter().eq(positions.map(entry)));
+}
+
+async fn keeps_its_promises(ledger: Ledger) {
+    assert_eq!(ledger.read(0).await.unwrap(), Page::default());
+    assert_eq!(ledger.append(1, b"a gap").await.unwrap(), Conflict);
+    assert_eq!(ledger.append(u64::MAX, b"a gap").await.unwrap(), Conflict);
+
+    // More entries than one call to etcd returns.
+    fill(&ledger, 0..300).await;
+    assert_holds(&ledger, 0, 0..300).await;
+    assert_holds(&ledger, 298, 298..300).await;
+    for beyond in [300, 999, u64::MAX] {
+        assert_holds(&ledger, beyond, 300..300).await;
+    }
+
+    assert_eq!(ledger.append(7, &entry(7)).await.unwrap(), Yes, "a retry finds its own bytes");
+    assert_eq!(ledger.append(7, &entry(8)).await.unwrap(), Conflict);
+
+    ledger.compact(301).await.unwrap();
+    ledger.compact(0).await.unwrap();
+    assert_holds(&ledger, 0, 0..300).await;
+    ledger.compact(290).await.unwrap();
+    assert_holds(&ledger, 0, 290..300).await;
+    ledger.compact(300).await.unwrap();
+    ledger.compact(300).await.unwrap();
+    for compacted in [0, 289, 299] {
+        assert_eq!(ledger.append(compacted, b"a deposed leader").await.unwrap(), Conflict);
+    }
+    assert_holds(&ledger, 0, 300..300).await;
+
+    let before = ledger.read(0).await.unwrap();
+    ledger.pulse().await.unwrap();
+    let after = ledger.read(0).await.unwrap();
+    assert!(after.pulse > before.pulse && after.end() == before.end());
+
+    for position in 300..320 {
+        let rivals: Vec<_> = (0..5).map(|rival| [rival]).collect();
+        let outcomes = join_all(rivals.iter().map(|rival| ledger.append(position, rival))).await;
+        let winners = rivals.iter().zip(outcomes).filter(|(_, outcome)| *outcome.as_ref().unwrap() == Yes);
+        let winners: Vec<_> = winners.map(|(rival, _)| rival.to_vec()).collect();
+        assert_eq!((winners.len(), ledger.read(position).await.unwrap().entries), (1, winners));
+    }
+
+    // Together these are more than gRPC's default limit on a message.
+    let big: Vec<_> = (0..6).map(|n| body(n, 1 << 20)).chain([vec![]]).collect();
+    for (position, entry) in (320..).zip(&big) {
+        assert_eq!(ledger.append(position, entry).await.unwrap(), Yes);
+    }
+    assert!(ledger.read(320).await.unwrap().entries == big);
+}
+
+#[tokio::test]
+async fn the_embedded_ledger_keeps_its_promises() {
+    let dir = tempfile::tempdir().unwrap();
+    let ledger = Ledger::embedded(dir.path()).unwrap();
+    assert!(!ledger.is_shared());
+    // Spawned, to show that the futures are `Send`.
+    tokio::spawn(keeps_its_promises(ledger)).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_etcd_ledger_keeps_its_promises() {
+    let etcd = Etcd::start(3);
+    let ledger = etcd.ledger().await;
+    assert!(ledger.is_shared());
+    keeps_its_promises(ledger).await;
+}
