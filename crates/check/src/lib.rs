@@ -1,0 +1,53 @@
+//! The checker. It judges the five promises, and that the job never hung, from the [`history`] that each worker wrote of
+//! what it sent and got back. It never asks the runtime anything, and depends on none of its crates.
+//!
+//! A worker's gradients follow from one recorded number by a [`recipe`], so the checker can work out every byte of
+//! every result, and compare its [`digest`] with what the workers got.
+
+pub mod digest;
+pub mod history;
+pub mod recipe;
+mod rules;
+mod run;
+mod samples;
+mod timeline;
+mod verdict;
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use history::History;
+pub use timeline::{Commit, Phases, Timeline};
+pub use verdict::{Coverage, Promise, Verdict, Violation};
+
+/// What was done to the job. It can excuse a silence or a missing record, never a wrong answer.
+#[derive(Clone, Debug, Default)]
+pub struct Circumstances {
+    /// When the run was over, if whoever ran it said so.
+    pub ended_us: Option<u64>,
+    /// Labels of workers that a fault ended, or still held at the end. Their histories may just stop.
+    pub stopped: HashSet<String>,
+    /// Labels of workers whose machines really lost power, so that their last records may be gone.
+    pub unsynced: HashSet<String>,
+    /// Whole histories may be gone, with a machine or its unsynced writes.
+    pub histories_lost: bool,
+    /// Times when no runtime could have committed a step. They don't overlap.
+    pub halts: Vec<Range<u64>>,
+    /// The greatest factor by which a worker was slowed.
+    pub slowdown: f64,
+}
+
+/// Judges one run of one job.
+pub fn check(histories: &[History], circumstances: &Circumstances) -> Verdict {
+    let mut verdict = Verdict::default();
+    let Some(run) = run::Run::index(histories, circumstances, &mut verdict) else { return verdict };
+    rules::agreement::check(&run, &mut verdict);
+    rules::conduct::check(&run, &mut verdict);
+    let contributions = rules::cursor::check(&run, &mut verdict);
+    rules::sums::check(&run, &contributions, &mut verdict);
+    rules::mismatch::check(&run, &mut verdict);
+    rules::progress::check(&run, &mut verdict);
+    verdict.timeline = Timeline::of(&run, &contributions);
+    verdict.violations.sort_by_key(|violation| violation.step.unwrap_or(u64::MAX));
+    verdict
+}

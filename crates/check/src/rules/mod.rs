@@ -1,0 +1,8 @@
+//! The rules, one file for each kind of question.
+
+pub mod agreement;
+pub mod conduct;
+pub mod cursor;
+pub mod mismatch;
+pub mod progress;
+pub mod sums;

@@ -1,0 +1,105 @@
+//! Is every result, to the bit, the mean of exactly one contribution from each member?
+
+use std::collections::BTreeSet;
+
+use rayon::prelude::*;
+
+use super::cursor::Contributions;
+use crate::history::{Applied, roster_hash};
+use crate::recipe::{self, Pattern};
+use crate::run::{Run, Step, by};
+use crate::{Promise, Verdict};
+
+/// Explaining a wrong result takes a prediction for each suspect, so only the first few are explained.
+const EXPLAINED: usize = 3;
+
+pub fn check(run: &Run, contributions: &[Contributions], verdict: &mut Verdict) {
+    let steps: Vec<_> = run.committed().zip(contributions).collect();
+    let right: Vec<_> = steps
+        .par_iter()
+        .map(|((_, commit), contributions)| {
+            let gradients = contributions.gradients.as_ref()?;
+            Some(gives(run, commit, &recipe::sum(gradients.iter().copied()), gradients.len()))
+        })
+        .collect();
+    let mut wrong = 0;
+    for (((step, commit), contributions), right) in steps.into_iter().zip(right) {
+        match (right, &contributions.gradients) {
+            (Some(true), _) => {
+                verdict.coverage.results += 1;
+                verdict.coverage.recomputed += contributions.guessed;
+            }
+            _ if super::mismatch::all_wrong_alike(run, step, commit.epoch) => {
+                verdict.could_not_check(commit.step, "its result: all members were wrong in the same way");
+            }
+            (Some(false), Some(gradients)) if contributions.guessed == 0 => {
+                wrong += 1;
+                let explanation = (wrong <= EXPLAINED).then(|| explain(run, step, commit, gradients)).flatten();
+                let (promise, why) = explanation.unwrap_or((Promise::OneOfEach, String::new()));
+                let message = format!("the result is not the mean of its {} members{why}", gradients.len());
+                verdict.broke(promise, commit.step, message);
+            }
+            _ => verdict.could_not_check(commit.step, "its result: not every contribution is on record"),
+        }
+    }
+    run.steps.iter().for_each(|(&number, step)| early_results(run, number, step, verdict));
+}
+
+fn gives(run: &Run, commit: &Applied, sum: &Pattern, members: usize) -> bool {
+    members > 0 && recipe::update_digest(&run.job.model, commit.step, sum, members) == commit.result
+}
+
+/// Looks for one whole contribution that accounts for a wrong result.
+fn explain(run: &Run, step: &Step, commit: &Applied, gradients: &[u64]) -> Option<(Promise, String)> {
+    let (sum, members) = (recipe::sum(gradients.iter().copied()), gradients.len());
+    let fits = |changes: &[(u64, i32)]| {
+        let mut sum = sum;
+        changes.iter().for_each(|&(gradient, times)| recipe::add(&mut sum, gradient, times));
+        let counted = members.saturating_add_signed(changes.iter().map(|&(_, times)| times as isize).sum());
+        gives(run, commit, &sum, members) || (counted != members && gives(run, commit, &sum, counted))
+    };
+    step.offers.par_iter().find_map_first(|offer| {
+        let (label, gradient) = (run.label(offer.by), offer.gradient);
+        if !gradients.contains(&gradient) {
+            let last = by(&step.offers, offer.by).last().map_or(gradient, |last| last.gradient);
+            let stale = fits(&[(gradient, 1)]) || (last != gradient && fits(&[(gradient, 1), (last, -1)]));
+            stale.then(|| (Promise::OneEpoch, format!(": it holds what {label} sent in an attempt that was void")))
+        } else if fits(&[(gradient, -1)]) {
+            Some((Promise::OneOfEach, format!(": the contribution of {label} was dropped")))
+        } else {
+            fits(&[(gradient, 1)]).then(|| (Promise::OneOfEach, format!(": the contribution of {label} counted twice")))
+        }
+    })
+}
+
+/// A result handed over by `wait` is a completed collective, even if its step is then refused.
+fn early_results(run: &Run, number: u64, step: &Step, verdict: &mut Verdict) {
+    let told: BTreeSet<_> = step.waited.iter().map(|it| (it.epoch, it.roster, it.tensor as usize, it.result)).collect();
+    for (epoch, hash, tensor, result) in told {
+        let Some(&roster) = run.rosters.get(&epoch).filter(|_| tensor < run.job.model.tensors.len()) else {
+            verdict.could_not_check(number, format!("an early result: no record is left of epoch {epoch}"));
+            continue;
+        };
+        if hash != roster_hash(roster) {
+            verdict.broke(Promise::OneEpoch, number, format!("epoch {epoch} had two lists of members"));
+            continue;
+        }
+        // Offers don't name their epoch, since asking would tie them to it. Mostly a worker's tries are all alike.
+        let tries: Vec<_> =
+            roster.iter().map(|it| run.history_of(it).map_or(&[][..], |it| by(&step.offers, it))).collect();
+        let alike = tries.iter().all(|tries| tries.iter().all(|offer| offer.gradient == tries[0].gradient));
+        let right = (0..tries.iter().map(|tries| tries.len()).max().unwrap_or(0)).any(|nth| {
+            let offers = tries.iter().filter_map(|tries| tries.get(nth).or(tries.last()));
+            let sum = recipe::sum(offers.map(|offer| offer.gradient));
+            recipe::tensor_digest(&run.job.model, tensor, &sum, roster.len()) == result
+        });
+        if right {
+            verdict.coverage.early_results += 1;
+        } else if alike && !roster.iter().any(|worker| run.may_be_lost(worker, number)) {
+            let message = format!("`wait` gave a result that is not the mean of the members of epoch {epoch}");
+            verdict.broke(Promise::OneOfEach, number, message);
+        } else {
+            verdict.could_not_check(number, format!("an early result: what was sent in epoch {epoch} isn't certain"));
+        }
+    }
+}
