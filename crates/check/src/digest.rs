@@ -48,17 +48,17 @@ impl Digest {
     }
 
     pub fn add(&mut self, row: &Row) {
-        self.add_with(|columns| add_row(columns, row));
+        add_row(self.next_row(), row);
     }
 
-    /// For a caller that makes the row as it goes: `add` must add each of its words to its column, wrapping.
-    #[inline(always)]
-    pub fn add_with(&mut self, add: impl FnOnce(&mut [u64; ROW_WORDS])) {
-        add(&mut self.columns);
-        self.rows += 1;
+    /// For a caller that makes the row as it goes, and must then add each of its words to its column, wrapping.
+    #[inline]
+    pub fn next_row(&mut self) -> &mut [u64; ROW_WORDS] {
         if self.rows == BLOCK_ROWS {
             self.close_block();
         }
+        self.rows += 1;
+        &mut self.columns
     }
 
     pub fn finish(mut self) -> u64 {

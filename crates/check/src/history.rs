@@ -53,9 +53,8 @@ pub enum Record {
     Offer(Offer),
     Applied(Applied),
     Receipt(Receipt),
-    Refused {
-        step: u64,
-    },
+    /// The step last offered was not committed.
+    Refused,
     /// An epoch's members in rank order. Only a few of them write it: see [`keeps_roster`].
     Roster {
         epoch: u64,

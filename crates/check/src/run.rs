@@ -98,7 +98,7 @@ impl<'a> Run<'a> {
                     verdict.broke(Promise::OneEpoch, None, format!("epoch {epoch} had two lists of members"));
                 }
             }
-            Record::Refused { .. } | Record::Ended { .. } => {}
+            Record::Refused | Record::Ended { .. } => {}
         }
     }
 

@@ -73,7 +73,7 @@ impl Timeline {
             rosters: rosters.collect(),
             admitted_us: admitted_us.collect(),
             mistakes: wrongs.map(|wrong| (run.label(wrong.by).to_owned(), wrong.at_us)).collect(),
-            refusals: records.filter(|(_, record)| matches!(record, Record::Refused { .. })).count(),
+            refusals: records.filter(|(_, record)| matches!(record, Record::Refused)).count(),
         }
     }
 }

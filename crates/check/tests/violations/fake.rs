@@ -1,0 +1,172 @@
+//! A runtime that does nothing but write histories: right ones, unless a test bends them.
+
+use std::ops::Range;
+
+use instep_check::digest::mix;
+use instep_check::history::{self, Applied, Batch, Birth, History, Job, Offer, Ranges, Receipt, Record};
+use instep_check::recipe::{self, Model};
+use instep_check::{Circumstances, Promise, Verdict};
+use instep_workload::Element;
+
+pub const BATCH: u64 = 8;
+
+#[derive(Clone)]
+pub struct Fake {
+    pub job: Job,
+    pub histories: Vec<History>,
+    pub circumstances: Circumstances,
+    pub now_us: u64,
+    /// Indices of histories, in rank order.
+    pub members: Vec<usize>,
+    pub epoch: u64,
+    /// The last that was committed.
+    pub step: u64,
+    pub state: u64,
+    pub next: u64,
+    pub owed: Ranges,
+    /// Each member's open offer.
+    pub offers: Vec<Offer>,
+}
+
+impl Fake {
+    /// A job of this many workers, after two steps.
+    pub fn new(workers: usize) -> Self {
+        Self::of(workers, &[Element::F32, Element::Bf16, Element::I32, Element::F64, Element::F16, Element::I64])
+    }
+
+    pub fn of(workers: usize, dtypes: &[Element]) -> Self {
+        let tensors = dtypes.iter().copied().cycle().zip([3001, 1, 77, 2048, 5, 900, 13]).collect();
+        let job =
+            Job { model: Model { tensors, seed: 1, skip: 0 }, compute_us: 300_000, batch: Batch::PerWorker(BATCH) };
+        let (histories, circumstances, members, owed, offers) = Default::default();
+        let mut fake = Self {
+            job,
+            histories,
+            circumstances,
+            now_us: 1,
+            members,
+            epoch: 0,
+            step: 0,
+            state: 7,
+            next: 0,
+            owed,
+            offers,
+        };
+        fake.join(workers).steps(2);
+        fake
+    }
+
+    pub fn write(&mut self, history: usize, record: Record) {
+        self.now_us += 1;
+        self.histories[history].records.push((self.now_us, record));
+    }
+
+    pub fn join(&mut self, count: usize) -> &mut Self {
+        for index in (self.histories.len()..).take(count) {
+            let birth = Birth { label: format!("w{index}"), at_us: self.now_us, job: self.job.clone() };
+            self.histories.push(History { birth, records: Vec::new() });
+            self.write(index, Record::Joined { worker: format!("id{index}") });
+            self.members.push(index);
+        }
+        self.epoch += 1;
+        self
+    }
+
+    /// Kills a member. Its samples are owed, and the others' gradients are carried.
+    pub fn kill(&mut self, rank: usize) -> &mut Self {
+        self.circumstances.stopped.insert(format!("w{}", self.members.remove(rank)));
+        if !self.offers.is_empty() {
+            self.owed.extend(self.offers.remove(rank).samples);
+        }
+        self.epoch += 1;
+        self
+    }
+
+    pub fn offer(&mut self) -> &mut Self {
+        self.offers.clear();
+        for member in self.members.clone() {
+            let samples = vec![if self.owed.is_empty() { self.fresh() } else { self.owed.remove(0) }];
+            let gradient = recipe::gradient(&format!("id{member}"), &samples, self.state);
+            self.offers.push(Offer { step: self.step + 1, depth: self.step, state: self.state, gradient, samples });
+        }
+        self.offer_again()
+    }
+
+    pub fn offer_again(&mut self) -> &mut Self {
+        for (member, offer) in self.members.clone().into_iter().zip(self.offers.clone()) {
+            self.write(member, Record::Offer(offer));
+        }
+        self
+    }
+
+    fn fresh(&mut self) -> Range<u64> {
+        self.next += BATCH;
+        self.next - BATCH..self.next
+    }
+
+    pub fn roster(&self) -> Vec<String> {
+        self.members.iter().map(|member| format!("id{member}")).collect()
+    }
+
+    pub fn gradients(&self) -> Vec<u64> {
+        self.offers.iter().map(|offer| offer.gradient).collect()
+    }
+
+    pub fn commit(&mut self) -> &mut Self {
+        self.commit_sum_of(self.gradients())
+    }
+
+    pub fn commit_sum_of(&mut self, gradients: Vec<u64>) -> &mut Self {
+        (self.step, self.now_us) = (self.step + 1, self.now_us + 300_000);
+        let (step, epoch, members) = (self.step, self.epoch, self.roster());
+        let result = recipe::update_digest(&self.job.model, step, &recipe::sum(gradients), members.len());
+        let (state, roster) = (mix(self.state ^ result), history::roster_hash(&members));
+        for (rank, (member, offer)) in (0..).zip(self.members.clone().into_iter().zip(std::mem::take(&mut self.offers)))
+        {
+            self.write(member, Record::Applied(Applied { step, epoch, replayed: false, result, depth: step, state }));
+            if history::keeps_roster(rank, members.len()) {
+                self.write(member, Record::Roster { epoch, members: members.clone() });
+            }
+            let (samples, next, owed) = (offer.samples, self.next, self.owed.clone());
+            self.write(
+                member,
+                Record::Receipt(Receipt { step, epoch, rank, roster, since_ready_us: 9, samples, next, owed }),
+            );
+        }
+        self.state = state;
+        self
+    }
+
+    pub fn steps(&mut self, count: usize) -> &mut Self {
+        (0..count).fold(self, |fake, _| fake.offer().commit())
+    }
+
+    /// The newest record of this history for which `change` returns something.
+    pub fn bend<T>(&mut self, history: usize, change: impl FnMut(&mut Record) -> Option<T>) -> &mut Self {
+        self.histories[history].records.iter_mut().rev().map(|(_, record)| record).find_map(change).unwrap();
+        self
+    }
+
+    pub fn end(&mut self) -> &mut Self {
+        self.circumstances.ended_us = Some(self.now_us);
+        self.members.clone().into_iter().for_each(|member| self.write(member, Record::Ended { error: None }));
+        self
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        instep_check::check(&self.histories, &self.circumstances)
+    }
+
+    #[track_caller]
+    pub fn passes(&self) -> Verdict {
+        let verdict = self.verdict();
+        assert_eq!(verdict.violations, []);
+        verdict
+    }
+
+    #[track_caller]
+    pub fn breaks(&self, promise: Promise, words: &str) {
+        let violations = self.verdict().violations;
+        assert!(violations.iter().any(|it| it.promise == promise && it.message.contains(words)), "{violations:#?}");
+    }
+}

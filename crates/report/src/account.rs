@@ -1,0 +1,222 @@
+//! What was done to the fleet, from the events alone: who could work when, and when nobody could have.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use instep_check::Circumstances;
+use instep_check::history::History;
+use instep_workload::events::{Applied, Effect, Event, Record};
+use instep_workload::{Do, Target, Workload};
+
+const SECOND: u64 = 1_000_000;
+/// A mismatch is never undone, but it doesn't make its worker unhealthy for good.
+const MISMATCH_LASTS_US: u64 = 5 * SECOND;
+/// Disks that are lost this shortly before the last worker may have held the only copies.
+const REPAIR_US: u64 = 10 * SECOND;
+
+pub struct Fault {
+    pub applied: Applied,
+    pub at_us: u64,
+    pub undone_us: Option<u64>,
+}
+
+impl Fault {
+    fn in_force(&self) -> Range<u64> {
+        let lapses_us = if self.applied.kind == Do::Mismatch { self.at_us + MISMATCH_LASTS_US } else { u64::MAX };
+        self.at_us..self.undone_us.unwrap_or(lapses_us)
+    }
+}
+
+/// A fault as one worker feels it.
+struct Spell {
+    time: Range<u64>,
+    kind: Do,
+    effect: Effect,
+    speed: f64,
+}
+
+pub struct Worker {
+    pub due_us: u64,
+    machine: Option<u32>,
+    spells: Vec<Spell>,
+    /// Its machine really lost power, or was destroyed.
+    unsynced: bool,
+}
+
+impl Worker {
+    fn spells_at(&self, at_us: u64) -> impl Iterator<Item = &Spell> {
+        self.spells.iter().filter(move |spell| spell.time.contains(&at_us))
+    }
+
+    /// 1 for a worker that can work at its normal pace, and 0 for one that can't work.
+    pub fn speed(&self, at_us: u64) -> f64 {
+        if at_us < self.due_us { 0.0 } else { self.spells_at(at_us).map(|spell| spell.speed).product() }
+    }
+
+    fn changes(&self) -> impl Iterator<Item = u64> {
+        self.spells.iter().flat_map(|spell| [spell.time.start, spell.time.end]).chain([self.due_us])
+    }
+
+    /// Seconds of work that it could have done in this time.
+    pub fn able_s(&self, time: &Range<u64>) -> f64 {
+        let marks: BTreeSet<_> =
+            self.changes().filter(|mark| time.contains(mark)).chain([time.start, time.end]).collect();
+        marks.iter().zip(marks.iter().skip(1)).map(|(&from, &to)| self.speed(from) * (to - from) as f64 / 1e6).sum()
+    }
+
+    pub fn healthy(&self, time: &Range<u64>) -> bool {
+        !self.spells.iter().any(|spell| spell.time.start <= time.end && time.start <= spell.time.end)
+    }
+
+    fn gone(&self, at_us: u64) -> bool {
+        self.spells_at(at_us).any(|spell| spell.effect == Effect::Gone)
+    }
+}
+
+#[derive(Default)]
+pub struct Account {
+    pub launched_us: Option<u64>,
+    pub started_us: Option<u64>,
+    pub ended_us: Option<u64>,
+    pub workers: BTreeMap<String, Worker>,
+    pub faults: Vec<Fault>,
+    /// Machines of the drill whose events are not here.
+    pub machines_missing: usize,
+    /// What went wrong with the drill itself.
+    pub errors: Vec<String>,
+    histories_lost: bool,
+}
+
+impl Account {
+    pub fn of(events: &[Record], histories: &[History]) -> Self {
+        let mut account = Self::default();
+        let mut launched = BTreeSet::new();
+        for Record { t_us, event } in events {
+            match event {
+                Event::Launch { machine, machines, .. } => {
+                    account.launched_us.get_or_insert(*t_us);
+                    if !launched.insert(*machine) {
+                        account.rebooted(*machine, *t_us);
+                    }
+                    account.machines_missing = (*machines as usize).saturating_sub(launched.len());
+                }
+                Event::Due { label, machine, .. } => account.add_worker(label, *t_us, Some(*machine)),
+                Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
+                Event::End => account.ended_us = account.ended_us.or(Some(*t_us)),
+                Event::Fault(applied) => account.add_fault(applied, *t_us),
+                Event::Undo { id } => {
+                    let fault = account.faults.iter_mut().find(|fault| fault.applied.id == *id);
+                    fault.into_iter().for_each(|fault| fault.undone_us = fault.undone_us.or(Some(*t_us)));
+                }
+                Event::Error { message } => account.errors.push(message.clone()),
+                Event::Exited { name, how } if account.ended_us.is_none() => {
+                    account.errors.push(format!("{name} ended although no fault ended it: {how}"));
+                }
+                Event::Exited { .. } | Event::Started { .. } | Event::Usage { .. } | Event::Status(_) => {}
+            }
+        }
+        if account.launched_us.is_some() && account.ended_us.is_none() {
+            account.errors.push("the drill's events stop before its end".into());
+        }
+        histories.iter().for_each(|history| account.add_worker(&history.birth.label, history.birth.at_us, None));
+        account.cast_spells();
+        account
+    }
+
+    fn add_worker(&mut self, label: &str, due_us: u64, machine: Option<u32>) {
+        self.workers.entry(label.to_owned()).or_insert(Worker { due_us, machine, spells: Vec::new(), unsynced: false });
+    }
+
+    fn add_fault(&mut self, applied: &Applied, at_us: u64) {
+        let Some(Fault { applied: known, .. }) = self.faults.iter_mut().find(|it| it.applied.id == applied.id) else {
+            return self.faults.push(Fault { applied: applied.clone(), at_us, undone_us: None });
+        };
+        // Another machine's share of the same fault.
+        known.workers.extend(applied.workers.iter().cloned());
+        known.machines.extend(&applied.machines);
+        known.names.extend(applied.names.iter().cloned());
+        known.names.sort();
+        known.names.dedup();
+    }
+
+    fn rebooted(&mut self, machine: u32, at_us: u64) {
+        self.histories_lost = true;
+        for worker in self.workers.values_mut().filter(|worker| worker.machine == Some(machine)) {
+            worker.unsynced = true;
+            worker.spells.push(Spell { time: at_us..u64::MAX, kind: Do::PowerLoss, effect: Effect::Gone, speed: 0.0 });
+        }
+    }
+
+    fn cast_spells(&mut self) {
+        for fault in &self.faults {
+            let Applied { kind, effect, factor, ref workers, ref machines, .. } = fault.applied;
+            let time = if effect == Effect::Gone { fault.at_us..u64::MAX } else { fault.in_force() };
+            let speed = match effect {
+                Effect::Gone | Effect::Unable => 0.0,
+                Effect::Slow => 1.0 / factor.unwrap_or(1.0),
+                Effect::Able => 1.0,
+            };
+            // A mere kill from outside loses nothing that was written.
+            let wiped = effect == Effect::Gone && !machines.is_empty() && !matches!(kind, Do::Kill | Do::Notice);
+            self.histories_lost |= wiped;
+            let named: BTreeSet<_> = workers.iter().collect();
+            for (label, worker) in &mut self.workers {
+                let there = worker.machine.is_some_and(|machine| machines.contains(&machine))
+                    && (effect != Effect::Gone || worker.due_us <= fault.at_us);
+                if there || named.contains(label) {
+                    worker.spells.push(Spell { time: time.clone(), kind, effect, speed });
+                    worker.unsynced |= wiped;
+                }
+            }
+        }
+    }
+
+    pub fn circumstances(&self, workload: Option<&Workload>) -> Circumstances {
+        let labels = |wanted: &dyn Fn(&Worker) -> bool| {
+            self.workers.iter().filter(|(_, worker)| wanted(worker)).map(|(label, _)| label.clone()).collect()
+        };
+        let end_us = self.ended_us.unwrap_or(u64::MAX - 1);
+        Circumstances {
+            ended_us: self.ended_us,
+            stopped: labels(&|worker| !worker.healthy(&(end_us..u64::MAX))),
+            unsynced: labels(&|worker| worker.unsynced),
+            histories_lost: self.histories_lost,
+            halts: self.halts(workload),
+            slowdown: self.faults.iter().filter_map(|fault| fault.applied.factor).fold(1.0, f64::max),
+        }
+    }
+
+    /// When there was no worker with a disk to write to, or no majority of control machines; and all the time after the
+    /// saved steps were destroyed.
+    fn halts(&self, workload: Option<&Workload>) -> Vec<Range<u64>> {
+        let (coordinators, store) = workload.map_or((1, false), |it| (it.fleet.coordinators as usize, it.fleet.store));
+        let edges = self.faults.iter().map(Fault::in_force).flat_map(|time| [time.start, time.end]);
+        let marks: BTreeSet<_> =
+            self.workers.values().flat_map(Worker::changes).chain(edges).chain([u64::MAX]).collect();
+        let mut halts = Vec::new();
+        for (&from, &to) in marks.iter().zip(marks.iter().skip(1)) {
+            let useful = |it: &Worker| it.speed(from) > 0.0 && it.spells_at(from).all(|it| it.kind != Do::DiskFull);
+            let in_force = self.faults.iter().filter(|fault| fault.in_force().contains(&from));
+            let controls_down = in_force.map(|fault| match fault.applied.target {
+                Target::Leader | Target::Standby => fault.applied.names.len().max(1),
+                Target::All => coordinators,
+                Target::Worker | Target::Host => 0,
+            });
+            if !store && self.destroyed(from) {
+                halts.push(from..u64::MAX);
+                break;
+            } else if 2 * controls_down.sum::<usize>() >= coordinators || !self.workers.values().any(useful) {
+                halts.push(from..to);
+            }
+        }
+        halts
+    }
+
+    fn destroyed(&self, at_us: u64) -> bool {
+        let lost_disks = |Fault { applied, at_us: then_us, .. }: &Fault| {
+            let recent = (*then_us..then_us + REPAIR_US).contains(&at_us);
+            recent && applied.target == Target::Host && matches!(applied.kind, Do::Vanish | Do::OldDisk)
+        };
+        self.faults.iter().any(lost_disks) && self.workers.values().all(|it| it.due_us > at_us || it.gone(at_us))
+    }
+}

@@ -1,0 +1,192 @@
+//! The figures that a run is scored by, as the workload format defines them.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use instep_check::{Commit, Phases, Timeline};
+use instep_workload::Workload;
+use instep_workload::events::{EpochChange, Event, Record};
+use serde::Serialize;
+
+use crate::account::Account;
+use crate::page::Series;
+use crate::stalls::{self, Stall};
+use crate::usage::Usage;
+
+/// A worker may be removed a moment after its fault was undone, for what it did during it.
+const AFTERMATH_US: u64 = 1_000_000;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Scores {
+    /// `None` when there is no compute, and so no limit to what a fleet could do.
+    pub goodput: Option<f64>,
+    pub duration_s: f64,
+    pub steps: usize,
+    pub samples: u64,
+    pub steps_per_s: f64,
+    pub reports_per_s: f64,
+    pub step_ms: Spread,
+    /// The mean step, in the parts that workers can see.
+    pub step_phases: Phases,
+    /// From that of the first commit to that of the last.
+    pub epochs: u64,
+    pub healthy_removed: usize,
+    /// Tries at a step that a worker computed in vain.
+    pub refusals: usize,
+    /// From the drill's launch.
+    pub first_commit_s: Option<f64>,
+    /// From when a joiner was due to when it was first offered a step.
+    pub admit_s: Spread,
+    /// Workers that never were, although under no fault and due before the last ten seconds.
+    pub never_admitted: usize,
+    pub leader_cpu_cores: f64,
+    pub runtime: Usage,
+    pub stall_ms: Spread,
+    pub stalls_by_kind: Vec<stalls::Kind>,
+    /// Every fault that was really applied, and every undoing.
+    pub stalls: Vec<Stall>,
+    pub healthy_removed_labels: Vec<String>,
+    /// In the leader's own words.
+    pub epoch_changes: Vec<EpochChange>,
+    #[serde(skip)]
+    pub series: Series,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Spread {
+    pub count: usize,
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+impl Spread {
+    pub fn of(mut values: Vec<f64>) -> Self {
+        values.sort_by(f64::total_cmp);
+        let (count, Some(&max)) = (values.len(), values.last()) else { return Self::default() };
+        let (p50, p99) = ((values[(count - 1) / 2] + values[count / 2]) / 2.0, values[(count * 99).div_ceil(100) - 1]);
+        Self { count, p50: rounded(p50), p99: rounded(p99), max: rounded(max) }
+    }
+}
+
+/// To four decimals, which is more than any of these figures is good for.
+pub fn rounded(value: f64) -> f64 {
+    (value * 1e4).round() / 1e4
+}
+
+pub fn millis(time: &Range<u64>) -> f64 {
+    time.end.saturating_sub(time.start) as f64 / 1e3
+}
+
+/// What a fleet did, beside what it could have done.
+pub struct Yield<'a> {
+    pub workload: &'a Workload,
+    pub account: &'a Account,
+    pub timeline: &'a Timeline,
+}
+
+impl Yield<'_> {
+    /// Those after the start, up to and including the end.
+    pub fn commits(&self, time: &Range<u64>) -> &[Commit] {
+        let commits = &self.timeline.commits;
+        let up_to = |at_us| commits.partition_point(|commit| commit.at_us <= at_us);
+        commits.get(up_to(time.start)..up_to(time.end)).unwrap_or_default()
+    }
+
+    pub fn able_s(&self, time: &Range<u64>) -> f64 {
+        let known: f64 = self.account.workers.values().map(|worker| worker.able_s(time)).sum();
+        if self.account.machines_missing == 0 {
+            return known;
+        }
+        // A destroyed machine took its events with it. Its workers were able at least while they were members.
+        let unknown = self.timeline.commits.windows(2).map(|pair| {
+            let on_record = self.timeline.rosters.get(&pair[1].epoch).map_or(pair[1].members, Vec::len);
+            let within = pair[0].at_us.max(time.start)..pair[1].at_us.min(time.end);
+            pair[1].members.saturating_sub(on_record) as f64 * millis(&within) / 1e3
+        });
+        known + unknown.sum::<f64>()
+    }
+
+    pub fn goodput(&self, time: &Range<u64>) -> Option<f64> {
+        let ideal = self.able_s(time) * 1e3 / self.workload.step.compute_ms * self.workload.starting_share();
+        let samples: u64 = self.commits(time).iter().map(|commit| commit.samples).sum();
+        ideal.is_normal().then(|| rounded(samples as f64 / ideal))
+    }
+}
+
+impl Scores {
+    pub fn of(workload: &Workload, account: &Account, events: &[Record], timeline: &Timeline) -> Self {
+        let (first, last) = (timeline.commits.first(), timeline.commits.last());
+        let start_us = account.started_us.max(first.map(|commit| commit.at_us)).or(account.launched_us).unwrap_or(0);
+        let window = start_us..account.ended_us.or(last.map(|commit| commit.at_us)).unwrap_or(0).max(start_us);
+        let run = Yield { workload, account, timeline };
+        let commits = run.commits(&window);
+        let per_s = |count: usize| rounded(count as f64 * 1e3 / millis(&window).max(1.0));
+
+        let until_end = run.commits(&(0..window.end));
+        let mut gaps: Vec<_> = until_end.windows(2).map(|pair| pair[0].at_us..pair[1].at_us).collect();
+        let step_ms = Spread::of(gaps.iter().filter(|gap| gap.end > window.start).map(millis).collect());
+        gaps.push(until_end.last().map_or(window.start, |commit| commit.at_us)..window.end);
+        let stalls = stalls::each(account, &window, &gaps, step_ms.p50);
+
+        let joiners = account.workers.iter().filter(|(_, worker)| worker.due_us >= window.start);
+        let admit_s =
+            joiners.filter_map(|(label, it)| Some(millis(&(it.due_us..*timeline.admitted_us.get(label)?)) / 1e3));
+        let never_admitted = account.workers.iter().filter(|(label, worker)| {
+            let time = worker.due_us..window.end;
+            millis(&time) > 10e3 && worker.healthy(&time) && !timeline.admitted_us.contains_key(*label)
+        });
+        let healthy_removed_labels = healthy_removed(account, timeline, until_end);
+        let runtime = Usage::of(events, &window);
+        let statuses =
+            events.iter().filter_map(|it| if let Event::Status(status) = &it.event { Some(status) } else { None });
+        Self {
+            goodput: run.goodput(&window).or((workload.step.compute_ms > 0.0).then_some(0.0)),
+            duration_s: rounded(millis(&window) / 1e3),
+            steps: commits.len(),
+            samples: commits.iter().map(|commit| commit.samples).sum(),
+            steps_per_s: per_s(commits.len()),
+            reports_per_s: per_s(commits.iter().map(|commit| commit.members * commit.tensors).sum()).round(),
+            step_ms,
+            step_phases: mean_phases(commits),
+            epochs: first.zip(until_end.last()).map_or(0, |(first, last)| last.epoch.saturating_sub(first.epoch) + 1),
+            healthy_removed: healthy_removed_labels.len(),
+            refusals: timeline.refusals,
+            first_commit_s: account.launched_us.zip(first).map(|(at_us, it)| rounded(millis(&(at_us..it.at_us)) / 1e3)),
+            admit_s: Spread::of(admit_s.collect()),
+            never_admitted: never_admitted.count(),
+            leader_cpu_cores: runtime.leader.cpu_cores,
+            runtime,
+            stall_ms: Spread::of(stalls.iter().map(|stall| stall.stall_ms).collect()),
+            stalls_by_kind: stalls::by_kind(&stalls),
+            stalls,
+            healthy_removed_labels,
+            epoch_changes: statuses.flat_map(|status| status.epochs.iter().cloned()).collect(),
+            series: Series::of(&run, &window),
+        }
+    }
+}
+
+/// Those that were in one commit and not in the next, with no fault on them. A label is here once for each time.
+fn healthy_removed(account: &Account, timeline: &Timeline, commits: &[Commit]) -> Vec<String> {
+    let mut removed = Vec::new();
+    for pair in commits.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch) {
+        let [Some(before), Some(after)] = [0, 1].map(|side| timeline.rosters.get(&pair[side].epoch)) else { continue };
+        let (stayed, time) =
+            (after.iter().collect::<HashSet<_>>(), pair[0].at_us.saturating_sub(AFTERMATH_US)..pair[1].at_us);
+        let healthy = |label: &String| account.workers.get(label).is_some_and(|worker| worker.healthy(&time));
+        removed.extend(before.iter().filter(|label| !stayed.contains(label) && healthy(label)).cloned());
+    }
+    removed
+}
+
+pub fn mean_phases(commits: &[Commit]) -> Phases {
+    let all: Vec<_> = commits.iter().filter_map(|commit| commit.phases).collect();
+    let mean = |part: fn(&Phases) -> f64| rounded(all.iter().map(part).sum::<f64>() / all.len().max(1) as f64);
+    Phases {
+        delivery_ms: mean(|phases| phases.delivery_ms),
+        compute_ms: mean(|phases| phases.compute_ms),
+        stragglers_ms: mean(|phases| phases.stragglers_ms),
+        commit_ms: mean(|phases| phases.commit_ms),
+    }
+}

@@ -1,0 +1,75 @@
+//! What each fault, and each undoing, cost in time between commits.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use instep_workload::{Do, How, Target};
+use serde::Serialize;
+
+use crate::account::Account;
+use crate::score::{Spread, millis, rounded};
+
+const BEFORE_US: u64 = 1_000_000;
+const AFTER_US: u64 = 5_000_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Stall {
+    #[serde(rename = "do")]
+    pub kind: Do,
+    pub target: Target,
+    /// This is the undoing of the fault, not the fault.
+    pub undo: bool,
+    pub at_s: f64,
+    pub stall_ms: f64,
+    pub id: String,
+    pub names: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub how: Option<How>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Kind {
+    #[serde(rename = "do")]
+    pub kind: Do,
+    pub target: Target,
+    pub undo: bool,
+    pub count: usize,
+    pub median_ms: f64,
+    pub worst_ms: f64,
+}
+
+/// `gaps` are those between commits, and the one from the last commit to the end of the run.
+pub fn each(account: &Account, window: &Range<u64>, gaps: &[Range<u64>], median_gap_ms: f64) -> Vec<Stall> {
+    let mut stalls = Vec::new();
+    for fault in account.faults.iter().filter(|fault| fault.applied.undoes.is_none()) {
+        let moments = [Some((fault.at_us, false)), fault.undone_us.map(|at_us| (at_us, true))];
+        for (at_us, undo) in moments.into_iter().flatten().filter(|(at_us, _)| *at_us < window.end) {
+            let near = gaps.iter().filter(|gap| gap.start <= at_us + AFTER_US && at_us <= gap.end + BEFORE_US);
+            let longest_ms = near.map(millis).fold(0.0, f64::max);
+            stalls.push(Stall {
+                kind: fault.applied.kind,
+                target: fault.applied.target,
+                undo,
+                at_s: rounded((at_us as f64 - window.start as f64) / 1e6),
+                stall_ms: rounded((longest_ms - median_gap_ms).max(0.0)),
+                id: fault.applied.id.clone(),
+                names: fault.applied.names.clone(),
+                how: fault.applied.how,
+            });
+        }
+    }
+    stalls.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    stalls
+}
+
+pub fn by_kind(stalls: &[Stall]) -> Vec<Kind> {
+    let mut kinds: BTreeMap<_, Vec<f64>> = BTreeMap::new();
+    for stall in stalls {
+        kinds.entry((stall.kind, stall.target, stall.undo)).or_default().push(stall.stall_ms);
+    }
+    let summed_up = |((kind, target, undo), stalls_ms)| {
+        let Spread { count, p50, max, .. } = Spread::of(stalls_ms);
+        Kind { kind, target, undo, count, median_ms: p50, worst_ms: max }
+    };
+    kinds.into_iter().map(summed_up).collect()
+}

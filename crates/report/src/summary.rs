@@ -1,0 +1,144 @@
+//! How a run went: `report.json` when serialised, and a few plain lines when shown.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use instep_check::{Coverage, Timeline, Verdict, Violation};
+use instep_workload::{Do, Workload};
+use serde::Serialize;
+
+use crate::Scores;
+use crate::account::Account;
+
+/// How many of a list are printed, and how many are kept in the report.
+const SHOWN: usize = 8;
+const KEPT: usize = 200;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    passed: bool,
+    pub violations: Vec<Violation>,
+    pub violations_left_out: usize,
+    /// What the drill failed to do, and processes that ended unasked.
+    pub errors: Vec<String>,
+    /// `None` for histories that come with no drill's events.
+    #[serde(flatten)]
+    pub scores: Option<Scores>,
+    pub checked: Coverage,
+    pub unchecked: Vec<String>,
+    pub unchecked_count: usize,
+    pub workload: Option<Workload>,
+    /// Where `report.html` was written.
+    #[serde(skip)]
+    pub page: Option<PathBuf>,
+}
+
+impl Summary {
+    pub(crate) fn new(account: &Account, verdict: Verdict, scores: Option<Scores>, workload: Option<Workload>) -> Self {
+        let errors: Vec<_> =
+            account.errors.iter().cloned().chain(mismatches_not_made(account, &verdict.timeline)).collect();
+        Self {
+            passed: verdict.passed() && errors.is_empty(),
+            violations: verdict.violations,
+            violations_left_out: verdict.violations_left_out,
+            errors,
+            scores,
+            checked: verdict.coverage,
+            unchecked_count: verdict.unchecked.len(),
+            unchecked: verdict.unchecked.into_iter().take(KEPT).collect(),
+            workload,
+            page: None,
+        }
+    }
+
+    /// No violation, and no error of the drill's own.
+    pub fn passed(&self) -> bool {
+        self.passed
+    }
+}
+
+/// A drill only leaves an order for a mismatch. A worker that then went through step after step without being wrong (it
+/// was alone, say) means that the fault was not applied.
+fn mismatches_not_made<'a>(account: &'a Account, timeline: &'a Timeline) -> impl Iterator<Item = String> + 'a {
+    let orders = account.faults.iter().filter(|fault| fault.applied.kind == Do::Mismatch);
+    let orders = orders.flat_map(|fault| fault.applied.workers.iter().map(|label| (label, fault.at_us)));
+    let ignored = orders.filter(|&(label, at_us)| {
+        let made = timeline.mistakes.iter().any(|(by, then_us)| by == label && then_us + 100_000 >= at_us);
+        let later = timeline.commits.iter().filter(|commit| commit.at_us > at_us);
+        let mut took_part = later.filter(|it| timeline.rosters.get(&it.epoch).is_some_and(|all| all.contains(label)));
+        !made && took_part.nth(3).is_some()
+    });
+    ignored.map(|(label, _)| {
+        format!("{label} was told to be wrong, but had nobody to differ from or nothing to get wrong")
+    })
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(scores) = &self.scores {
+            write!(f, "{scores}")?;
+        }
+        let Coverage { histories, steps, results, admissions, mismatches, .. } = self.checked;
+        writeln!(
+            f,
+            "checked   {histories} histories: {results} of {steps} results to the bit, {admissions} admissions, \
+             {mismatches} mismatch errors"
+        )?;
+        list(f, "unchecked", &self.unchecked, self.unchecked_count)?;
+        list(f, "error", &self.errors, self.errors.len())?;
+        let violations = self.violations.len() + self.violations_left_out;
+        list(f, "violation", &self.violations, violations)?;
+        match (violations, self.errors.len()) {
+            (0, 0) => writeln!(f, "PASSED    no promise was broken, and the job never hung")?,
+            (violations, errors) => writeln!(f, "FAILED    violations: {violations}, errors: {errors}")?,
+        }
+        self.page.iter().try_for_each(|page| writeln!(f, "report    {}", page.display()))
+    }
+}
+
+fn list(f: &mut fmt::Formatter<'_>, heading: &str, items: &[impl fmt::Display], count: usize) -> fmt::Result {
+    items.iter().take(SHOWN).try_for_each(|item| writeln!(f, "{heading:9} {item}"))?;
+    if count > SHOWN { writeln!(f, "{heading:9} and {} more", count - SHOWN) } else { Ok(()) }
+}
+
+impl fmt::Display for Scores {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { steps, duration_s, steps_per_s, reports_per_s, step_ms, epochs, healthy_removed, admit_s, .. } =
+            self;
+        if let Some(goodput) = self.goodput {
+            writeln!(f, "goodput   {goodput:.3}")?;
+        }
+        writeln!(
+            f,
+            "steps     {steps} in {duration_s:.1} s: {steps_per_s:.2} a second, {reports_per_s} reports a second"
+        )?;
+        let phases = self.step_phases;
+        writeln!(
+            f,
+            "step      p50 {:.1} ms, p99 {:.1} ms; mean: {:.1} delivery + {:.1} compute + {:.1} stragglers + {:.1} commit",
+            step_ms.p50, step_ms.p99, phases.delivery_ms, phases.compute_ms, phases.stragglers_ms, phases.commit_ms
+        )?;
+        write!(f, "members   {epochs} epochs, {healthy_removed} healthy workers removed")?;
+        if admit_s.count > 0 {
+            write!(f, ", joiners admitted in {:.2} s (worst {:.2} s)", admit_s.p50, admit_s.max)?;
+        }
+        if self.never_admitted > 0 {
+            write!(f, ", {} never admitted", self.never_admitted)?;
+        }
+        writeln!(f)?;
+        for it in &self.stalls_by_kind {
+            let what = format!("{} {}{}", it.kind, it.target, if it.undo { ", undone" } else { "" });
+            writeln!(
+                f,
+                "stall     {what:26} {:3} x  median {:5.0} ms  worst {:5.0} ms",
+                it.count, it.median_ms, it.worst_ms
+            )?;
+        }
+        let (leader, total) = (self.leader_cpu_cores, &self.runtime.total);
+        writeln!(
+            f,
+            "runtime   {:.2} cores (the leader {leader:.2}), {:.0} MiB at most",
+            total.cpu_cores, total.peak_mib
+        )
+    }
+}

@@ -1,0 +1,134 @@
+//! Scores worked out by hand.
+
+use instep_check::{Commit, Timeline};
+use instep_workload::Workload;
+use instep_workload::events::Record;
+
+use crate::{Account, Scores};
+
+const START_US: u64 = 100_000_000;
+
+fn workload() -> Workload {
+    let text = "duration_s = 20\nfleet = { hosts = 2, workers_per_host = 1 }\n\
+                model = { tensors = 4, bytes = 64 }\nstep = { compute_ms = 500, samples_per_worker = 8 }";
+    Workload::parse(text, &[]).unwrap()
+}
+
+fn us(seconds: f64) -> u64 {
+    START_US.saturating_add_signed((seconds * 1e6) as i64)
+}
+
+/// A run of 20 s with workers `a` and `b` on machines 0 and 1, and these further events.
+fn events(more: &[(f64, &str)]) -> Vec<Record> {
+    let always = [
+        (-2.0, r#""launch","machine":0,"machines":1,"cores":4"#),
+        (-1.0, r#""due","label":"a","host":"h0","machine":0"#),
+        (-1.0, r#""due","label":"b","host":"h1","machine":1"#),
+        (0.0, r#""start""#),
+        (20.0, r#""end""#),
+    ];
+    let parse =
+        |(at_s, rest): &(f64, &str)| serde_json::from_str(&format!(r#"{{"t_us":{},"event":{rest}}}"#, us(*at_s)));
+    let mut records: Vec<Record> = always.iter().chain(more).map(|line| parse(line).unwrap()).collect();
+    records.sort_by_key(|record| record.t_us);
+    records
+}
+
+/// `b` is a member of odd epochs only.
+fn score(more: &[(f64, &str)], commits: impl IntoIterator<Item = (f64, u64)>) -> Scores {
+    let mut timeline = Timeline::default();
+    timeline.admitted_us.extend(["a", "b"].map(|label| (label.to_owned(), us(-0.5))));
+    for (step, (at_s, epoch)) in (1..).zip(commits) {
+        let members = 1 + epoch as usize % 2;
+        timeline.rosters.insert(epoch, ["a", "b"][..members].iter().map(|label| label.to_string()).collect());
+        let samples = 8 * members as u64;
+        timeline.commits.push(Commit { step, epoch, at_us: us(at_s), members, samples, tensors: 4, phases: None });
+    }
+    let events = events(more);
+    Scores::of(&workload(), &Account::of(&events, &[]), &events, &timeline)
+}
+
+fn every_half_second(from_s: f64, to_s: f64, epoch: u64) -> impl Iterator<Item = (f64, u64)> {
+    (0..).map(move |step| (from_s + f64::from(step) / 2.0, epoch)).take_while(move |(at_s, _)| *at_s <= to_s)
+}
+
+const PAUSE: &str = r#""fault","id":"p","do":"pause","target":"worker","effect":"unable","workers":["b"]"#;
+
+#[test]
+fn a_runtime_that_costs_nothing_scores_one() {
+    let scores = score(&[], every_half_second(0.0, 21.0, 1));
+    assert_eq!((scores.goodput, scores.steps, scores.reports_per_s), (Some(1.0), 40, 16.0));
+    assert_eq!((scores.step_ms.p50, scores.epochs, scores.first_commit_s), (500.0, 1, Some(2.0)));
+}
+
+#[test]
+fn a_pause_costs_its_stall_and_the_late_return() {
+    let commits =
+        every_half_second(0.0, 5.0, 1).chain(every_half_second(6.0, 16.0, 2)).chain(every_half_second(16.5, 20.0, 3));
+    let scores = score(&[(5.0, PAUSE), (15.0, r#""undo","id":"p""#)], commits);
+    // 30 worker-seconds could have given 60 batches; there were 2 x 10 + 21 + 2 x 8.
+    assert_eq!((scores.goodput, scores.epochs, scores.healthy_removed), (Some(0.95), 3, 0));
+    let stalls: Vec<_> = scores.stalls.iter().map(|stall| (stall.at_s, stall.undo, stall.stall_ms)).collect();
+    assert_eq!(stalls, [(5.0, false, 500.0), (15.0, true, 0.0)]);
+}
+
+#[test]
+fn a_gap_that_runs_to_the_end_counts() {
+    assert_eq!(score(&[(5.0, PAUSE)], every_half_second(0.0, 5.0, 1)).stalls[0].stall_ms, 14_500.0);
+}
+
+#[test]
+fn a_removal_under_no_fault_is_counted_and_costs_goodput() {
+    let scores = score(&[], every_half_second(0.0, 10.0, 1).chain(every_half_second(10.5, 20.0, 2)));
+    assert_eq!((scores.healthy_removed_labels, scores.goodput), (vec!["b".to_owned()], Some(0.75)));
+}
+
+#[test]
+fn slow_workers_and_joiners_count_by_the_schedule() {
+    let slow = r#""fault","id":"s","do":"slow","target":"worker","effect":"slow","factor":4,"workers":["b"]"#;
+    let more = [(0.0, slow), (5.0, r#""due","label":"c","host":"h2","machine":0"#)];
+    let scores = score(&more, every_half_second(0.0, 20.0, 2));
+    assert_eq!((scores.goodput, scores.never_admitted), (Some(20.0 / (20.0 + 5.0 + 15.0)), 1));
+}
+
+#[test]
+fn the_leaders_cpu_is_that_of_whoever_led() {
+    let usage =
+        |role, cpu_s| format!(r#""usage","role":"{role}","name":"c0","pid":1,"cpu_s":{cpu_s},"rss_bytes":1048576"#);
+    let lines = [usage("standby", 3.0), usage("standby", 4.0), usage("leader", 9.0)];
+    let scores = score(&[(0.0, &lines[0]), (10.0, &lines[1]), (20.0, &lines[2])], every_half_second(0.0, 20.0, 1));
+    assert_eq!(
+        (scores.leader_cpu_cores, scores.runtime.total.cpu_cores, scores.runtime.total.peak_mib),
+        (0.25, 0.3, 1.0)
+    );
+}
+
+#[test]
+fn only_faults_that_stop_everything_excuse_a_silence() {
+    let leader = r#""fault","id":"l","do":"kill","target":"leader","effect":"gone","names":["c0"]"#;
+    let account = Account::of(&events(&[(2.0, PAUSE), (5.0, leader), (8.0, r#""undo","id":"l""#)]), &[]);
+    let mut workload = workload();
+    assert_eq!(account.circumstances(Some(&workload)).halts, std::slice::from_ref(&(us(5.0)..us(8.0))));
+    workload.fleet.coordinators = 3;
+    assert_eq!(account.circumstances(Some(&workload)).halts, []);
+}
+
+#[test]
+fn only_a_fault_from_outside_excuses_lost_histories() {
+    let inside = r#""fault","id":"v","do":"vanish","target":"host","effect":"gone","workers":["b"]"#;
+    let outside = r#""fault","id":"v","do":"vanish","target":"host","effect":"gone","machines":[1]"#;
+    let [inside, outside] =
+        [inside, outside].map(|fault| Account::of(&events(&[(5.0, fault)]), &[]).circumstances(None));
+    assert!(!inside.histories_lost && inside.unsynced.is_empty() && inside.stopped.contains("b"));
+    assert!(outside.histories_lost && outside.unsynced.contains("b") && !outside.stopped.contains("a"));
+}
+
+#[test]
+fn an_empty_directory_fails_and_still_gets_its_reports() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(!crate::write(&[folder.path().to_owned()], folder.path()).unwrap().passed());
+    let report: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(folder.path().join("report.json")).unwrap()).unwrap();
+    assert_eq!(report["violations"][0]["promise"], "evidence");
+    assert!(crate::write(&[folder.path().join("absent")], folder.path()).is_err());
+}
