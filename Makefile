@@ -41,6 +41,12 @@ test-python: build tools .venv/test.installed
 	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone'
 	$(BIN)/pytest -m alone
 
+.PHONY: bench
+# For example ARGS=--quick. benchmarks/peers/README.md has the rest.
+bench: build tools
+	benchmarks/peers/install.sh
+	PYTHONPATH=benchmarks $(BIN)/python -m peers $(ARGS)
+
 tools:
 	scripts/install-tools.sh
 
