@@ -1,0 +1,64 @@
+# The ledger: one round trip, and a member that goes silent
+
+## The problem
+Every commit waits for one append. A deposed leader must be refused, also where the slot has been compacted away. And a
+control machine that vanishes takes an etcd member with it, perhaps etcd's leader, without closing any socket.
+
+## Compare-and-append
+"The slot's key doesn't exist" is the obvious test, and is wrong after compaction. Instead each append also writes one
+key, `end`, and the transaction compares that key's **version**, which etcd counts for us, with the position. The
+failing branch reads the slot, so a retry learns in the same round trip that its first try had landed. That makes every
+call safe to send twice, which the next section relies on.
+
+`compact` with a position beyond the end does nothing: it comes from a leader whose ledger has since gone back.
+It compacts etcd's history too, as does every 4,096th pulse, since an idle job still pulses. History belongs to the
+whole etcd, so `--etcd-keep-history` is there for one that has other users.
+
+## Getting past a silent member
+| option | verdict |
+| --- | --- |
+| etcd-client's balancer over all endpoints | not tried: it can't tell that a member is silent |
+| a short deadline, then the next member | not tried: with slow disks every call would be cancelled before its answer |
+| send again to the next member, and keep the earlier copies open | chosen |
+
+The wait before a copy is learnt from recent calls (50 ms to 1 s). Copies go on round the members, because a follower
+forwards a write to the dead leader and then sits on it. A watcher for each member keeps a connection ready, replaces
+one that has been silent for a second, and steers calls to etcd's leader.
+
+## Measured
+Three etcd 3.4.23 members on loopback and one disk, on a busy machine (`crates/storage/tests/storage/measure.rs`).
+
+| append | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| embedded, 1,000 B | 0.91 ms | 1.25 ms | 6.2 ms |
+| etcd through its leader, 1,000 B | 1.76 ms | 2.30 ms | 7.2 ms |
+| etcd through a follower, 1,000 B | 2.14 ms | 3.28 ms | 8.1 ms |
+| embedded, 1 MiB | 10.2 ms | 14.7 ms | |
+| etcd through its leader, 1 MiB | 15.9 ms | 28.2 ms | |
+
+| fault | time of the call that meets it |
+| --- | --- |
+| the member in use is a killed follower | 3 ms (one run) |
+| it is a paused follower | 54 ms (one run) |
+| our link to etcd's leader goes silent | 56 ms (one run) |
+| etcd's leader is paused | median 747 ms, worst 1.09 s (20 runs) |
+| every sync on every member takes 500 ms | median 1.10 s, worst 2.02 s (12 appends) |
+
+The aim was 300 ms for any one member. For etcd's leader no client can meet that: nothing commits until the others have
+waited out their election timeout, 500 to 1,000 ms. A standby must therefore not count the time in which its own reads
+were stuck as the leader's silence.
+
+## Bringing a member back
+`etcd_member` wipes a returning member and adds it as a learner whenever the others have a quorum, since its disk may
+be old. With no quorum it starts on its disk, and with no disk either it waits.
+- The wipe comes before the removal. In the other order, a crash in between leaves the disk of a removed member, which
+  looks sound and can never start.
+- The first version took a member that didn't answer in 500 ms for down, and so a busy machine for a blackout. Now only a
+  refused connection counts; silence gets three seconds or more.
+- etcd's strict reconfiguration check is off, as it refuses changes for five seconds after a member connects.
+  A linearizable read through the others proves the quorum instead.
+
+## Building without protoc
+etcd-client runs `protoc` at build time. `.cargo/config.toml` points it at `scripts/protoc`, which uses the system's, or
+else builds protox, a compiler written in Rust. PyPI's grpcio-tools would have needed pip. With neither protoc nor etcd
+on the path, a clean `cargo check` of this crate took 29 s, protox included.
