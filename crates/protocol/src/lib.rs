@@ -1,9 +1,21 @@
 //! Every decision of instep, as pure state machines: no sockets, clocks, threads or disks.
 #![forbid(unsafe_code)]
 
+pub mod audit;
+pub mod catalogue;
+mod clock;
+pub mod coordinator;
+pub mod cursor;
 pub mod frame;
 pub mod ids;
+pub mod local;
+pub mod membership;
+pub mod message;
+pub mod mismatch;
 pub mod piece;
+pub mod record;
+pub mod saved;
+pub mod status;
 pub mod tensor;
 
 pub use ids::*;

@@ -1,0 +1,136 @@
+//! The hosts that have a link to this coordinator, members or not, and the last that each said about itself.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Action;
+use crate::clock::ms;
+use crate::membership::HostInfo;
+use crate::message::{Heartbeat, Hello, Roster};
+use crate::record::Record;
+use crate::{Epoch, HostId, Time};
+
+/// A host that is no member and has been silent for this long has vanished, and its link is closed.
+const VANISHED: Duration = ms(10_000);
+
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub hello: Hello,
+    pub connected: Time,
+    pub heard: Time,
+    pub beat: Heartbeat,
+    /// `None` until it has sent one to this leader on this link.
+    pub roster: Option<Roster>,
+    /// The last epoch that changed its crew.
+    pub changed: Epoch,
+    /// Since when it has had candidates.
+    pub applied: Option<Time>,
+    /// When it asked to go.
+    pub goodbye: Option<Time>,
+    /// It is given nothing to keep until then, since its disk or its way to the store held the job up.
+    pub shunned_until: Time,
+}
+
+impl Peer {
+    pub fn info(&self) -> &HostInfo {
+        &self.hello.host
+    }
+
+    pub fn can_keep(&self, now: Time) -> bool {
+        !self.beat.disk_failing && now >= self.shunned_until
+    }
+
+    pub fn take_roster(&mut self, now: Time, mut roster: Roster) {
+        if roster.epoch < self.changed {
+            roster.candidates.clear();
+        }
+        self.applied = (!roster.candidates.is_empty()).then(|| self.applied.unwrap_or(now));
+        self.roster = Some(roster);
+    }
+
+    pub fn crew_changed(&mut self, epoch: Epoch) {
+        (self.changed, self.applied) = (epoch, None);
+        self.roster.iter_mut().for_each(|roster| roster.candidates.clear());
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Fleet {
+    peers: BTreeMap<HostId, Peer>,
+}
+
+impl Fleet {
+    pub fn connect(&mut self, now: Time, hello: Hello) {
+        let peer = Peer {
+            hello,
+            connected: now,
+            heard: now,
+            beat: Heartbeat::default(),
+            roster: None,
+            changed: Epoch(0),
+            applied: None,
+            goodbye: None,
+            shunned_until: Time::ZERO,
+        };
+        self.peers.insert(peer.info().id, peer);
+    }
+
+    pub fn remove(&mut self, host: HostId) {
+        self.peers.remove(&host);
+    }
+
+    /// Notes a sign of life, and returns how long the silence before it was.
+    pub fn hear(&mut self, now: Time, host: HostId) -> Option<Duration> {
+        let peer = self.peers.get_mut(&host)?;
+        Some(now.saturating_sub(std::mem::replace(&mut peer.heard, now)))
+    }
+
+    /// Hosts only ping a standby now and then, so silences are counted from here.
+    pub fn begin_term(&mut self, now: Time) {
+        for peer in self.peers.values_mut() {
+            (peer.heard, peer.roster, peer.applied, peer.changed) = (now, None, None, Epoch(0));
+            (peer.beat, peer.goodbye) = (Heartbeat::default(), None);
+        }
+    }
+
+    pub fn drop_silent(&mut self, now: Time, record: &Record, out: &mut VecDeque<Action>) {
+        self.peers.retain(|host, peer| {
+            let keep = now.saturating_sub(peer.heard) < VANISHED || record.membership.crew(*host).is_some();
+            if !keep {
+                out.push_back(Action::Disconnect(*host));
+            }
+            keep
+        });
+    }
+
+    pub fn get(&self, host: HostId) -> Option<&Peer> {
+        self.peers.get(&host)
+    }
+
+    pub fn get_mut(&mut self, host: HostId) -> Option<&mut Peer> {
+        self.peers.get_mut(&host)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = HostId> + '_ {
+        self.peers.keys().copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values()
+    }
+
+    /// The hosts that were heard a moment ago, with their rosters.
+    pub fn awake(&self, now: Time) -> impl Iterator<Item = (&Peer, &Roster)> {
+        let moment = ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat;
+        let awake = self.iter().filter(move |peer| now.saturating_sub(peer.heard) < moment);
+        awake.filter_map(|peer| Some((peer, peer.roster.as_ref()?)))
+    }
+
+    pub fn directory(&self) -> Vec<HostInfo> {
+        self.iter().map(|peer| peer.info().clone()).collect()
+    }
+
+    pub fn name(&self, host: HostId) -> String {
+        self.get(host).map_or_else(|| host.to_string(), |peer| peer.info().name.clone())
+    }
+}

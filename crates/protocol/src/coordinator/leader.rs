@@ -1,0 +1,335 @@
+//! The leader: hears the hosts, and decides what the ledger's next entry is.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::admission::{self, Admission};
+use super::inquest::Inquest;
+use super::liveness::{self, Census, Liveness};
+use super::negotiation::Negotiation;
+use super::snapshots::{Protection, Snapshots};
+use super::troubles::Troubles;
+use super::{Action, Context};
+use crate::audit::Finding;
+use crate::catalogue::Catalogue;
+use crate::clock::ms;
+use crate::membership::Proposal;
+use crate::message::{Report, Rest, ToHost, ToLeader};
+use crate::mismatch::Mismatch;
+use crate::record::{Body, Cause, Entry};
+use crate::saved::Commit;
+use crate::status::StepTimes;
+use crate::{HostId, Time, WorkerId};
+
+/// Steps whose times are kept for `instep status`.
+const RECENT_STEPS: usize = 64;
+/// The typical step is the median of the last few, and unknown before there are three.
+const TYPICAL_OF: (usize, usize) = (3, 15);
+/// The longest that a departing host is kept for the sake of its copies.
+const LINGER: Duration = ms(10_000);
+
+#[derive(Clone, Debug)]
+pub struct Leader {
+    pub catalogue: Catalogue,
+    /// `None` while no attempt can run.
+    pub negotiation: Option<Negotiation>,
+    inquest: Inquest,
+    pub liveness: Liveness,
+    pub troubles: Troubles,
+    pub admission: Admission,
+    pub snapshots: Snapshots,
+    census: Census,
+    /// Those blamed for a mismatch since the last commit.
+    wrong: BTreeSet<WorkerId>,
+    pub last_commit: Time,
+    last_chores: Time,
+    pub steps: VecDeque<StepTimes>,
+}
+
+impl Leader {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            catalogue: Catalogue::default(),
+            negotiation: cx.record.can_step().then(|| Negotiation::new(cx)),
+            inquest: Inquest::default(),
+            liveness: Liveness::new(cx.now),
+            troubles: Troubles::default(),
+            admission: Admission::default(),
+            snapshots: Snapshots::new(cx),
+            census: Census::default(),
+            wrong: BTreeSet::new(),
+            last_commit: cx.now,
+            last_chores: Time::ZERO,
+            steps: VecDeque::new(),
+        }
+    }
+
+    /// Messages on the host's old link may have been lost, in either direction.
+    pub fn handle_reconnected(&mut self, cx: &Context, host: HostId) {
+        if self.negotiation.is_some() && cx.record.membership.crew(host).is_some() {
+            self.troubles.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
+        }
+    }
+
+    pub fn handle_message(&mut self, cx: &mut Context, host: HostId, silence: Duration, message: ToLeader) {
+        self.liveness.handle_heard(cx.now, host, silence);
+        let Some(peer) = cx.fleet.get_mut(host) else { return };
+        match message {
+            ToLeader::Heartbeat(beat) => peer.beat = beat,
+            ToLeader::Roster(roster) => peer.take_roster(cx.now, roster),
+            ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
+            ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
+            ToLeader::Signatures(signatures) => {
+                signatures.into_iter().for_each(|signature| self.catalogue.insert(signature));
+                self.inquest.deliberate(cx, &self.catalogue);
+                self.negotiation.iter_mut().for_each(|negotiation| negotiation.advance(cx, &self.catalogue));
+            }
+            ToLeader::Saved { snapshot, slices } => self.snapshots.handle_saved(cx, host, snapshot, slices),
+            ToLeader::Missing { what, tries } => {
+                // The first tries may only lack an address, or have raced with a newer snapshot.
+                if tries >= 3 {
+                    self.snapshots.missing = Some((what, cx.now));
+                }
+                cx.send(host, ToHost::Directory(cx.fleet.directory()));
+            }
+            ToLeader::Ping | ToLeader::Report(..) | ToLeader::Holdings(_) | ToLeader::Ahead => {}
+        }
+    }
+
+    fn handle_report(&mut self, cx: &mut Context, host: HostId, report: Report) {
+        let Some(negotiation) = &mut self.negotiation else { return };
+        match report {
+            Report::Progress(progress) => {
+                let suspect = progress.suspect;
+                negotiation.handle_progress(cx, &mut self.catalogue, host, progress);
+                if suspect || negotiation.is_contradictory() {
+                    self.inquest.hurry(cx.now);
+                }
+            }
+            Report::Testimony(conduct) => self.inquest.handle_testimony(cx, &self.catalogue, host, conduct),
+            Report::Vote { digest } => negotiation.handle_vote(cx.now, host, digest),
+            Report::Trouble(trouble) => self.troubles.handle(cx, host, trouble),
+        }
+    }
+
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.census = self.take_census(cx);
+        if let Some(negotiation) = &mut self.negotiation {
+            negotiation.advance(cx, &self.catalogue);
+            self.inquest.handle_tick(cx, self.census.waiting > 0 && !negotiation.is_sealed());
+            self.troubles.watch_votes(cx, negotiation);
+        }
+        if cx.record.snapshot.is_none() {
+            self.snapshots.found(cx);
+        }
+        if cx.since(self.last_chores) >= ms(50) {
+            self.last_chores = cx.now;
+            self.snapshots.handle_tick(cx);
+            // Repairs usually wait for a commit, so that workers copy while they compute.
+            let no_commit_soon = !cx.record.can_step() || cx.since(self.last_commit) > 2 * Liveness::lateness(cx);
+            if !cx.record.membership.is_empty() && !cx.record.finished && no_commit_soon && self.snapshots.needs_repair(cx) {
+                self.snapshots.order_from_members(cx);
+            }
+            self.dismiss(cx);
+        }
+    }
+
+    fn take_census(&self, cx: &Context) -> Census {
+        let mut census = Census::default();
+        for crew in &cx.record.membership.crews {
+            census.resting += liveness::resting(cx, crew).count();
+            let (Some(negotiation), Some(peer)) = (&self.negotiation, cx.fleet.get(crew.host.id)) else { continue };
+            if cx.since(peer.heard) > ms(400) {
+                continue;
+            }
+            if negotiation.has_closed(crew.host.id) {
+                census.waiting += crew.members.len();
+            } else if peer.beat.attempt == cx.record.attempt {
+                census.waiting += crew.members.len().saturating_sub(peer.beat.busy.len());
+            }
+        }
+        let long_ready = |since: Time| !cx.record.can_step() || cx.since(since.max(self.last_commit)) > Liveness::lateness(cx);
+        census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
+        census
+    }
+
+    /// Lets hosts go once the job can do without their copies, and no learner is fetching.
+    fn dismiss(&mut self, cx: &mut Context) {
+        let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
+        if departing.is_empty() {
+            return;
+        }
+        let protection = Protection::of(cx);
+        let idle = cx.record.finished || cx.record.membership.is_empty();
+        let fetching = cx.fleet.awake(cx.now).any(|(peer, _)| peer.beat.lease.is_some());
+        let spare = protection.stored || if idle { !fetching } else { protection.copies >= protection.wanted };
+        for (host, since) in departing {
+            let done = spare && !self.snapshots.involves(host) && cx.record.membership.crew(host).is_none();
+            // Heartbeats must have had the time to tell of learners that the last entry set fetching.
+            if (done && (cx.config.embedded || cx.since(since) > ms(150))) || cx.since(since) > LINGER {
+                cx.send(host, ToHost::Dismissed);
+            }
+        }
+    }
+
+    /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
+    pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        if let Some(body) = self.conclude_attempt(cx, tick) {
+            return Some(body);
+        }
+        if !tick {
+            return None;
+        }
+        if let Some(proposal) = self.liveness.losses(cx, self.census) {
+            return Some(Body::Propose(proposal));
+        }
+        let body = self.troubles.decide(cx).or_else(|| self.snapshots.decide(cx)).or_else(|| self.wind_down(cx));
+        body.or_else(|| self.admission.between_commits(cx, &self.liveness).map(Body::Propose))
+    }
+
+    fn conclude_attempt(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        if let Some(mismatch) = self.inquest.mismatch.take() {
+            return Some(self.pronounce(cx, mismatch));
+        }
+        let negotiation = self.negotiation.as_mut()?;
+        let retry = |cause| Some(Body::Retry { cause, proposal: None });
+        match &negotiation.finding {
+            Some(Finding::Disputed) => return retry(Cause::Audit),
+            Some(Finding::Drifted(workers)) => return Some(heal(cx, workers)),
+            _ if tick && std::mem::take(&mut self.snapshots.disputed) => return retry(Cause::Audit),
+            _ if !negotiation.is_voted() => return None,
+            _ => {}
+        }
+        let Some(commit) = negotiation.commit(cx) else {
+            return retry(Cause::Trouble("hosts hold different results".into()));
+        };
+        self.snapshots.state_bytes = negotiation.audit.state_bytes;
+        if !Protection::of(cx).allows_commit(cx) {
+            self.snapshots.order_from_members(cx);
+            return None;
+        }
+        // When all leave together they stay members, to save the last snapshot.
+        let ending = negotiation.leaving.len() == cx.record.deal.hands.len();
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        if !ending && !negotiation.leaving.is_empty() {
+            proposal.because(format!("{} left as announced", negotiation.leaving.len()));
+            proposal.leave = std::mem::take(&mut negotiation.leaving);
+        }
+        self.liveness.add_dead(cx, &mut proposal);
+        let proposal = self.admission.at_commit(cx, &self.liveness, proposal, ending);
+        Some(Body::Commit { commit, proposal, listeners: admission::listeners(cx), typical_ms: self.typical_ms(cx) })
+    }
+
+    fn typical_ms(&self, cx: &Context) -> u32 {
+        let took = |step: &StepTimes| (step.compute_ms + step.straggle_ms + step.exchange_ms + step.ledger_ms).ceil() as u32;
+        let mut recent: Vec<u32> = self.steps.iter().rev().take(TYPICAL_OF.1).map(took).collect();
+        recent.sort_unstable();
+        if recent.len() < TYPICAL_OF.0 { cx.record.typical_ms } else { recent[recent.len() / 2].max(1) }
+    }
+
+    fn pronounce(&mut self, cx: &Context, mismatch: Mismatch) -> Body {
+        let workers: Vec<WorkerId> = cx.record.membership.workers().collect();
+        let blamed = mismatch.ranks.iter().map(|rank| workers[rank.0 as usize]).filter(|_| mismatch.blames_minority(workers.len()));
+        let before = std::mem::replace(&mut self.wrong, blamed.collect());
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        for &worker in self.wrong.intersection(&before) {
+            proposal.leave.insert(worker);
+            proposal.because(format!("{} was wrong twice running", cx.record.membership.whereabouts(worker)));
+            // It is likely to be wrong again, so it waits even before its first return.
+            (0..3).for_each(|_| self.liveness.strike(cx.now, worker));
+        }
+        Body::Retry { cause: Cause::Mismatch(Box::new(mismatch)), proposal: (!proposal.is_empty()).then_some(proposal) }
+    }
+
+    /// When every member rests: the last snapshot, then the end of the job or their removal.
+    fn wind_down(&mut self, cx: &mut Context) -> Option<Body> {
+        let members = cx.record.membership.len();
+        if members == 0 || self.census.resting < members {
+            return None;
+        }
+        let rests: Vec<_> = cx.record.membership.crews.iter().flat_map(|crew| liveness::resting(cx, crew)).collect();
+        if rests.len() < members || rests.iter().any(|(_, rest)| *rest == Rest::Aside) {
+            return None;
+        }
+        let saved = cx.record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.committed);
+        // The log has every step anyway, so a snapshot that keeps failing doesn't keep the workers.
+        if !saved && self.snapshots.failures < 3 {
+            self.snapshots.order_from_members(cx);
+            let hopeless = !cx.fleet.iter().any(|peer| peer.can_keep(cx.now));
+            if !hopeless {
+                return None;
+            }
+        }
+        if !cx.record.finished && rests.iter().all(|(_, rest)| *rest == Rest::Ended) {
+            return Some(Body::Finish);
+        }
+        let leave = rests.iter().map(|(worker, _)| *worker).collect();
+        let proposal = Proposal { changes: cx.record.epoch(), leave, reason: "the last members left".into(), ..Proposal::default() };
+        (!cx.record.finished || self.census.relief).then_some(Body::Propose(proposal))
+    }
+
+    /// Our entry is in the ledger and in the record.
+    pub fn enact(&mut self, cx: &mut Context, entry: Entry) {
+        if let Some(proposal) = entry.body.proposal() {
+            let (epoch, members) = (cx.record.epoch(), cx.record.membership.len());
+            cx.note(format!("epoch {epoch} has {members} members from step {}: {}", cx.record.committed.next(), proposal.reason));
+            let hosts = proposal.leave.iter().map(|worker| worker.host).chain(proposal.join.iter().map(|crew| crew.host.id));
+            for host in hosts {
+                cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.crew_changed(epoch));
+            }
+        }
+        match &entry.body {
+            Body::Commit { commit, .. } => {
+                self.time_step(cx, commit);
+                self.wrong.clear();
+                self.snapshots.consider(cx);
+            }
+            Body::Snapshot { keep_from, .. } => {
+                self.snapshots.handle_recorded(cx.now);
+                cx.out.push_back(Action::TrimStore { before: *keep_from });
+            }
+            Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.committed.next())),
+            Body::Finish => cx.note(format!("finished at step {}", cx.record.committed)),
+            Body::Term { .. } | Body::Propose(_) => {}
+        }
+        if cx.record.attempt == cx.record.head {
+            self.catalogue.next_attempt();
+            self.liveness.next_attempt(cx.now);
+            self.troubles.next_attempt(cx.now);
+            (self.inquest, self.census) = Default::default();
+            self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx));
+        }
+        cx.send_to_all(ToHost::Entry(entry));
+    }
+
+    fn time_step(&mut self, cx: &Context, commit: &Commit) {
+        let before = std::mem::replace(&mut self.last_commit, cx.now);
+        let Some(Negotiation { times, samples, members, .. }) = self.negotiation else { return };
+        let (Some(first), Some((last, straggler)), Some(voted)) = (times.first_closed, times.last_closed, times.voted) else { return };
+        let between = |from: Time, to: Time| to.saturating_sub(from).as_secs_f64() * 1e3;
+        self.steps.push_back(StepTimes {
+            step: commit.step,
+            samples,
+            members,
+            rounds: commit.rounds.len() as u32,
+            at_ms: between(Time::ZERO, cx.now),
+            void_ms: between(before, times.opened),
+            compute_ms: between(times.opened, first),
+            straggle_ms: between(first, last),
+            exchange_ms: between(last, voted),
+            ledger_ms: between(voted, cx.now),
+            straggler: cx.fleet.name(straggler),
+        });
+        self.steps.drain(..self.steps.len().saturating_sub(RECENT_STEPS));
+    }
+}
+
+fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Body {
+    let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    for &worker in drifted {
+        proposal.leave.insert(worker);
+        proposal.because(format!("the state of {worker} ({}) has drifted", cx.record.membership.whereabouts(worker)));
+        cx.send(worker.host, ToHost::Heal(vec![worker.serial]));
+    }
+    Body::Propose(proposal)
+}

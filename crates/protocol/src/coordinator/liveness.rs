@@ -1,0 +1,261 @@
+//! Slow or dead: who is holding the job up, and when to go on without them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Context;
+use super::fleet::Peer;
+use crate::clock::ms;
+use crate::membership::{Crew, Proposal};
+use crate::message::{Cadence, Rest};
+use crate::{HostId, Time, WorkerId};
+
+/// Silence that is tolerated beyond one heartbeat, once others are waiting.
+const PATIENCE: Duration = ms(250);
+const MOST_PATIENCE: Duration = ms(2_000);
+/// How long a new leader waits for members to connect.
+const ARRIVAL: Duration = ms(500);
+/// The extra wait of a leader that finds most of the fleet silent.
+const SELF_DOUBT: Duration = ms(700);
+/// A member is late when most have waited this many typical steps, and at least this long.
+const LATE: (u32, Duration) = (3, ms(1_000));
+/// Losses are proposed once no more have come for a moment: a longer one amid a wave, and never beyond the last.
+const LULL: Duration = ms(5);
+const LULL_IN_WAVE: Duration = ms(100);
+const LONGEST_GATHERING: Duration = ms(400);
+/// How long removals, and silences that ended, are held against anyone.
+const MEMORY: Duration = ms(30_000);
+
+/// What is held against a worker, or under serial 0 against a whole host.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reputation {
+    strikes: u32,
+    last: Time,
+    patience: Duration,
+}
+
+impl Reputation {
+    /// Two removals are bad luck. After that, each doubles the wait.
+    fn barred_until(&self) -> Time {
+        self.last + self.strikes.checked_sub(3).map_or(Duration::ZERO, |more| ms(1_000) * (1 << more.min(6)))
+    }
+}
+
+fn whole(host: HostId) -> WorkerId {
+    WorkerId { host, serial: 0 }
+}
+
+/// What the members were doing at the last tick.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Census {
+    /// Members on hosts that are heard, waiting for someone.
+    pub waiting: usize,
+    pub resting: usize,
+    /// Learners that could take over have been ready for a while.
+    pub relief: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Liveness {
+    took_office: Time,
+    reputations: BTreeMap<WorkerId, Reputation>,
+    /// Recent long silences of hosts that turned out alive.
+    scares: VecDeque<(Time, Duration)>,
+    most_silent_since: Option<Time>,
+    most_waiting_since: Option<Time>,
+    /// When the first of the losses in hand was found, when the last was, and how many they are.
+    gathering: Option<(Time, Time, usize)>,
+    last_loss: Option<Time>,
+    last_heard: Option<Time>,
+}
+
+impl Liveness {
+    pub fn new(now: Time) -> Self {
+        Self { took_office: now, ..Self::default() }
+    }
+
+    pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
+        self.last_heard = Some(now);
+        if (PATIENCE..MOST_PATIENCE).contains(&silence) {
+            self.scares.push_back((now, silence));
+            if let Some(reputation) = self.reputations.get_mut(&whole(host)) {
+                reputation.patience = reputation.patience.max(2 * silence).min(MOST_PATIENCE);
+            }
+        }
+    }
+
+    /// Whether every host that this leader used to hear is gone. A standby may be better placed.
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        !cx.record.membership.is_empty() && self.last_heard.is_some_and(|heard| cx.since(heard) > SELF_DOUBT)
+    }
+
+    pub fn next_attempt(&mut self, now: Time) {
+        (self.most_waiting_since, self.gathering) = (None, None);
+        self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
+    }
+
+    pub fn strike(&mut self, now: Time, worker: WorkerId) {
+        let reputation = self.reputations.entry(worker).or_default();
+        (reputation.strikes, reputation.last) = (reputation.strikes + 1, now);
+    }
+
+    pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
+        let barred = |id| self.reputations.get(&id).is_some_and(|reputation| now < reputation.barred_until());
+        barred(worker) || barred(whole(worker.host))
+    }
+
+    /// One scare is that host's own, and removing it is cheaper than waiting. Several mean a noisy fleet.
+    fn patience(&mut self, cx: &Context) -> Duration {
+        const SEVERAL: usize = 4;
+        self.scares.retain(|(at, _)| cx.since(*at) < MEMORY / 3);
+        self.scares.drain(..self.scares.len().saturating_sub(64));
+        let mut scares: Vec<Duration> = self.scares.iter().map(|(_, silence)| *silence).collect();
+        scares.sort_unstable();
+        let noise = scares.iter().rev().nth(SEVERAL - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
+        let usual = PATIENCE + Cadence::of(cx.record.membership.crews.len()).heartbeat * 3 / 2 - ms(25);
+        usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
+    }
+
+    /// How long most members may wait for one that is awake.
+    pub fn lateness(cx: &Context) -> Duration {
+        (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1).max(cx.config.patience.unwrap_or_default())
+    }
+
+    /// Members that are gone for certain.
+    pub fn add_dead(&self, cx: &Context, proposal: &mut Proposal) {
+        for crew in &cx.record.membership.crews {
+            match cx.fleet.get(crew.host.id) {
+                None if cx.since(self.took_office) > ARRIVAL => {
+                    proposal.leave.extend(crew.workers());
+                    proposal.because(format!("{} is gone", crew.host.name));
+                }
+                Some(Peer { roster: Some(roster), .. }) => {
+                    for worker in crew.workers().filter(|worker| !roster.alive.contains(&worker.serial)) {
+                        proposal.leave.insert(worker);
+                        proposal.because(format!("{} has exited", cx.record.membership.whereabouts(worker)));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// The members to remove now, if any.
+    pub fn losses(&mut self, cx: &Context, census: Census) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        self.add_dead(cx, &mut proposal);
+        let mut blamed = Vec::new();
+        let wavering = self.add_silent(cx, census, &mut proposal, &mut blamed);
+        self.add_late(cx, census, &mut proposal, &mut blamed);
+        add_resting(cx, census, &mut proposal);
+
+        let count = proposal.leave.len();
+        if count == 0 {
+            self.gathering = None;
+            return None;
+        }
+        let (first, last, known) = self.gathering.get_or_insert((cx.now, cx.now, count));
+        if count > std::mem::replace(known, count) {
+            *last = cx.now;
+        }
+        let spread = proposal.leave.first().map(|worker| worker.host) != proposal.leave.last().map(|worker| worker.host);
+        let wave = spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING);
+        let lull = cx.since(*last) >= if wave { LULL_IN_WAVE } else { LULL };
+        if cx.since(*first) < LONGEST_GATHERING && (!lull || wavering) {
+            return None;
+        }
+        self.last_loss = Some(cx.now);
+        blamed.into_iter().for_each(|worker| self.strike(cx.now, worker));
+        Some(proposal)
+    }
+
+    /// Returns whether another host is well on its way to being silent, and so worth a moment's wait.
+    fn add_silent(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) -> bool {
+        let usual = self.patience(cx);
+        let crews = &cx.record.membership.crews;
+        let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
+        let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
+        self.most_silent_since = match () {
+            () if 2 * quiet <= crews.len() => None,
+            // Nobody can be waiting for anybody, and the doubt begins when the first is heard again.
+            () if quiet == crews.len() && !census.relief => Some(cx.now),
+            () => self.most_silent_since.or(Some(cx.now)),
+        };
+        let doubting = self.most_silent_since.is_some_and(|since| cx.since(since) < SELF_DOUBT);
+        if doubting || (census.waiting == 0 && census.resting == 0 && !census.relief) {
+            return false;
+        }
+
+        let mut wavering = false;
+        for (crew, peer) in peers() {
+            let earned = self.reputations.get(&whole(crew.host.id)).map(|reputation| reputation.patience);
+            let (patience, silence) = (usual.max(earned.unwrap_or_default()), cx.since(peer.heard));
+            if silence > patience {
+                proposal.leave.extend(crew.workers());
+                proposal.because(format!("{} was silent for {} ms", crew.host.name, silence.as_millis()));
+                blamed.push(whole(crew.host.id));
+                continue;
+            }
+            wavering |= silence > usual * 2 / 3 && silence <= usual;
+            for &(serial, silence) in &peer.beat.silent {
+                let worker = WorkerId { host: crew.host.id, serial };
+                wavering |= silence <= usual;
+                if silence > usual && crew.workers().any(|member| member == worker) && proposal.leave.insert(worker) {
+                    let whereabouts = cx.record.membership.whereabouts(worker);
+                    proposal.because(format!("{whereabouts} was silent for {} ms", silence.as_millis()));
+                    blamed.push(worker);
+                }
+            }
+        }
+        wavering
+    }
+
+    fn add_late(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
+        let members = cx.record.deal.hands.len();
+        let most_wait = census.waiting > 0 && 2 * census.waiting >= members;
+        self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
+        let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
+        let limit = Self::lateness(cx);
+        if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members {
+            return;
+        }
+        for worker in cx.record.membership.crews.iter().flat_map(|crew| busy(cx, crew)) {
+            // A newcomer's first step may be slow for good reason, and would be as slow the next time.
+            let strikes = self.reputations.get(&worker).map_or(0, |reputation| reputation.strikes.min(8));
+            let limit = if cx.record.newcomers.contains(&worker) { limit * (1 << strikes) } else { limit };
+            if waited >= limit && proposal.leave.insert(worker) {
+                let whereabouts = cx.record.membership.whereabouts(worker);
+                proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
+                blamed.push(worker);
+            }
+        }
+    }
+}
+
+/// The members of a crew that were at their own work, by the last heartbeat.
+pub fn busy<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
+    crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
+}
+
+pub fn resting<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {
+    let roster = cx.fleet.get(crew.host.id).and_then(|peer| peer.roster.as_ref());
+    let all = roster.into_iter().flat_map(|roster| &roster.resting);
+    let members = all.filter(|(serial, _)| crew.members.iter().any(|member| member.serial == *serial));
+    members.map(|&(serial, rest)| (WorkerId { host: crew.host.id, serial }, rest))
+}
+
+/// Members whose loops have ended stay while the others may be ending too, for the last snapshot.
+fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
+    if census.resting == 0 {
+        return;
+    }
+    // After a finish, members that start another loop get the time to do it together.
+    let in_the_way = census.waiting > 0 && !cx.record.finished;
+    for (worker, rest) in cx.record.membership.crews.iter().flat_map(|crew| resting(cx, crew)) {
+        if (rest == Rest::Aside || in_the_way) && proposal.leave.insert(worker) {
+            let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
+            proposal.because(format!("{} {what}", cx.record.membership.whereabouts(worker)));
+        }
+    }
+}

@@ -1,0 +1,447 @@
+//! The coordinator's machine: it follows the ledger, takes office when the leader falls silent, and then leads.
+//!
+//! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
+//! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
+
+mod admission;
+mod explain;
+mod fleet;
+mod inquest;
+mod leader;
+mod liveness;
+mod negotiation;
+mod placement;
+mod snapshots;
+mod survey;
+mod troubles;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use self::fleet::Fleet;
+use self::leader::Leader;
+use self::survey::Survey;
+use crate::clock::{AwakeClock, ms};
+use crate::membership::Limits;
+use crate::message::{Answer, Command, Hello, Holdings, Query, ToHost, ToLeader};
+use crate::record::{Body, Entry, Item, Record};
+use crate::saved::Manifest;
+use crate::{HostId, Step, Time};
+
+pub const TICK: Duration = ms(5);
+/// How often the ledger is read: by a standby to follow it, and by a leader to learn if it was deposed.
+const READ_EVERY: Duration = ms(80);
+/// A standby takes over when the ledger has stood still for this long, and for this many reads.
+const TAKEOVER: (Duration, u32) = (ms(550), 3);
+/// How often hosts are told that the link is alive, and why the job isn't moving.
+const PING_EVERY: Duration = ms(500);
+/// Entries between checkpoints, which bounds the ledger's size and the time to read it.
+const CHECKPOINT_EVERY: u64 = 512;
+
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    /// How hosts and operators reach this coordinator.
+    pub address: String,
+    pub limits: Limits,
+    pub copies: u32,
+    /// The least time to wait for a silent or late member.
+    pub patience: Option<Duration>,
+    pub store: Option<String>,
+    /// Other coordinators may use the same ledger.
+    pub shared_ledger: bool,
+    /// It serves one host in its own process, so there is nobody else to wait for.
+    pub embedded: bool,
+    /// If committed steps can't be rebuilt, go back to the newest that can.
+    pub accept_data_loss: bool,
+    /// Random, and different for every process.
+    pub seed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    Send(Vec<HostId>, ToHost),
+    Disconnect(HostId),
+    /// Retry until the outcome is known, then call [`Coordinator::handle_appended`].
+    Append { position: u64, item: Item },
+    /// Retry until it works, then call [`Coordinator::handle_page`].
+    Read { from: u64 },
+    Pulse,
+    Compact { before: u64 },
+    /// Retry until it works, then call [`Coordinator::handle_store_holdings`].
+    SurveyStore(Query),
+    /// Retry until it works, then call [`Coordinator::handle_manifest_stored`].
+    StoreManifest(Arc<Manifest>),
+    TrimStore { before: Step },
+    /// Something that an operator should be able to read afterwards.
+    Note(String),
+}
+
+/// The end of the ledger, from position `first`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Page {
+    pub first: u64,
+    pub items: Vec<Item>,
+    pub pulse: u64,
+}
+
+/// What every part of a leader works with.
+#[derive(Clone, Debug)]
+struct Context {
+    now: Time,
+    config: Config,
+    record: Record,
+    fleet: Fleet,
+    out: VecDeque<Action>,
+    draws: u64,
+}
+
+impl Context {
+    fn send(&mut self, to: HostId, message: ToHost) {
+        self.out.push_back(Action::Send(vec![to], message));
+    }
+
+    fn send_to_members(&mut self, message: ToHost) {
+        let members = self.record.membership.crews.iter().map(|crew| crew.host.id);
+        self.out.push_back(Action::Send(members.collect(), message));
+    }
+
+    fn send_to_all(&mut self, message: ToHost) {
+        self.out.push_back(Action::Send(self.fleet.ids().collect(), message));
+    }
+
+    fn note(&mut self, note: String) {
+        self.out.push_back(Action::Note(note));
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        xxh3_64_with_seed(&self.draws.to_le_bytes(), self.config.seed)
+    }
+
+    fn since(&self, then: Time) -> Duration {
+        self.now.saturating_sub(then)
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Role {
+    Standby(Watch),
+    Claiming,
+    Surveying(Survey),
+    Leading(Box<Leader>),
+}
+
+/// A standby's view of the leader.
+#[derive(Clone, Debug, Default)]
+struct Watch {
+    pulse: Option<u64>,
+    moved: Time,
+    quiet_reads: u32,
+    /// It has seen a live leader on this very ledger, which therefore is not an old one.
+    warm: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Coordinator {
+    clock: AwakeClock,
+    cx: Context,
+    role: Role,
+    /// The ledger's length.
+    position: u64,
+    checkpoint: u64,
+    appending: Option<(Item, Time)>,
+    /// The position that is being read from.
+    reading: Option<u64>,
+    last_read: Time,
+    last_ping: Time,
+    /// What this process knew before the ledger went back.
+    remembered: Option<Record>,
+}
+
+impl Coordinator {
+    pub fn new(config: Config) -> Self {
+        let out = VecDeque::from([Action::Read { from: 0 }]);
+        let cx = Context { now: Time::ZERO, config, record: Record::default(), fleet: Fleet::default(), out, draws: 0 };
+        Self {
+            clock: AwakeClock::default(),
+            cx,
+            role: Role::Standby(Watch::default()),
+            position: 0,
+            checkpoint: 0,
+            appending: None,
+            reading: Some(0),
+            last_read: Time::ZERO,
+            last_ping: Time::ZERO,
+            remembered: None,
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.cx.out.pop_front()
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.cx.record
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(self.role, Role::Surveying(_) | Role::Leading(_))
+    }
+
+    /// A host has connected, or connected again. Messages on its earlier link must not be handed in any more.
+    pub fn handle_hello(&mut self, now: Time, hello: Hello) {
+        self.cx.now = self.clock.advance(now);
+        let host = hello.host.id;
+        self.cx.fleet.connect(self.cx.now, hello);
+        match &mut self.role {
+            Role::Surveying(survey) => survey.ask(&mut self.cx, host),
+            Role::Leading(_) => self.welcome(vec![host], true),
+            Role::Standby(_) | Role::Claiming => {}
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Time, host: HostId) {
+        self.cx.now = self.clock.advance(now);
+        self.cx.fleet.remove(host);
+    }
+
+    pub fn handle_message(&mut self, now: Time, host: HostId, message: ToLeader) {
+        self.cx.now = self.clock.advance(now);
+        let Some(silence) = self.cx.fleet.hear(self.cx.now, host) else { return };
+        match (&mut self.role, message) {
+            (Role::Surveying(survey), ToLeader::Holdings(holdings)) => survey.hear(self.cx.now, host, *holdings),
+            (Role::Leading(_), ToLeader::Ahead) => self.step_down(format!("host {host} knows more than our record")),
+            (Role::Leading(leader), message) => {
+                leader.handle_message(&mut self.cx, host, silence, message);
+                self.drive(false);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_store_holdings(&mut self, query: Query, holdings: Holdings) {
+        if let Role::Surveying(survey) = &mut self.role {
+            survey.hear_store(query, holdings);
+        }
+    }
+
+    pub fn handle_manifest_stored(&mut self, snapshot: u64) {
+        if let Role::Leading(leader) = &mut self.role {
+            leader.snapshots.handle_stored(snapshot);
+        }
+    }
+
+    pub fn handle_command(&mut self, now: Time, command: Command) -> Answer {
+        self.cx.now = self.clock.advance(now);
+        let Context { record, fleet, config, .. } = &self.cx;
+        match (&mut self.role, command) {
+            (_, Command::Status) => Answer::Status(Box::new(self.status())),
+            (Role::Leading(_), Command::Snapshot) => match record.snapshot.clone() {
+                Some(manifest) => {
+                    let (hosts, store) = (fleet.directory(), config.store.clone());
+                    Answer::Snapshot { manifest, committed: record.committed, hosts, store }
+                }
+                None => Answer::Refused("the job has no state yet".into()),
+            },
+            (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
+            (Role::Surveying(_), _) => Answer::Refused("the leader is still asking the hosts what they hold".into()),
+            (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.leader_address()),
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Time) {
+        self.cx.now = self.clock.advance(now);
+        let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
+        let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
+        if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
+            self.read();
+        }
+        if self.cx.since(self.last_ping) >= PING_EVERY {
+            self.last_ping = self.cx.now;
+            self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
+            let holdup = self.holdup().filter(|_| self.is_leader());
+            self.cx.send_to_all(holdup.map_or(ToHost::Ping, ToHost::Holdup));
+        }
+        match &mut self.role {
+            Role::Surveying(survey) if self.appending.is_none() => {
+                if let Some(record) = survey.conclude(&mut self.cx) {
+                    self.append(Item::Checkpoint(Box::new(record)));
+                }
+            }
+            Role::Leading(leader) => {
+                leader.handle_tick(&mut self.cx);
+                self.drive(true);
+            }
+            _ => {}
+        }
+    }
+
+    fn read(&mut self) {
+        self.last_read = self.cx.now;
+        self.reading = Some(self.position);
+        self.cx.out.push_back(Action::Read { from: self.position });
+    }
+
+    pub fn handle_page(&mut self, now: Time, page: Page) {
+        self.cx.now = self.clock.advance(now);
+        let Some(from) = self.reading.take() else { return };
+        if self.is_leader() {
+            self.check_office(from, &page);
+        } else if from == self.position && self.appending.is_none() {
+            self.follow(page);
+        }
+    }
+
+    /// A leader with nothing to append would otherwise never learn that it was deposed.
+    fn check_office(&mut self, from: u64, page: &Page) {
+        let foreign = |item: &Item| match item {
+            Item::Entry(entry) => matches!(entry.body, Body::Term { .. }),
+            Item::Checkpoint(record) => record.term != self.cx.record.term,
+        };
+        if page.first < from || page.items.iter().any(foreign) {
+            self.step_down("the ledger has another leader, or has gone back".into());
+        } else if !matches!(&self.role, Role::Leading(leader) if leader.liveness.is_cut_off(&self.cx)) {
+            self.cx.out.push_back(Action::Pulse);
+        }
+    }
+
+    fn follow(&mut self, page: Page) {
+        let Role::Standby(watch) = &mut self.role else { return };
+        let from = self.position;
+        let mut sound = page.first >= from;
+        let before = (!page.items.is_empty()).then(|| self.cx.record.clone());
+        for (item, position) in page.items.iter().zip(page.first..) {
+            match item {
+                Item::Entry(entry) => sound &= self.cx.record.apply(entry).is_ok(),
+                Item::Checkpoint(record) => {
+                    sound &= record.head.index >= self.cx.record.head.index;
+                    (self.cx.record, self.checkpoint) = ((**record).clone(), position);
+                }
+            }
+        }
+        self.position = page.first + page.items.len() as u64;
+        if !sound && from > 0 {
+            let known = std::mem::take(&mut self.cx.record);
+            self.remembered = Some(before.unwrap_or(known));
+            (self.position, self.checkpoint, *watch) = (0, 0, Watch::default());
+            self.cx.note("the ledger has gone back; reading it anew".into());
+            return self.read();
+        }
+
+        let seen = watch.pulse.replace(page.pulse);
+        if seen != Some(page.pulse) || !page.items.is_empty() {
+            (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
+            watch.warm |= seen.is_some();
+        } else {
+            watch.quiet_reads += 1;
+        }
+        let Context { record, config, .. } = &self.cx;
+        // Standbys wait for slightly different times, so that they seldom race.
+        let patience = TAKEOVER.0 + ms(config.seed % 100);
+        let vacant = !config.shared_ledger || record.leader.is_empty() || record.leader == config.address;
+        if vacant || (self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1) {
+            let cold = !watch.warm || record.in_doubt || self.remembered.is_some();
+            let (leader, limits) = (config.address.clone(), config.limits);
+            let claim = Body::Term { leader, nonce: self.cx.random(), limits, cold };
+            self.role = Role::Claiming;
+            self.append(Item::Entry(self.cx.record.entry(claim)));
+        }
+    }
+
+    fn append(&mut self, item: Item) {
+        self.cx.out.push_back(Action::Append { position: self.position, item: item.clone() });
+        self.appending = Some((item, self.cx.now));
+    }
+
+    /// The append in flight has filled its slot, or something else has.
+    pub fn handle_appended(&mut self, now: Time, landed: bool) {
+        self.cx.now = self.clock.advance(now);
+        let Some((item, _)) = self.appending.take() else { return };
+        if !landed {
+            return self.step_down("another coordinator wrote to the ledger".into());
+        }
+        self.position += 1;
+        match item {
+            Item::Entry(entry) => self.enact(entry),
+            Item::Checkpoint(record) => {
+                self.checkpoint = self.position - 1;
+                self.cx.out.push_back(Action::Compact { before: self.checkpoint });
+                self.cx.record = *record;
+                if matches!(self.role, Role::Surveying(_)) {
+                    self.cx.config.accept_data_loss = false;
+                    self.lead();
+                }
+            }
+        }
+        self.drive(false);
+    }
+
+    fn enact(&mut self, entry: Entry) {
+        if self.cx.record.apply(&entry).is_err() {
+            return self.step_down("our own entry doesn't follow our record".into());
+        }
+        match &mut self.role {
+            Role::Claiming if self.cx.record.in_doubt => {
+                self.role = Role::Surveying(Survey::begin(&mut self.cx, self.remembered.take()));
+            }
+            Role::Claiming => self.lead(),
+            Role::Leading(leader) => leader.enact(&mut self.cx, entry),
+            Role::Standby(_) | Role::Surveying(_) => {}
+        }
+    }
+
+    fn lead(&mut self) {
+        let Record { term, committed, .. } = self.cx.record;
+        self.cx.note(format!("leading term {term}, after step {committed}"));
+        self.cx.fleet.begin_term(self.cx.now);
+        self.role = Role::Leading(Box::new(Leader::new(&self.cx)));
+        self.welcome(self.cx.fleet.ids().collect(), false);
+    }
+
+    fn welcome(&mut self, mut hosts: Vec<HostId>, reconnected: bool) {
+        let Role::Leading(leader) = &mut self.role else { return };
+        let Context { record, fleet, .. } = &self.cx;
+        let hellos = || hosts.iter().filter_map(|host| fleet.get(*host)).map(|peer| &peer.hello);
+        if let Some(hello) = hellos().find(|hello| survey::gives_away(hello, record)) {
+            return self.step_down(format!("{} holds steps that the ledger lacks", hello.host.name));
+        }
+        let foreign = hellos().filter(|hello| hello.job.is_some_and(|job| Some(job) != record.job()));
+        for host in foreign.map(|hello| hello.host.clone()).collect::<Vec<_>>() {
+            self.cx.note(format!("turned away {} ({}): it holds another job's data", host.name, host.address));
+            self.cx.send(host.id, ToHost::TurnedAway("its directory holds another job's data".into()));
+            self.cx.fleet.remove(host.id);
+            hosts.retain(|id| *id != host.id);
+        }
+        if reconnected {
+            hosts.iter().for_each(|host| leader.handle_reconnected(&self.cx, *host));
+        }
+        let welcome = ToHost::Welcome { record: Box::new(self.cx.record.clone()), store: self.cx.config.store.clone() };
+        self.cx.out.push_back(Action::Send(hosts, welcome));
+    }
+
+    /// Goes back to reading the ledger. If that still names us, we take office again, cold.
+    fn step_down(&mut self, why: String) {
+        if self.is_leader() {
+            self.cx.note(format!("stepping down: {why}"));
+        }
+        self.role = Role::Standby(Watch::default());
+    }
+
+    fn drive(&mut self, tick: bool) {
+        let (Role::Leading(leader), None) = (&mut self.role, &self.appending) else { return };
+        if self.position - self.checkpoint >= CHECKPOINT_EVERY {
+            self.append(Item::Checkpoint(Box::new(self.cx.record.clone())));
+        } else if let Some(body) = leader.decide(&mut self.cx, tick) {
+            self.append(Item::Entry(self.cx.record.entry(body)));
+        }
+    }
+
+    fn leader_address(&self) -> Option<String> {
+        let Context { record, config, .. } = &self.cx;
+        let named = !record.leader.is_empty() && (self.is_leader() || record.leader != config.address);
+        named.then(|| record.leader.clone())
+    }
+}

@@ -1,0 +1,201 @@
+//! One attempt as the leader sees it: tensors become ready, are cut into rounds, the attempt is sealed, hosts vote.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Context;
+use super::placement::Ring;
+use crate::audit::{Audit, Finding};
+use crate::catalogue::Catalogue;
+use crate::message::{Cadence, Progress, ToHost};
+use crate::piece::SHARD_BYTES;
+use crate::saved::{Commit, RoundPlan};
+use crate::tensor::Key;
+use crate::{HostId, Time, WorkerId};
+
+/// A round that nobody waits for is not worth its messages below this size.
+const SMALLEST_ROUND: u64 = 128 << 10;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Seat {
+    closed: bool,
+    vote: Option<u64>,
+}
+
+/// When things happened, for [`crate::status::StepTimes`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Milestones {
+    pub opened: Time,
+    pub first_closed: Option<Time>,
+    pub last_closed: Option<(Time, HostId)>,
+    pub voted: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Negotiation {
+    seats: FxHashMap<HostId, Seat>,
+    cadence: Cadence,
+    ring: Ring,
+    /// Hosts that keep nothing in this attempt.
+    excused: Vec<HostId>,
+    /// On how many hosts each tensor is ready, until it is ready on all.
+    partial: FxHashMap<Key, usize>,
+    /// Ready everywhere, and in no round yet.
+    uncut: Vec<Key>,
+    wanted: FxHashSet<Key>,
+    last_cut: Time,
+    rounds: Vec<RoundPlan>,
+    closed: usize,
+    votes: usize,
+    sealed: bool,
+    pub audit: Audit,
+    /// The audit's outcome, once every host has closed.
+    pub finding: Option<Finding>,
+    pub leaving: BTreeSet<WorkerId>,
+    pub times: Milestones,
+    pub members: u32,
+    pub samples: u64,
+}
+
+impl Negotiation {
+    pub fn new(cx: &Context) -> Self {
+        let hosts = || cx.record.membership.crews.iter().map(|crew| &crew.host);
+        let can_keep = |host: HostId| cx.fleet.get(host).is_none_or(|peer| peer.can_keep(cx.now));
+        // With no sound disk at all, every host must try: the step waits rather than go unsaved.
+        let none_can = !hosts().any(|host| can_keep(host.id));
+        Self {
+            seats: hosts().map(|host| (host.id, Seat::default())).collect(),
+            cadence: Cadence::of(hosts().count()),
+            ring: Ring::new(hosts().filter(|host| none_can || can_keep(host.id)), cx.record.attempt.hash),
+            excused: hosts().map(|host| host.id).filter(|host| !none_can && !can_keep(*host)).collect(),
+            partial: FxHashMap::default(),
+            uncut: Vec::new(),
+            wanted: FxHashSet::default(),
+            last_cut: Time::ZERO,
+            rounds: Vec::new(),
+            closed: 0,
+            votes: 0,
+            sealed: false,
+            audit: Audit::default(),
+            finding: None,
+            leaving: BTreeSet::new(),
+            times: Milestones { opened: cx.now, ..Milestones::default() },
+            members: cx.record.deal.hands.len() as u32,
+            samples: cx.record.deal.total(),
+        }
+    }
+
+    pub fn handle_progress(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, progress: Progress) {
+        let hosts = self.seats.len();
+        let Some(seat) = self.seats.get_mut(&host).filter(|seat| !seat.closed) else { return };
+        let (mut unknown, uncut) = (Vec::new(), self.uncut.len());
+        for key in progress.ready {
+            let count = self.partial.entry(key).or_default();
+            if *count == 0 && catalogue.touch(key).is_none() {
+                unknown.push(key);
+            }
+            *count += 1;
+            if *count == hosts {
+                self.partial.remove(&key);
+                self.uncut.push(key);
+            }
+        }
+        if !unknown.is_empty() {
+            cx.send(host, ToHost::Describe(unknown));
+        }
+        let news = self.uncut.len() > uncut || !progress.wanted.is_empty() || progress.closed.is_some();
+        self.wanted.extend(progress.wanted);
+        if let Some(closing) = progress.closed {
+            seat.closed = true;
+            self.closed += 1;
+            self.audit.merge(closing.audit);
+            self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
+            self.times.first_closed.get_or_insert(cx.now);
+            if self.closed == hosts {
+                self.times.last_closed = Some((cx.now, host));
+                self.finding = Some(self.audit.judge(&cx.record));
+            }
+        }
+        if news {
+            self.advance(cx, catalogue);
+        }
+    }
+
+    /// Cuts a round if one is due, and seals the attempt after the last.
+    pub fn advance(&mut self, cx: &mut Context, catalogue: &Catalogue) {
+        let last = self.finding == Some(Finding::Agreed) && self.partial.is_empty();
+        if !self.uncut.is_empty() {
+            let sizes = self.uncut.iter().try_fold((0u64, 0), |(payload, table), key| {
+                catalogue.get(*key).map(|listing| (payload.saturating_add(listing.payload), table + listing.table))
+            });
+            // A signature is on its way.
+            let Some((payload, table)) = sizes else { return };
+            let ripe = payload >= SMALLEST_ROUND && cx.since(self.last_cut) >= self.cadence.batching;
+            if last || ripe || payload >= SHARD_BYTES || self.uncut.iter().any(|key| self.wanted.contains(key)) {
+                self.cut(cx, payload, table);
+            }
+        }
+        if last && !self.sealed {
+            self.sealed = true;
+            let storer = self.ring.place(1)[0];
+            cx.send_to_members(ToHost::Seal { attempt: cx.record.attempt, excused: self.excused.clone(), storer });
+        }
+    }
+
+    fn cut(&mut self, cx: &mut Context, payload: u64, table: u64) {
+        let keepers = (0..RoundPlan::shards_for(payload)).map(|_| self.ring.place(cx.config.copies)).collect();
+        let plan = RoundPlan { payload, table, keepers };
+        self.rounds.push(plan.clone());
+        self.last_cut = cx.now;
+        cx.send_to_members(ToHost::Round { attempt: cx.record.attempt, keys: std::mem::take(&mut self.uncut), plan });
+    }
+
+    pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64) {
+        let Some(seat) = self.seats.get_mut(&host).filter(|seat| self.sealed && seat.vote.is_none()) else { return };
+        seat.vote = Some(digest);
+        self.votes += 1;
+        if self.is_voted() {
+            self.times.voted = Some(now);
+        }
+    }
+
+    pub fn is_voted(&self) -> bool {
+        self.votes == self.seats.len()
+    }
+
+    /// The commit, if every host has voted for the same results.
+    pub fn commit(&self, cx: &Context) -> Option<Arc<Commit>> {
+        let digest = self.seats.values().next()?.vote?;
+        let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
+        let seal = cx.record.seal(self.rounds.clone(), self.audit.window(), cx.config.store.is_some());
+        unanimous.then(|| Arc::new(Commit { digest: Some(digest), ..seal }))
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.sealed
+    }
+
+    pub fn has_rounds(&self) -> bool {
+        !self.rounds.is_empty()
+    }
+
+    pub fn has_closed(&self, host: HostId) -> bool {
+        self.seats.get(&host).is_some_and(|seat| seat.closed)
+    }
+
+    pub fn has_voted(&self, host: HostId) -> bool {
+        self.seats.get(&host).is_some_and(|seat| seat.vote.is_some())
+    }
+
+    /// Every member has called `commit`, and not with the same tensors.
+    pub fn is_contradictory(&self) -> bool {
+        self.closed == self.seats.len() && !self.partial.is_empty()
+    }
+
+    /// A tensor that some hosts have ready and others don't.
+    pub fn awaited_tensor(&self) -> Option<Key> {
+        self.partial.keys().min_by_key(|key| (!self.wanted.contains(key), **key)).copied()
+    }
+}

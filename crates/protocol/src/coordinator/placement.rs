@@ -1,0 +1,73 @@
+//! Which hosts keep the copies of a piece.
+
+use std::collections::BTreeMap;
+
+use crate::HostId;
+use crate::membership::HostInfo;
+use crate::saved::Keepers;
+
+/// Hosts that can keep pieces. Successive pieces go round it, so that writing and later fetching are spread.
+#[derive(Clone, Debug, Default)]
+pub struct Ring {
+    /// Each with a number for its machine.
+    hosts: Vec<(HostId, usize)>,
+    machines: usize,
+    next: usize,
+}
+
+impl Ring {
+    pub fn new<'a>(hosts: impl Iterator<Item = &'a HostInfo>, start: u64) -> Self {
+        let mut machines = BTreeMap::new();
+        let number = |host: &'a HostInfo| {
+            let unused = machines.len();
+            (host.id, *machines.entry(host.machine()).or_insert(unused))
+        };
+        let hosts: Vec<_> = hosts.map(number).collect();
+        Self { next: (start % hosts.len().max(1) as u64) as usize, hosts, machines: machines.len() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.hosts.len()
+    }
+
+    /// The keepers of the next piece: on as many machines as there are, and on different hosts beyond that.
+    pub fn place(&mut self, copies: u32) -> Keepers {
+        let copies = (copies as usize).min(self.hosts.len());
+        let onward = || self.hosts[self.next..].iter().chain(&self.hosts[..self.next]);
+        let mut chosen: Vec<(HostId, usize)> = Vec::with_capacity(copies);
+        for apart in [true, false] {
+            let enough = if apart { copies.min(self.machines) } else { copies };
+            for &(host, machine) in onward() {
+                if chosen.len() == enough {
+                    break;
+                }
+                if chosen.iter().all(|taken| if apart { taken.1 != machine } else { taken.0 != host }) {
+                    chosen.push((host, machine));
+                }
+            }
+        }
+        // The first keeper also writes to the store, so it must change even when every host keeps every piece.
+        let stride = if copies < self.hosts.len() { copies } else { 1 };
+        self.next = (self.next + stride) % self.hosts.len().max(1);
+        chosen.into_iter().map(|(host, _)| host).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_go_to_different_machines_before_different_hosts() {
+        let host = |disk, address: &str| HostInfo { id: HostId { disk, boot: 0 }, address: address.into(), name: String::new() };
+        let hosts = [host(0, "a:1"), host(1, "a:2"), host(2, "a:3"), host(3, "b:1")];
+        let mut ring = Ring::new(hosts.iter(), 0);
+        for _ in 0..8 {
+            let mut disks: Vec<u32> = ring.place(3).iter().map(|host| host.disk).collect();
+            disks.sort_unstable();
+            disks.dedup();
+            assert!(disks.len() == 3 && disks.contains(&3), "{disks:?}");
+        }
+        assert_eq!(Ring::new(hosts[..2].iter(), 7).place(3).len(), 2);
+    }
+}

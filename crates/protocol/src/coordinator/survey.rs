@@ -1,0 +1,264 @@
+//! A cold start. The ledger may be old or empty and can't know it, so the leader first asks the hosts and the store.
+//!
+//! Every host saves a step's seal before it votes, and a seal names the attempt that was committed before it. So the
+//! newest seal proves every earlier step. Its own step may have been reported if it is fully logged, and is then
+//! committed; it is sound either way, since nothing is sealed unless every member closed with the same tensors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Action, Context};
+use crate::clock::ms;
+use crate::membership::{Membership, Proposal};
+use crate::message::{Hello, Holdings, Holdup, Query, ToHost};
+use crate::piece::PieceKey;
+use crate::record::Record;
+use crate::saved::{Commit, Manifest};
+use crate::{AttemptId, HostId, JobId, Step, Time};
+
+/// How long after the last answer the disks of other members are waited for: when only they can know more...
+const GRACE: Duration = ms(2_000);
+/// ...when the store has all that was committed, and they could only spare their workers a replay...
+const GRACE_WITH_STORE: Duration = ms(500);
+/// ...and before anything is given up for good.
+const GRACE_BEFORE_LOSS: Duration = ms(5_000);
+/// Indices skipped, to get past any entries that only an absent host remembers.
+const INDEX_GAP: u64 = 1 << 16;
+
+/// Whether a host's first words show that the record lacks committed steps.
+pub fn gives_away(hello: &Hello, record: &Record) -> bool {
+    let beyond = hello.sealed.is_some_and(|(attempt, step)| attempt.index >= record.floor && step > record.committed.next());
+    match record.job() {
+        Some(job) => hello.job == Some(job) && beyond,
+        None => hello.job.is_some() && record.floor == 0,
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Survey {
+    query: Query,
+    remembered: Option<Record>,
+    answers: BTreeMap<HostId, Holdings>,
+    store: Option<Holdings>,
+    last_answer: Time,
+    last_look: Time,
+    pub holdup: Holdup,
+}
+
+impl Survey {
+    pub fn begin(cx: &mut Context, remembered: Option<Record>) -> Self {
+        let verify = cx.config.accept_data_loss;
+        let query = Query { from: if verify { Step(0) } else { cx.record.committed }, verify };
+        cx.send_to_all(ToHost::Survey(query));
+        if cx.config.store.is_some() {
+            cx.out.push_back(Action::SurveyStore(query));
+        }
+        let holdup = Holdup { reason: "the first host".into(), data_lost: false };
+        Self { query, remembered, answers: BTreeMap::new(), store: None, last_answer: cx.now, last_look: Time::ZERO, holdup }
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, host: HostId) {
+        cx.send(host, ToHost::Survey(self.query));
+    }
+
+    pub fn hear(&mut self, now: Time, host: HostId, holdings: Holdings) {
+        self.answers.insert(host, holdings);
+        self.last_answer = now;
+    }
+
+    pub fn hear_store(&mut self, query: Query, holdings: Holdings) {
+        if query == self.query {
+            self.store = Some(holdings);
+        }
+    }
+
+    /// The record to go on from, once it is known.
+    pub fn conclude(&mut self, cx: &mut Context) -> Option<Record> {
+        if cx.since(self.last_look) < ms(25) {
+            return None;
+        }
+        self.last_look = cx.now;
+        let mut record = self.settle(cx).map_err(|holdup| self.holdup = holdup).ok()?;
+        if record.committed != cx.record.committed {
+            cx.note(format!("the ledger ended at step {}; going on after step {}", cx.record.committed, record.committed));
+        }
+        let seen = self.all().flat_map(|held| {
+            let seals = held.seals.iter().map(|seal| seal.attempt.index);
+            seals.chain(held.manifests.iter().map(|manifest| manifest.index))
+        });
+        let index = seen.chain([record.head.index, cx.record.head.index]).max().unwrap_or(0) + INDEX_GAP;
+        if record.floor == u64::MAX {
+            record.floor = index;
+        }
+        record.head = AttemptId { index, hash: cx.random() };
+        let Record { term, leader, configured, limits, .. } = &cx.record;
+        if record.configured != *configured {
+            (record.configured, record.limits) = (*configured, *limits);
+        }
+        (record.term, record.leader, record.in_doubt) = (record.term.next().max(*term), leader.clone(), false);
+        record.listeners.clear();
+
+        let gone = record.membership.workers().filter(|worker| cx.fleet.get(worker.host).is_none()).collect();
+        let reason = "they were gone when the leader started".into();
+        let proposal = Proposal { changes: record.epoch(), leave: gone, reason, ..Proposal::default() };
+        record.open((!proposal.is_empty()).then_some(&proposal), None);
+        // A job that was stopped and is started again goes on.
+        record.stopped &= !record.membership.is_empty();
+        Some(record)
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Holdings> {
+        self.answers.values().chain(&self.store)
+    }
+
+    fn has(&self, piece: PieceKey) -> bool {
+        self.all().any(|held| held.pieces.contains(&piece))
+    }
+
+    fn is_logged(&self, commit: &Commit) -> bool {
+        commit.shards().all(|shard| self.has(shard.key))
+    }
+
+    fn settle(&self, cx: &Context) -> Result<Record, Holdup> {
+        let waiting = |reason: &str| Err(Holdup { reason: reason.into(), data_lost: false });
+        if cx.config.store.is_some() && self.store.is_none() {
+            return waiting("the store, to say what it holds");
+        }
+        if self.answers.is_empty() {
+            return waiting("the first host");
+        }
+        let quiet = cx.since(self.last_answer);
+        let unanswered = cx.fleet.iter().any(|peer| !self.answers.contains_key(&peer.info().id) && cx.since(peer.heard) < GRACE);
+        if unanswered {
+            return waiting("hosts, to say what they hold");
+        }
+
+        let known = self.newest_record(cx);
+        let Some(job) = known.job().or_else(|| self.manifests(None, known.floor).next().map(|manifest| manifest.job)) else {
+            return Ok(known);
+        };
+        let restored = self.restore(cx, known.clone(), job);
+        let alive = |record: &Record| record.membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
+        if cx.config.accept_data_loss && !restored.as_ref().is_ok_and(|record| alive(record) || self.can_rebuild(record)) {
+            let patient = !cx.config.embedded && quiet < GRACE_BEFORE_LOSS;
+            return if patient { waiting("more hosts, before steps are given up") } else { Ok(self.go_back(known, job)) };
+        }
+
+        // Only the ledger's own members are known to be the last ones; past its end, there may be any number more.
+        let record = restored?;
+        let found: BTreeSet<u32> = self.answers.iter().filter(|(_, held)| !held.manifests.is_empty()).map(|(host, _)| host.disk).collect();
+        let all_found = !known.membership.is_empty() && known.membership.crews.iter().all(|crew| found.contains(&crew.host.id.disk));
+        let sure = cx.config.embedded || (all_found && record.epoch() == known.epoch());
+        let stored = self.store.as_ref().is_some_and(|store| store.manifests.iter().any(|manifest| manifest.job == job));
+        if !sure && quiet < if stored { GRACE_WITH_STORE } else { GRACE } {
+            return waiting("more hosts, to say what they hold");
+        }
+        Ok(record)
+    }
+
+    /// The ledger's record, unless someone remembers a newer one.
+    fn newest_record(&self, cx: &Context) -> Record {
+        let ledger = &cx.record;
+        let others = self.all().filter_map(|held| held.record.as_ref()).chain(&self.remembered);
+        let ours = others.filter(|record| ledger.job().is_none_or(|job| record.job() == Some(job)) && record.head.index >= ledger.floor);
+        ours.chain([ledger]).max_by_key(|record| (record.attempt.index, record.head.index)).unwrap_or(ledger).clone()
+    }
+
+    /// Newest first.
+    fn manifests(&self, job: Option<JobId>, floor: u64) -> impl Iterator<Item = &Arc<Manifest>> {
+        let all = self.all().flat_map(|held| &held.manifests);
+        let ours = all.filter(|manifest| job.is_none_or(|job| manifest.job == job) && manifest.index >= floor);
+        ours.map(|manifest| ((manifest.index, manifest.id), manifest)).collect::<BTreeMap<_, _>>().into_values().rev()
+    }
+
+    fn seals(&self, job: JobId) -> BTreeMap<AttemptId, &Arc<Commit>> {
+        self.all().flat_map(|held| &held.seals).filter(|seal| seal.job == job).map(|seal| (seal.attempt, seal)).collect()
+    }
+
+    /// Adds to the record every step that the holdings prove, or leave possible, to have been reported.
+    fn restore(&self, cx: &Context, mut record: Record, job: JobId) -> Result<Record, Holdup> {
+        let lost = |reason: String| Holdup { reason, data_lost: true };
+        let (members_of, ledger_end) = (record.attempt, cx.record.committed);
+        if let Some(newest) = self.manifests(Some(job), record.floor).next() {
+            match &record.snapshot {
+                Some(own) if newest.index <= own.index => {}
+                Some(_) if newest.step <= record.committed => record.snapshot = Some(newest.clone()),
+                _ => rebase(&mut record, newest),
+            }
+        }
+
+        // Any attempt older than the newest seal, or than the record's open one, is either its ancestor or void.
+        let seals = self.seals(job);
+        let newest = seals.values().next_back().filter(|seal| seal.attempt.index >= record.attempt.index && seal.step > record.committed);
+        let mut chain: Vec<&Arc<Commit>> = newest.into_iter().copied().collect();
+        while let Some(child) = chain.last().filter(|child| child.parent != record.last_committed) {
+            let parent = seals.get(&child.parent).filter(|parent| parent.step > record.committed && parent.step.next() == child.step);
+            let step = child.step.0 - 1;
+            chain.push(parent.ok_or_else(|| lost(format!("a host that holds the log of step {step}, which was committed")))?);
+        }
+        if let Some(last) = chain.first().filter(|last| !self.is_logged(last)) {
+            // It was never reported if a keeper that is here lacks its shard. If the keepers are all away, only a
+            // ledger that shows no sign of having gone back can vouch for that.
+            let here = |keeper: &HostId| self.answers.keys().any(|host| host.disk == keeper.disk);
+            let refuted = last.stored && self.store.is_some() || last.shards().any(|shard| !self.has(shard.key) && shard.keepers.iter().any(here));
+            if !refuted && last.step > ledger_end.next() {
+                return Err(lost(format!("a host that holds the log of step {}, which may have been committed", last.step)));
+            }
+            chain.remove(0);
+        }
+        for seal in chain.into_iter().rev() {
+            if seal.attempt != members_of {
+                disband(&mut record, seal.epoch);
+            }
+            record.advance(seal);
+        }
+
+        // A disk that knew nothing of the newest step would let an old ledger pass for a whole one.
+        let witness = self.all().any(|held| {
+            let sealed = held.seals.iter().any(|seal| seal.job == job && seal.step >= record.committed);
+            let saved = held.manifests.iter().any(|manifest| manifest.job == job && manifest.step >= record.committed);
+            sealed || saved || held.record.as_ref().is_some_and(|known| known.job() == Some(job) && known.committed >= record.committed)
+        });
+        if !witness {
+            return Err(lost(format!("a host or a store that holds the snapshot and log up to step {}", record.committed)));
+        }
+        Ok(record)
+    }
+
+    fn can_rebuild(&self, record: &Record) -> bool {
+        let whole = |snapshot: &Arc<Manifest>| snapshot.pieces().all(|(key, ..)| self.has(key));
+        record.snapshot.as_ref().is_some_and(whole) && record.log_since_snapshot().all(|commit| self.is_logged(commit))
+    }
+
+    /// The newest step that can be rebuilt, or the very beginning.
+    fn go_back(&self, mut record: Record, job: JobId) -> Record {
+        let seals = self.seals(job);
+        let commits: Vec<Arc<Commit>> = record.log.iter().cloned().chain(seals.values().map(|seal| (*seal).clone())).collect();
+        let proven: BTreeSet<AttemptId> = commits.iter().map(|commit| commit.parent).chain([record.last_committed]).collect();
+        let whole = self.manifests(Some(job), record.floor).find(|manifest| manifest.pieces().all(|(key, ..)| self.has(key)));
+        rebase(&mut record, whole.unwrap_or(&Arc::default()));
+        record.snapshot = whole.cloned();
+        while let Some(commit) = commits.iter().find(|commit| {
+            whole.is_some() && commit.parent == record.last_committed && proven.contains(&commit.attempt) && self.is_logged(commit)
+        }) {
+            record.advance(commit);
+        }
+        Record { floor: u64::MAX, finished: false, ..record }
+    }
+}
+
+/// Makes the record that of a job which has just saved this snapshot.
+fn rebase(record: &mut Record, manifest: &Arc<Manifest>) {
+    disband(record, manifest.epoch);
+    (record.committed, record.last_committed, record.keep_from) = (manifest.step, manifest.attempt, manifest.step);
+    (record.cursor, record.pace, record.snapshot) = (manifest.cursor.clone(), manifest.pace, Some(manifest.clone()));
+    record.log.clear();
+}
+
+/// The membership has moved on in ways that nobody remembers, so all come back as learners.
+fn disband(record: &mut Record, seen: crate::Epoch) {
+    record.membership = Arc::new(Membership { epoch: record.epoch().max(seen).next(), crews: Vec::new() });
+    record.newcomers.clear();
+    record.deal.hands.clear();
+}

@@ -1,0 +1,194 @@
+//! Which samples have been consumed, and who gets which next.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A set of sample positions, as sorted ranges that neither touch nor overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Samples(SmallVec<[Range<u64>; 1]>);
+
+impl Samples {
+    pub fn ranges(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.iter().map(|range| range.end.saturating_sub(range.start)).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u64> + '_ {
+        self.0.iter().cloned().flatten()
+    }
+
+    /// Adds a range that starts no earlier than the last one.
+    fn push(&mut self, range: Range<u64>) {
+        match self.0.last_mut() {
+            _ if range.is_empty() => {}
+            Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
+            _ => self.0.push(range),
+        }
+    }
+
+    fn without(&self, other: &Self) -> Self {
+        let mut rest = Self::default();
+        let mut holes = other.0.iter().peekable();
+        for range in &self.0 {
+            let mut start = range.start;
+            while let Some(hole) = holes.peek().filter(|hole| hole.start < range.end) {
+                rest.push(start..hole.start);
+                start = start.max(hole.end);
+                if hole.end > range.end {
+                    break;
+                }
+                holes.next();
+            }
+            rest.push(start..range.end);
+        }
+        rest
+    }
+}
+
+impl FromIterator<Range<u64>> for Samples {
+    fn from_iter<I: IntoIterator<Item = Range<u64>>>(ranges: I) -> Self {
+        let mut ranges: Vec<_> = ranges.into_iter().collect();
+        ranges.sort_unstable_by_key(|range| range.start);
+        let mut samples = Self::default();
+        ranges.into_iter().for_each(|range| samples.push(range));
+        samples
+    }
+}
+
+/// How a job consumes samples. Without a global batch, each member takes its own batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pace {
+    pub global_batch: Option<u64>,
+    /// The job ends once this many are consumed.
+    pub limit: Option<u64>,
+}
+
+impl Pace {
+    /// How many samples the member of this rank should get.
+    pub fn quota(&self, batch: u64, rank: u64, members: u64) -> u64 {
+        self.global_batch.map_or(batch, |total| total / members + u64::from(rank < total % members))
+    }
+}
+
+/// The consumed samples are exactly `0..next` less `owed`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    pub next: u64,
+    /// Samples of lost workers. They are handed out before fresh ones.
+    pub owed: Samples,
+}
+
+impl Cursor {
+    pub fn is_exhausted(&self, pace: Pace) -> bool {
+        self.owed.is_empty() && pace.limit.is_some_and(|limit| self.next >= limit)
+    }
+
+    /// Consumes the first `count` samples that are left, or all of them if there are fewer.
+    pub fn take(&mut self, mut count: u64, pace: Pace) -> Samples {
+        let mut taken = Samples::default();
+        while let Some(first) = self.owed.0.first_mut().filter(|_| count > 0) {
+            let end = first.end.min(first.start.saturating_add(count));
+            count -= end - first.start;
+            taken.push(first.start..end);
+            first.start = end;
+            if first.is_empty() {
+                self.owed.0.remove(0);
+            }
+        }
+        let end = self.next.saturating_add(count).min(pace.limit.unwrap_or(u64::MAX)).max(self.next);
+        taken.push(self.next..end);
+        self.next = end;
+        taken
+    }
+
+    /// Consumes the given samples. Fresh ones that they jump over become owed.
+    fn consume(&mut self, samples: &Samples) {
+        let end = samples.0.last().map_or(0, |last| last.end).max(self.next);
+        self.owed.push(self.next..end);
+        self.owed = self.owed.without(samples);
+        self.next = end;
+    }
+}
+
+/// The samples of one attempt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Deal {
+    /// By rank.
+    pub hands: Vec<Samples>,
+    /// The cursor if the attempt commits.
+    pub after: Cursor,
+}
+
+impl Deal {
+    /// Deals to members in rank order, each given as its batch and what it held in the attempt before, if that was
+    /// at the same step. A member keeps a hand that is still the right size, so that its gradients can be carried.
+    pub fn new(cursor: &Cursor, pace: Pace, members: &[(u64, Option<&Samples>)]) -> Self {
+        let quota = |rank: usize| pace.quota(members[rank].0, rank as u64, members.len() as u64);
+        let kept = |rank: usize| members[rank].1.filter(|hand| hand.len() == quota(rank));
+        let mut after = cursor.clone();
+        after.consume(&(0..members.len()).filter_map(kept).flat_map(|hand| hand.0.iter().cloned()).collect());
+        let hands = (0..members.len()).map(|rank| kept(rank).cloned().unwrap_or_else(|| after.take(quota(rank), pace)));
+        Self { hands: hands.collect(), after }
+    }
+
+    pub fn total(&self) -> u64 {
+        self.hands.iter().map(Samples::len).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_lost_workers_samples_are_owed_and_dealt_first() {
+        let pace = Pace::default();
+        let first = Deal::new(&Cursor::default(), pace, &[(2, None); 3]);
+        let again = Deal::new(&Cursor::default(), pace, &[(2, Some(&first.hands[0])), (2, Some(&first.hands[2]))]);
+        assert_eq!(again.hands, [first.hands[0].clone(), first.hands[2].clone()]);
+        assert_eq!(again.after, Cursor { next: 6, owed: first.hands[1].clone() });
+        let next = Deal::new(&again.after, pace, &[(3, None)]);
+        assert_eq!(next.hands[0].iter().collect::<Vec<_>>(), [2, 3, 6]);
+    }
+
+    proptest! {
+        #[test]
+        fn every_sample_is_consumed_once_whoever_is_lost(
+            global_batch in proptest::option::of(1..20u64),
+            limit in 1..200u64,
+            steps in proptest::collection::vec(proptest::collection::vec((1..5u64, any::<bool>()), 1..9), 200),
+        ) {
+            let pace = Pace { global_batch, limit: Some(limit) };
+            let (mut cursor, mut consumed) = (Cursor::default(), BTreeSet::new());
+            for members in steps {
+                let first = Deal::new(&cursor, pace, &members.iter().map(|m| (m.0, None)).collect::<Vec<_>>());
+                let survivors = members.iter().zip(&first.hands).filter(|(m, _)| m.1).map(|(m, hand)| (m.0, Some(hand)));
+                let deal = Deal::new(&cursor, pace, &survivors.chain([(1, None)]).collect::<Vec<_>>());
+                if let Some(batch) = global_batch {
+                    prop_assert_eq!(deal.total(), batch.min(limit - consumed.len() as u64));
+                }
+                for sample in deal.hands.iter().flat_map(Samples::iter) {
+                    prop_assert!(consumed.insert(sample));
+                }
+                cursor = deal.after;
+                let owed: BTreeSet<u64> = cursor.owed.iter().collect();
+                prop_assert_eq!(&consumed, &(0..cursor.next).filter(|sample| !owed.contains(sample)).collect());
+            }
+            prop_assert!(cursor.is_exhausted(pace));
+            prop_assert_eq!(consumed.len() as u64, limit);
+        }
+    }
+}

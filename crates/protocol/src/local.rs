@@ -1,0 +1,134 @@
+//! What a worker and its agent say to each other. Submissions are not here: they go through shared memory.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::audit::{Duty, Hashes};
+use crate::cursor::{Cursor, Pace, Samples};
+use crate::message::{Holdup, Rest};
+use crate::mismatch::Mismatch;
+use crate::tensor::Key;
+use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step};
+
+/// A worker's first message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Introduction {
+    pub pid: u32,
+    pub batch: u64,
+    pub pace: Pace,
+    pub state_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToAgent {
+    /// It is in its loop, with the state after this step. Sent after each load or replay, and after a rest.
+    Reached(Step),
+    Wait(AttemptId, Key),
+    /// It has called `commit`. `last`: it wants to leave after this step.
+    Close { attempt: AttemptId, hashes: Hashes, last: bool },
+    Abandon(AttemptId),
+    /// The slices are in its shared memory, end to end from `place`.
+    Copied { snapshot: u64, place: u64, state_bytes: u64, model: u64, hashes: Vec<(u32, u64)> },
+    /// A replay found its state to be wrong.
+    Drifted,
+    Rest(Rest),
+}
+
+/// Everything a member needs to know about an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Opening {
+    pub attempt: AttemptId,
+    pub step: Step,
+    pub epoch: Epoch,
+    pub rank: Rank,
+    /// By host in rank order; left out if the worker was told this epoch's before.
+    pub members: Option<Arc<Vec<(HostId, Vec<Serial>)>>>,
+    pub samples: Samples,
+    pub total_samples: u64,
+    /// The cursor if the attempt commits.
+    pub after: Cursor,
+    pub duty: Duty,
+    /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
+    pub seat: [u64; 3],
+}
+
+impl Opening {
+    /// Whether what a worker submitted for `self`, which is void, may count for `next`.
+    ///
+    /// The worker alone decides this, between two of its own calls, so looking and carrying can't race.
+    pub fn carries_into(&self, next: &Self, tied: bool) -> bool {
+        !tied && self.step == next.step && self.samples == next.samples
+    }
+}
+
+/// Which slices of its state after `step` a worker copies, and which it only hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Chore {
+    pub snapshot: u64,
+    pub step: Step,
+    pub count: u32,
+    pub copy: Vec<u32>,
+    pub hash: Vec<u32>,
+}
+
+/// `B` names a buffer: a [`Buffer`] where it is decided, a [`Span`] on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ToWorker<B> {
+    /// Replace the state. `healing`: the one it has was found wrong.
+    Load { step: Step, model: u64, image: B, healing: bool },
+    /// Apply a committed step. If it is of the attempt that the worker has closed, this is its verdict.
+    Apply { attempt: AttemptId, step: Step, epoch: Epoch, window: u64, rounds: Vec<B> },
+    /// Also says that any earlier attempt is void.
+    Open(Opening),
+    /// A round that holds what the worker waits for.
+    Result { attempt: AttemptId, round: B },
+    /// The attempt is void, and nothing of it may be carried.
+    Void { attempt: AttemptId, mismatch: Option<Box<Mismatch>> },
+    /// Nobody knows any more what became of the attempt.
+    Forgotten(AttemptId),
+    Chore(Chore),
+    Holdup(Holdup),
+    /// End the loop. `unless_bound`: the others have ended theirs, but one with steps to go may stay.
+    End { rest: Rest, unless_bound: bool },
+    /// The job needs nothing more from a worker that rests.
+    Released,
+    /// Its way of counting samples is not the job's.
+    Incompatible(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Buffer {
+    Round { step: Step, attempt: AttemptId, round: u32 },
+    Snapshot(u64),
+}
+
+/// Bytes in the host's shared memory: `payload` of them at `offset`, then a round's `table`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Span {
+    pub offset: u64,
+    pub payload: u64,
+    pub table: u64,
+}
+
+impl<B> ToWorker<B> {
+    /// Renames the buffers; `None` if one has no new name.
+    pub fn resolve<C>(self, mut find: impl FnMut(B) -> Option<C>) -> Option<ToWorker<C>> {
+        Some(match self {
+            Self::Load { step, model, image, healing } => ToWorker::Load { step, model, image: find(image)?, healing },
+            Self::Apply { attempt, step, epoch, window, rounds } => {
+                let rounds = rounds.into_iter().map(find).collect::<Option<_>>()?;
+                ToWorker::Apply { attempt, step, epoch, window, rounds }
+            }
+            Self::Result { attempt, round } => ToWorker::Result { attempt, round: find(round)? },
+            Self::Open(opening) => ToWorker::Open(opening),
+            Self::Void { attempt, mismatch } => ToWorker::Void { attempt, mismatch },
+            Self::Forgotten(attempt) => ToWorker::Forgotten(attempt),
+            Self::Chore(chore) => ToWorker::Chore(chore),
+            Self::Holdup(holdup) => ToWorker::Holdup(holdup),
+            Self::End { rest, unless_bound } => ToWorker::End { rest, unless_bound },
+            Self::Released => ToWorker::Released,
+            Self::Incompatible(why) => ToWorker::Incompatible(why),
+        })
+    }
+}

@@ -1,0 +1,166 @@
+//! Who is in an epoch, and the proposals that make the next one.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cursor::Pace;
+use crate::{Epoch, HostId, Serial, WorkerId};
+
+/// How to name and reach a host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HostInfo {
+    pub id: HostId,
+    /// `HOST:PORT`, for its peers.
+    pub address: String,
+    /// For people.
+    pub name: String,
+}
+
+impl HostInfo {
+    /// Hosts that advertise the same machine fail together, so they make poor places for two copies.
+    pub fn machine(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(machine, _)| machine)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    pub serial: Serial,
+    pub pid: u32,
+    pub batch: u64,
+}
+
+/// A host and its members, which have consecutive ranks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Crew {
+    pub host: HostInfo,
+    pub members: Vec<Member>,
+}
+
+impl Crew {
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + '_ {
+        self.members.iter().map(|member| WorkerId { host: self.host.id, serial: member.serial })
+    }
+}
+
+/// What an operator may set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Limits {
+    pub min_workers: u32,
+    pub max_workers: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { min_workers: 1, max_workers: u32::MAX }
+    }
+}
+
+/// A change to one epoch. Once it is in the ledger it is the next epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub changes: Epoch,
+    pub leave: BTreeSet<WorkerId>,
+    pub join: Vec<Crew>,
+    /// Set by the first workers of an empty job.
+    pub pace: Option<Pace>,
+    pub limits: Option<Limits>,
+    pub stop: bool,
+    pub reason: String,
+}
+
+impl Proposal {
+    pub fn is_empty(&self) -> bool {
+        self.leave.is_empty() && self.join.is_empty() && self.limits.is_none() && !self.stop
+    }
+
+    /// Adds to the reason, which stays short even when half the fleet goes.
+    pub fn because(&mut self, reason: impl AsRef<str>) {
+        const LONGEST: usize = 300;
+        if self.reason.is_empty() {
+            self.reason.push_str(reason.as_ref());
+        } else if self.reason.len() < LONGEST {
+            self.reason.extend(["; ", reason.as_ref()]);
+        } else if !self.reason.ends_with("and more") {
+            self.reason.push_str("; and more");
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    pub epoch: Epoch,
+    /// In rank order; none is empty.
+    pub crews: Vec<Crew>,
+}
+
+impl Membership {
+    pub fn len(&self) -> usize {
+        self.crews.iter().map(|crew| crew.members.len()).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.crews.is_empty()
+    }
+
+    /// In rank order.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + '_ {
+        self.crews.iter().flat_map(Crew::workers)
+    }
+
+    /// Each crew with its ranks.
+    pub fn ranked(&self) -> impl Iterator<Item = (&Crew, Range<usize>)> {
+        self.crews.iter().scan(0, |next, crew| {
+            let first = std::mem::replace(next, *next + crew.members.len());
+            Some((crew, first..*next))
+        })
+    }
+
+    pub fn crew(&self, host: HostId) -> Option<&Crew> {
+        self.crews.iter().find(|crew| crew.host.id == host)
+    }
+
+    pub fn contains(&self, worker: WorkerId) -> bool {
+        self.crew(worker.host).is_some_and(|crew| crew.workers().any(|member| member == worker))
+    }
+
+    /// As in `host-2, pid 4411`.
+    pub fn whereabouts(&self, worker: WorkerId) -> String {
+        let found = self.crew(worker.host).and_then(|crew| {
+            let member = crew.members.iter().find(|member| member.serial == worker.serial)?;
+            Some(format!("{}, pid {}", crew.host.name, member.pid))
+        });
+        found.unwrap_or_else(|| worker.to_string())
+    }
+
+    /// The next epoch.
+    #[must_use]
+    pub fn changed_by(&self, proposal: &Proposal) -> Self {
+        let mut crews = self.crews.clone();
+        for joining in &proposal.join {
+            match crews.iter_mut().find(|crew| crew.host.id == joining.host.id) {
+                Some(crew) => crew.members.extend(&joining.members),
+                None => crews.push(joining.clone()),
+            }
+        }
+        for Crew { host, members } in &mut crews {
+            members.retain(|member| !proposal.leave.contains(&WorkerId { host: host.id, serial: member.serial }));
+            members.sort_by_key(|member| member.serial);
+            members.dedup_by_key(|member| member.serial);
+        }
+        crews.retain(|crew| !crew.members.is_empty());
+        // Ranks are summed host by host. Ordering hosts by size first gives two runs of the same fleet the same
+        // brackets around the same ranks, and so the same bits, whichever host came up first.
+        crews.sort_by(|a, b| a.order().cmp(&b.order()));
+        Self { epoch: self.epoch.next(), crews }
+    }
+}
+
+impl Crew {
+    fn order(&self) -> (Reverse<usize>, &str, HostId) {
+        (Reverse(self.members.len()), &self.host.name, self.host.id)
+    }
+}

@@ -1,0 +1,151 @@
+//! Descriptions of what is saved: a step's log, and a snapshot.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::cursor::{Cursor, Pace};
+use crate::piece::{PieceKey, PieceKind, SHARD_BYTES};
+use crate::{AttemptId, Epoch, HostId, JobId, Step};
+
+/// The hosts that hold copies of one piece.
+pub type Keepers = SmallVec<[HostId; 3]>;
+
+/// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
+pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, index)
+}
+
+/// One round's results: the tensors end to end, then a table of their encoded signatures.
+///
+/// They look the same in shared memory and in the log, so a replayed step needs no catalogue.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RoundPlan {
+    pub payload: u64,
+    pub table: u64,
+    /// For each shard.
+    pub keepers: Vec<Keepers>,
+}
+
+impl RoundPlan {
+    pub fn shards_for(payload: u64) -> usize {
+        payload.div_ceil(SHARD_BYTES).max(1) as usize
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.payload + self.table
+    }
+
+    /// The bytes of a shard. The last one takes the table along.
+    pub fn shard(&self, shard: usize) -> Range<u64> {
+        let start = shard as u64 * SHARD_BYTES;
+        start..if shard + 1 == self.keepers.len() { self.bytes() } else { start + SHARD_BYTES }
+    }
+}
+
+/// Where one shard of a step is.
+#[derive(Clone, Debug)]
+pub struct Shard<'a> {
+    pub key: PieceKey,
+    pub round: usize,
+    pub range: Range<u64>,
+    pub keepers: &'a Keepers,
+}
+
+/// A step. Saved by every host before it votes, this is the seal; appended to the ledger, it is the commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Commit {
+    pub job: JobId,
+    pub step: Step,
+    pub epoch: Epoch,
+    pub attempt: AttemptId,
+    /// The attempt that was committed for the step before. So a seal proves its parent's commit without a ledger.
+    pub parent: AttemptId,
+    pub cursor: Cursor,
+    pub rounds: Vec<RoundPlan>,
+    /// The members' hash of the audit window before this step, against which a replay is checked.
+    pub window: u64,
+    /// Of all shards. A seal is written before they are finished, and has none.
+    pub digest: Option<u64>,
+    /// Whether the store has every shard too.
+    pub stored: bool,
+}
+
+impl Commit {
+    pub fn seal_key(&self) -> PieceKey {
+        PieceKey { step: self.step, kind: PieceKind::Seal, origin: self.attempt.hash, index: 0 }
+    }
+
+    pub fn shard_key(step: Step, attempt: AttemptId, index: u32) -> PieceKey {
+        PieceKey { step, kind: PieceKind::Shard, origin: attempt.hash, index }
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Shard<'_>> {
+        let all = self.rounds.iter().enumerate().flat_map(|(round, plan)| {
+            plan.keepers.iter().enumerate().map(move |(shard, keepers)| (round, plan.shard(shard), keepers))
+        });
+        all.zip(0..).map(|((round, range, keepers), index)| Shard {
+            key: Self::shard_key(self.step, self.attempt, index),
+            round,
+            range,
+            keepers,
+        })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.rounds.iter().map(RoundPlan::bytes).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slice {
+    pub hash: u64,
+    pub keepers: Keepers,
+}
+
+/// A snapshot: the state after `step`, and enough of the ledger to go on from there without it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Manifest {
+    pub job: JobId,
+    pub id: u64,
+    /// The ledger's length when it was ordered, which tells the newer of two snapshots.
+    pub index: u64,
+    pub step: Step,
+    pub epoch: Epoch,
+    /// The attempt that was committed for `step`.
+    pub attempt: AttemptId,
+    pub cursor: Cursor,
+    pub pace: Pace,
+    /// The hash of the names, types and shapes that the job's first worker started with.
+    pub model: u64,
+    pub bytes: u64,
+    pub slices: Vec<Slice>,
+    /// Whether the store has every slice too.
+    pub stored: bool,
+}
+
+impl Manifest {
+    pub fn key(&self) -> PieceKey {
+        PieceKey { step: self.step, kind: PieceKind::Manifest, origin: self.id, index: 0 }
+    }
+
+    pub fn slice_key(step: Step, id: u64, index: u32) -> PieceKey {
+        PieceKey { step, kind: PieceKind::Slice, origin: id, index }
+    }
+
+    /// Each slice with its key and its bytes in the state.
+    pub fn pieces(&self) -> impl Iterator<Item = (PieceKey, Range<u64>, &Slice)> {
+        let count = self.slices.len() as u32;
+        self.slices.iter().zip(0..).map(move |(slice, index)| {
+            (Self::slice_key(self.step, self.id, index), part_range(self.bytes, index, count), slice)
+        })
+    }
+}
+
+/// Part `index` of `0..total` cut into `count` nearly equal parts.
+pub fn part_range(total: u64, index: u32, count: u32) -> Range<u64> {
+    let edge = |index: u128| (u128::from(total) * index / u128::from(count.max(1))).min(total.into()) as u64;
+    edge(index.into())..edge(u128::from(index) + 1)
+}

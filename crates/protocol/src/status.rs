@@ -1,0 +1,87 @@
+//! What `instep status` shows. The field names are its JSON keys.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::EpochNote;
+use crate::{Epoch, Step, Term};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub committed: Step,
+    pub epoch: Epoch,
+    pub term: Term,
+    /// Worker strings in rank order.
+    pub members: Vec<String>,
+    pub learners: Vec<String>,
+    pub leader: Option<String>,
+    pub waiting_for: Option<String>,
+    /// Which failures the committed steps survive now.
+    pub survives: String,
+    /// The fewest copies on reachable hosts of any piece that is still needed.
+    pub copies: u32,
+    pub data_lost: bool,
+    pub finished: bool,
+    pub phase: Phase,
+    pub snapshotting: bool,
+    pub snapshot: Option<Step>,
+    /// Samples in committed steps.
+    pub samples: u64,
+    pub min_workers: u32,
+    pub max_workers: Option<u32>,
+    pub hosts: Vec<HostStatus>,
+    pub epochs: Vec<EpochNote>,
+    pub steps: Vec<StepTimes>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Phase {
+    #[default]
+    Idle,
+    Compute,
+    Round,
+    Commit,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub id: String,
+    pub name: String,
+    pub address: String,
+    pub silent_ms: u64,
+    pub disk_failing: bool,
+    pub workers: Vec<(String, WorkerState)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WorkerState {
+    Computing,
+    Waiting,
+    Silent,
+    Learning,
+    Spare,
+    Resting,
+}
+
+/// Where one step's time went, as the leader saw it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StepTimes {
+    pub step: Step,
+    pub samples: u64,
+    pub members: u32,
+    pub rounds: u32,
+    /// When it was committed, on the leader's clock.
+    pub at_ms: f64,
+    /// From the commit before until the last attempt opened: time lost to void attempts.
+    pub void_ms: f64,
+    /// Until the first host had all its tensors.
+    pub compute_ms: f64,
+    /// Until the last had.
+    pub straggle_ms: f64,
+    /// Until every host had the results, and had saved them.
+    pub exchange_ms: f64,
+    pub ledger_ms: f64,
+    /// The host that was last to have its tensors.
+    pub straggler: String,
+}
