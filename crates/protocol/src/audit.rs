@@ -75,7 +75,7 @@ pub struct Audit {
     wholes: BTreeMap<u64, Vec<WorkerId>>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
     Agreed,
     /// Someone differs, and only whole hashes can tell who.

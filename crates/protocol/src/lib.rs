@@ -7,6 +7,7 @@ mod clock;
 pub mod coordinator;
 pub mod cursor;
 pub mod frame;
+pub mod host;
 pub mod ids;
 pub mod local;
 pub mod membership;

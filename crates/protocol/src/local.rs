@@ -11,6 +11,9 @@ use crate::mismatch::Mismatch;
 use crate::tensor::Key;
 use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step};
 
+/// Where in its shared memory a worker may put a step's tensors.
+pub const ARENA_TENSORS: std::ops::Range<u64> = (64 << 20)..(64 << 30);
+
 /// A worker's first message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Introduction {
@@ -18,6 +21,8 @@ pub struct Introduction {
     pub batch: u64,
     pub pace: Pace,
     pub state_bytes: u64,
+    /// Which of the agent's launches it comes from, if the agent started it.
+    pub launch: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,14 +31,27 @@ pub enum ToAgent {
     Reached(Step),
     Wait(AttemptId, Key),
     /// It has called `commit`. `last`: it wants to leave after this step.
-    Close { attempt: AttemptId, hashes: Hashes, last: bool },
+    Close {
+        attempt: AttemptId,
+        hashes: Hashes,
+        last: bool,
+    },
     Abandon(AttemptId),
     /// The slices are in its shared memory, end to end from `place`.
-    Copied { snapshot: u64, place: u64, state_bytes: u64, model: u64, hashes: Vec<(u32, u64)> },
+    Copied {
+        snapshot: u64,
+        place: u64,
+        state_bytes: u64,
+        model: u64,
+        hashes: Vec<(u32, u64)>,
+    },
     /// A replay found its state to be wrong.
     Drifted,
     Rest(Rest),
 }
+
+/// An epoch's workers, host by host.
+pub type Crews = Vec<(HostId, Vec<Serial>)>;
 
 /// Everything a member needs to know about an attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,7 +61,7 @@ pub struct Opening {
     pub epoch: Epoch,
     pub rank: Rank,
     /// By host in rank order; left out if the worker was told this epoch's before.
-    pub members: Option<Arc<Vec<(HostId, Vec<Serial>)>>>,
+    pub members: Option<Arc<Crews>>,
     pub samples: Samples,
     pub total_samples: u64,
     /// The cursor if the attempt commits.
@@ -76,21 +94,41 @@ pub struct Chore {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToWorker<B> {
     /// Replace the state. `healing`: the one it has was found wrong.
-    Load { step: Step, model: u64, image: B, healing: bool },
+    Load {
+        step: Step,
+        model: u64,
+        image: B,
+        healing: bool,
+    },
     /// Apply a committed step. If it is of the attempt that the worker has closed, this is its verdict.
-    Apply { attempt: AttemptId, step: Step, epoch: Epoch, window: u64, rounds: Vec<B> },
+    Apply {
+        attempt: AttemptId,
+        step: Step,
+        epoch: Epoch,
+        window: u64,
+        rounds: Vec<B>,
+    },
     /// Also says that any earlier attempt is void.
     Open(Opening),
     /// A round that holds what the worker waits for.
-    Result { attempt: AttemptId, round: B },
+    Result {
+        attempt: AttemptId,
+        round: B,
+    },
     /// The attempt is void, and nothing of it may be carried.
-    Void { attempt: AttemptId, mismatch: Option<Box<Mismatch>> },
+    Void {
+        attempt: AttemptId,
+        mismatch: Option<Box<Mismatch>>,
+    },
     /// Nobody knows any more what became of the attempt.
     Forgotten(AttemptId),
     Chore(Chore),
     Holdup(Holdup),
     /// End the loop. `unless_bound`: the others have ended theirs, but one with steps to go may stay.
-    End { rest: Rest, unless_bound: bool },
+    End {
+        rest: Rest,
+        unless_bound: bool,
+    },
     /// The job needs nothing more from a worker that rests.
     Released,
     /// Its way of counting samples is not the job's.

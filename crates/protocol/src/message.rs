@@ -35,11 +35,13 @@ pub struct Hello {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {
-
     Status,
     /// Where the newest snapshot is, for `instep export`.
     Snapshot,
-    Resize { min_workers: Option<u32>, max_workers: Option<u32> },
+    Resize {
+        min_workers: Option<u32>,
+        max_workers: Option<u32>,
+    },
     /// A worker, or a host by name or id.
     Evict(String),
     Stop,
@@ -48,7 +50,12 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Status(Box<crate::status::Status>),
-    Snapshot { manifest: Arc<Manifest>, committed: Step, hosts: Vec<HostInfo>, store: Option<String> },
+    Snapshot {
+        manifest: Arc<Manifest>,
+        committed: Step,
+        hosts: Vec<HostInfo>,
+        store: Option<String>,
+    },
     Accepted(String),
     Refused(String),
     /// Ask the leader, if there is one.
@@ -65,9 +72,15 @@ pub enum ToLeader {
     Report(AttemptId, Report),
     Signatures(Vec<Arc<Signature>>),
     /// `None` if the host could not do as it was ordered.
-    Saved { snapshot: u64, slices: Option<SavedSlices> },
+    Saved {
+        snapshot: u64,
+        slices: Option<SavedSlices>,
+    },
     /// A piece could be had from nobody. Answered with a directory.
-    Missing { what: String, tries: u32 },
+    Missing {
+        what: String,
+        tries: u32,
+    },
     Holdings(Box<Holdings>),
     /// The leader's record is older than the host's.
     Ahead,
@@ -80,7 +93,9 @@ pub enum Report {
     Progress(Progress),
     /// What each member has done, in rank order.
     Testimony(Vec<Conduct>),
-    Vote { digest: u64 },
+    Vote {
+        digest: u64,
+    },
     Trouble(Trouble),
 }
 
@@ -222,11 +237,23 @@ pub struct Holdup {
 pub enum ToHost {
     Ping,
     /// This coordinator leads, and entries after this record will follow.
-    Welcome { record: Box<Record>, store: Option<String> },
+    Welcome {
+        record: Box<Record>,
+        store: Option<String>,
+    },
     Entry(Entry),
-    Round { attempt: AttemptId, keys: Vec<Key>, plan: RoundPlan },
+    Round {
+        attempt: AttemptId,
+        index: u32,
+        keys: Vec<Key>,
+        plan: RoundPlan,
+    },
     /// There will be no more rounds. Hosts save the seal, unless their disks are excused, and vote.
-    Seal { attempt: AttemptId, excused: Vec<HostId>, storer: HostId },
+    Seal {
+        attempt: AttemptId,
+        excused: Vec<HostId>,
+        storer: HostId,
+    },
     Describe(Vec<Key>),
     Inquire(AttemptId),
     Order(Order),
@@ -256,7 +283,8 @@ impl Cadence {
     pub fn of(hosts: usize) -> Self {
         let hosts = hosts as u32;
         Self {
-            heartbeat: (Duration::from_micros(400) * hosts).clamp(Duration::from_millis(50), Duration::from_millis(250)),
+            heartbeat: (Duration::from_micros(400) * hosts)
+                .clamp(Duration::from_millis(50), Duration::from_millis(250)),
             batching: (Duration::from_micros(600) * hosts).max(Duration::from_millis(20)),
         }
     }

@@ -97,12 +97,7 @@ enum Sent<'a> {
 
 impl<'a> Case<'a> {
     /// `None` while the catalogue lacks a key.
-    pub fn new(
-        step: Step,
-        membership: &'a Membership,
-        conduct: &[&Conduct],
-        catalogue: &'a Catalogue,
-    ) -> Option<Self> {
+    pub fn new(step: Step, membership: &'a Membership, conduct: &[&Conduct], catalogue: &'a Catalogue) -> Option<Self> {
         let mut by_key: rustc_hash::FxHashMap<Key, Vec<usize>> = Default::default();
         for (rank, member) in conduct.iter().enumerate() {
             member.submitted.iter().for_each(|key| by_key.entry(*key).or_default().push(rank));
@@ -154,7 +149,8 @@ impl<'a> Case<'a> {
     }
 
     fn absence(&self) -> Option<Mismatch> {
-        let closed_without = |sent: &[Sent], rank: usize| sent[rank] == Sent::Nothing && self.postures[rank] == Posture::Closed;
+        let closed_without =
+            |sent: &[Sent], rank: usize| sent[rank] == Sent::Nothing && self.postures[rank] == Posture::Closed;
         let count = |sent: &[Sent]| {
             let has = sent.iter().filter(|sent| **sent != Sent::Nothing).count();
             (has, (0..sent.len()).filter(|&rank| closed_without(sent, rank)).count())
@@ -163,7 +159,8 @@ impl<'a> Case<'a> {
         let (name, sent) = *absent.iter().min_by_key(|(_, sent)| Reverse(count(sent).0))?;
 
         // A name that was sent only by those who lack this one stands in for it.
-        let stands_in = |other: &[Sent]| (0..sent.len()).all(|rank| other[rank] == Sent::Nothing || sent[rank] == Sent::Nothing);
+        let stands_in =
+            |other: &[Sent]| (0..sent.len()).all(|rank| other[rank] == Sent::Nothing || sent[rank] == Sent::Nothing);
         let substitute = absent.iter().find(|(_, other)| stands_in(other));
         let groups = self.group(|rank| match (sent[rank], substitute) {
             (Sent::Once(signature), None) => Some(signature.form()),
@@ -189,8 +186,10 @@ impl<'a> Case<'a> {
         let mut stuck: BTreeSet<&str> = (0..self.postures.len()).filter_map(awaited).collect();
         loop {
             let is_stuck = |rank: usize| awaited(rank).is_some_and(|name| stuck.contains(name));
-            let needs_stuck = |sent: &Vec<Sent>| (0..sent.len()).any(|rank| sent[rank] == Sent::Nothing && is_stuck(rank));
-            let left: BTreeSet<&str> = stuck.iter().copied().filter(|name| self.sent.get(name).is_some_and(needs_stuck)).collect();
+            let needs_stuck =
+                |sent: &Vec<Sent>| (0..sent.len()).any(|rank| sent[rank] == Sent::Nothing && is_stuck(rank));
+            let left: BTreeSet<&str> =
+                stuck.iter().copied().filter(|name| self.sent.get(name).is_some_and(needs_stuck)).collect();
             if left.len() == stuck.len() {
                 break;
             }
@@ -198,7 +197,8 @@ impl<'a> Case<'a> {
         }
         let waiters = |name: &str| (0..self.postures.len()).filter(|&rank| awaited(rank) == Some(name)).count();
         let name = stuck.iter().min_by_key(|name| Reverse(waiters(name)))?;
-        let label = |rank| awaited(rank).filter(|name| stuck.contains(name)).map(|name| format!("waiting for {name:?}"));
+        let label =
+            |rank| awaited(rank).filter(|name| stuck.contains(name)).map(|name| format!("waiting for {name:?}"));
         Some(self.charge(Kind::Cycle, name, self.group(label)))
     }
 
@@ -219,9 +219,11 @@ impl<'a> Case<'a> {
         /// Groups that the message spells out.
         const SHOWN: usize = 6;
         let tie = matches!(&groups[..], [first, second, ..] if first.1.len() == second.1.len());
-        let mut ranks: Vec<Rank> = groups.iter().skip(usize::from(!tie)).flat_map(|(_, ranks)| ranks).copied().collect();
+        let mut ranks: Vec<Rank> =
+            groups.iter().skip(usize::from(!tie)).flat_map(|(_, ranks)| ranks).copied().collect();
         ranks.sort_unstable();
-        let mut parts: Vec<_> = groups.iter().take(SHOWN).map(|(what, who)| format!("{what} on {}", self.who(who))).collect();
+        let mut parts: Vec<_> =
+            groups.iter().take(SHOWN).map(|(what, who)| format!("{what} on {}", self.who(who))).collect();
         if groups.len() > SHOWN {
             parts.push(format!("{} more kinds", groups.len() - SHOWN));
         }

@@ -41,14 +41,30 @@ pub struct Entry {
 pub enum Body {
     /// A new leader. One that starts `cold` can't trust the ledger to be whole, and leaves the open attempt in doubt
     /// until it has asked the hosts.
-    Term { leader: String, nonce: u64, limits: Limits, cold: bool },
+    Term {
+        leader: String,
+        nonce: u64,
+        limits: Limits,
+        cold: bool,
+    },
     Propose(Proposal),
     /// With the joins and departures that waited for it, and the hosts that follow the next attempt to catch up.
-    Commit { commit: Arc<Commit>, proposal: Option<Proposal>, listeners: Vec<HostInfo>, typical_ms: u32 },
+    Commit {
+        commit: Arc<Commit>,
+        proposal: Option<Proposal>,
+        listeners: Vec<HostInfo>,
+        typical_ms: u32,
+    },
     /// Voids the open attempt and runs the step again in the same epoch, unless the proposal removes culprits.
-    Retry { cause: Cause, proposal: Option<Proposal> },
+    Retry {
+        cause: Cause,
+        proposal: Option<Proposal>,
+    },
     /// A snapshot is saved. Pieces of steps before `keep_from` may go.
-    Snapshot { manifest: Arc<Manifest>, keep_from: Step },
+    Snapshot {
+        manifest: Arc<Manifest>,
+        keep_from: Step,
+    },
     /// Every member has ended its loop, and the last snapshot is of the last step.
     Finish,
 }
@@ -98,6 +114,8 @@ pub struct BrokenChain;
 /// All that has been agreed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
+    /// Named by its first snapshot.
+    pub job: Option<JobId>,
     /// The newest entry.
     pub head: AttemptId,
     pub term: Term,
@@ -139,10 +157,6 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn job(&self) -> Option<JobId> {
-        self.snapshot.as_ref().map(|snapshot| snapshot.job)
-    }
-
     pub fn epoch(&self) -> Epoch {
         self.membership.epoch
     }
@@ -197,7 +211,7 @@ impl Record {
     /// The seal of the open attempt. The leader and every host make the same one.
     pub fn seal(&self, rounds: Vec<RoundPlan>, window: u64, stored: bool) -> Commit {
         Commit {
-            job: self.job().unwrap_or_default(),
+            job: self.job.unwrap_or_default(),
             step: self.committed.next(),
             epoch: self.epoch(),
             attempt: self.attempt,
@@ -241,7 +255,7 @@ impl Record {
                 self.open(proposal.as_ref(), None);
             }
             Body::Snapshot { manifest, keep_from } => {
-                self.snapshot = Some(manifest.clone());
+                (self.job, self.snapshot) = (Some(manifest.job), Some(manifest.clone()));
                 self.keep_from = *keep_from;
                 self.log.retain(|commit| commit.step > *keep_from);
             }

@@ -33,9 +33,12 @@ impl Admission {
         let accepted = match command {
             Command::Resize { min_workers, max_workers } => {
                 let now = self.limits.unwrap_or(cx.record.limits);
-                let (min_workers, max_workers) = (min_workers.unwrap_or(now.min_workers), max_workers.unwrap_or(now.max_workers));
+                let (min_workers, max_workers) =
+                    (min_workers.unwrap_or(now.min_workers), max_workers.unwrap_or(now.max_workers));
                 if min_workers == 0 || min_workers > max_workers {
-                    return Answer::Refused(format!("no job can have at least {min_workers} and at most {max_workers} workers"));
+                    return Answer::Refused(format!(
+                        "no job can have at least {min_workers} and at most {max_workers} workers"
+                    ));
                 }
                 self.limits = Some(Limits { min_workers, max_workers });
                 "the limits change at the next step boundary".into()
@@ -62,13 +65,20 @@ impl Admission {
     }
 
     /// The changes that ride on a commit. `proposal` has the departures so far.
-    pub fn at_commit(&mut self, cx: &Context, liveness: &Liveness, mut proposal: Proposal, ending: bool) -> Option<Proposal> {
+    pub fn at_commit(
+        &mut self,
+        cx: &Context,
+        liveness: &Liveness,
+        mut proposal: Proposal,
+        ending: bool,
+    ) -> Option<Proposal> {
         self.add_operators(cx, &mut proposal);
         let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
         if due && !ending {
             // A host that has not followed the attempt would keep everyone waiting while it fetched the step.
             let record = &cx.record;
-            let follows = |host: &HostInfo| record.listeners.contains(host) || record.membership.crew(host.id).is_some();
+            let follows =
+                |host: &HostInfo| record.listeners.contains(host) || record.membership.crew(host.id).is_some();
             self.add_joins(cx, liveness, &mut proposal, follows);
         }
         (!proposal.is_empty()).then_some(proposal)
@@ -104,13 +114,20 @@ impl Admission {
         }
         let most = proposal.limits.unwrap_or(cx.record.limits).max_workers as usize;
         if membership.len() > most {
-            let surplus: Vec<_> = membership.workers().filter(|worker| !proposal.leave.contains(worker)).skip(most).collect();
+            let surplus: Vec<_> =
+                membership.workers().filter(|worker| !proposal.leave.contains(worker)).skip(most).collect();
             proposal.because(format!("{} became spares", surplus.len()));
             proposal.leave.extend(surplus);
         }
     }
 
-    fn add_joins(&mut self, cx: &Context, liveness: &Liveness, proposal: &mut Proposal, follows: impl Fn(&HostInfo) -> bool) {
+    fn add_joins(
+        &mut self,
+        cx: &Context,
+        liveness: &Liveness,
+        proposal: &mut Proposal,
+        follows: impl Fn(&HostInfo) -> bool,
+    ) {
         let record = &cx.record;
         let staying = record.membership.len() - proposal.leave.len();
         let mut room = (proposal.limits.unwrap_or(record.limits).max_workers as usize).saturating_sub(staying);
@@ -159,7 +176,11 @@ fn find(cx: &Context, whom: &str) -> BTreeSet<WorkerId> {
     }
     for peer in cx.fleet.iter() {
         let (host, alive) = (peer.info().id, peer.roster.iter().flat_map(|roster| &roster.alive));
-        hosts.entry(host).or_insert((peer.info(), BTreeSet::new())).1.extend(alive.map(|&serial| WorkerId { host, serial }));
+        hosts
+            .entry(host)
+            .or_insert((peer.info(), BTreeSet::new()))
+            .1
+            .extend(alive.map(|&serial| WorkerId { host, serial }));
     }
     let named = hosts.into_values().flat_map(|(host, workers)| {
         let whole = host.name == whom || host.address == whom || host.id.to_string() == whom;

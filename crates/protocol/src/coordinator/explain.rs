@@ -63,7 +63,9 @@ impl Coordinator {
             Role::Leading(leader) => {
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
                 match missing.filter(|_| cx.record.membership.is_empty()) {
-                    Some((what, _)) => Some(Holdup { reason: format!("a host or a store that holds {what}"), data_lost: true }),
+                    Some((what, _)) => {
+                        Some(Holdup { reason: format!("a host or a store that holds {what}"), data_lost: true })
+                    }
                     None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
                 }
             }
@@ -80,7 +82,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let Some(negotiation) = &leader.negotiation else {
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         let (members, least) = (record.membership.len(), record.limits.min_workers);
-        return Some(format!("workers: {members} of at least {least} are members, {} are on their way", present.saturating_sub(members)));
+        return Some(format!(
+            "workers: {members} of at least {least} are members, {} are on their way",
+            present.saturating_sub(members)
+        ));
     };
     if cx.since(leader.last_commit) < ms(500) {
         return None;
@@ -100,7 +105,11 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if let Some(first) = busy.first().filter(|_| !negotiation.is_sealed()) {
         let ranks = record.membership.workers().zip(0..).filter(|(worker, _)| busy.contains(worker));
         let ranks = spans(&ranks.map(|(_, rank)| Rank(rank)).collect::<Vec<_>>());
-        let who = if busy.len() == 1 { format!("rank {ranks} ({})", record.membership.whereabouts(*first)) } else { format!("ranks {ranks}") };
+        let who = if busy.len() == 1 {
+            format!("rank {ranks} ({})", record.membership.whereabouts(*first))
+        } else {
+            format!("ranks {ranks}")
+        };
         let tensor = negotiation.awaited_tensor().and_then(|key| leader.catalogue.get(key));
         let tensor = tensor.map(|listing| format!("; others have tensor {:?} ready", listing.signature.name));
         return Some(format!("the compute of {who}{}", tensor.unwrap_or_default()));
@@ -137,9 +146,13 @@ fn hosts(cx: &Context) -> Vec<HostStatus> {
         let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
         let crew = cx.record.membership.crew(info.id);
         let state = |serial| match crew.is_some_and(|crew| crew.members.iter().any(|member| member.serial == serial)) {
-            _ if cx.since(peer.heard) > ms(1_000) || peer.beat.silent.iter().any(|silent| silent.0 == serial) => WorkerState::Silent,
+            _ if cx.since(peer.heard) > ms(1_000) || peer.beat.silent.iter().any(|silent| silent.0 == serial) => {
+                WorkerState::Silent
+            }
             _ if roster.resting.iter().any(|resting| resting.0 == serial) => WorkerState::Resting,
-            true if peer.beat.attempt != cx.record.attempt || peer.beat.busy.contains(&serial) => WorkerState::Computing,
+            true if peer.beat.attempt != cx.record.attempt || peer.beat.busy.contains(&serial) => {
+                WorkerState::Computing
+            }
             true => WorkerState::Waiting,
             false if roster.candidates.iter().any(|candidate| candidate.serial == serial) => WorkerState::Spare,
             false => WorkerState::Learning,
@@ -150,7 +163,11 @@ fn hosts(cx: &Context) -> Vec<HostStatus> {
             address: info.address.clone(),
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
-            workers: roster.alive.iter().map(|&serial| (WorkerId { host: info.id, serial }.to_string(), state(serial))).collect(),
+            workers: roster
+                .alive
+                .iter()
+                .map(|&serial| (WorkerId { host: info.id, serial }.to_string(), state(serial)))
+                .collect(),
         }
     };
     cx.fleet.iter().map(host).collect()

@@ -127,7 +127,11 @@ impl Leader {
             self.snapshots.handle_tick(cx);
             // Repairs usually wait for a commit, so that workers copy while they compute.
             let no_commit_soon = !cx.record.can_step() || cx.since(self.last_commit) > 2 * Liveness::lateness(cx);
-            if !cx.record.membership.is_empty() && !cx.record.finished && no_commit_soon && self.snapshots.needs_repair(cx) {
+            if !cx.record.membership.is_empty()
+                && !cx.record.finished
+                && no_commit_soon
+                && self.snapshots.needs_repair(cx)
+            {
                 self.snapshots.order_from_members(cx);
             }
             self.dismiss(cx);
@@ -148,7 +152,8 @@ impl Leader {
                 census.waiting += crew.members.len().saturating_sub(peer.beat.busy.len());
             }
         }
-        let long_ready = |since: Time| !cx.record.can_step() || cx.since(since.max(self.last_commit)) > Liveness::lateness(cx);
+        let long_ready =
+            |since: Time| !cx.record.can_step() || cx.since(since.max(self.last_commit)) > Liveness::lateness(cx);
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
         census
     }
@@ -221,7 +226,8 @@ impl Leader {
     }
 
     fn typical_ms(&self, cx: &Context) -> u32 {
-        let took = |step: &StepTimes| (step.compute_ms + step.straggle_ms + step.exchange_ms + step.ledger_ms).ceil() as u32;
+        let took =
+            |step: &StepTimes| (step.compute_ms + step.straggle_ms + step.exchange_ms + step.ledger_ms).ceil() as u32;
         let mut recent: Vec<u32> = self.steps.iter().rev().take(TYPICAL_OF.1).map(took).collect();
         recent.sort_unstable();
         if recent.len() < TYPICAL_OF.0 { cx.record.typical_ms } else { recent[recent.len() / 2].max(1) }
@@ -229,7 +235,11 @@ impl Leader {
 
     fn pronounce(&mut self, cx: &Context, mismatch: Mismatch) -> Body {
         let workers: Vec<WorkerId> = cx.record.membership.workers().collect();
-        let blamed = mismatch.ranks.iter().map(|rank| workers[rank.0 as usize]).filter(|_| mismatch.blames_minority(workers.len()));
+        let blamed = mismatch
+            .ranks
+            .iter()
+            .map(|rank| workers[rank.0 as usize])
+            .filter(|_| mismatch.blames_minority(workers.len()));
         let before = std::mem::replace(&mut self.wrong, blamed.collect());
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         for &worker in self.wrong.intersection(&before) {
@@ -264,7 +274,12 @@ impl Leader {
             return Some(Body::Finish);
         }
         let leave = rests.iter().map(|(worker, _)| *worker).collect();
-        let proposal = Proposal { changes: cx.record.epoch(), leave, reason: "the last members left".into(), ..Proposal::default() };
+        let proposal = Proposal {
+            changes: cx.record.epoch(),
+            leave,
+            reason: "the last members left".into(),
+            ..Proposal::default()
+        };
         (!cx.record.finished || self.census.relief).then_some(Body::Propose(proposal))
     }
 
@@ -272,8 +287,13 @@ impl Leader {
     pub fn enact(&mut self, cx: &mut Context, entry: Entry) {
         if let Some(proposal) = entry.body.proposal() {
             let (epoch, members) = (cx.record.epoch(), cx.record.membership.len());
-            cx.note(format!("epoch {epoch} has {members} members from step {}: {}", cx.record.committed.next(), proposal.reason));
-            let hosts = proposal.leave.iter().map(|worker| worker.host).chain(proposal.join.iter().map(|crew| crew.host.id));
+            cx.note(format!(
+                "epoch {epoch} has {members} members from step {}: {}",
+                cx.record.committed.next(),
+                proposal.reason
+            ));
+            let hosts =
+                proposal.leave.iter().map(|worker| worker.host).chain(proposal.join.iter().map(|crew| crew.host.id));
             for host in hosts {
                 cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.crew_changed(epoch));
             }
@@ -305,7 +325,10 @@ impl Leader {
     fn time_step(&mut self, cx: &Context, commit: &Commit) {
         let before = std::mem::replace(&mut self.last_commit, cx.now);
         let Some(Negotiation { times, samples, members, .. }) = self.negotiation else { return };
-        let (Some(first), Some((last, straggler)), Some(voted)) = (times.first_closed, times.last_closed, times.voted) else { return };
+        let (Some(first), Some((last, straggler)), Some(voted)) = (times.first_closed, times.last_closed, times.voted)
+        else {
+            return;
+        };
         let between = |from: Time, to: Time| to.saturating_sub(from).as_secs_f64() * 1e3;
         self.steps.push_back(StepTimes {
             step: commit.step,

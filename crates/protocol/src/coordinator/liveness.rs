@@ -158,7 +158,8 @@ impl Liveness {
         if count > std::mem::replace(known, count) {
             *last = cx.now;
         }
-        let spread = proposal.leave.first().map(|worker| worker.host) != proposal.leave.last().map(|worker| worker.host);
+        let spread =
+            proposal.leave.first().map(|worker| worker.host) != proposal.leave.last().map(|worker| worker.host);
         let wave = spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING);
         let lull = cx.since(*last) >= if wave { LULL_IN_WAVE } else { LULL };
         if cx.since(*first) < LONGEST_GATHERING && (!lull || wavering) {
@@ -170,7 +171,13 @@ impl Liveness {
     }
 
     /// Returns whether another host is well on its way to being silent, and so worth a moment's wait.
-    fn add_silent(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) -> bool {
+    fn add_silent(
+        &mut self,
+        cx: &Context,
+        census: Census,
+        proposal: &mut Proposal,
+        blamed: &mut Vec<WorkerId>,
+    ) -> bool {
         let usual = self.patience(cx);
         let crews = &cx.record.membership.crews;
         let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));

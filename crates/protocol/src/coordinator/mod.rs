@@ -65,16 +65,25 @@ pub enum Action {
     Send(Vec<HostId>, ToHost),
     Disconnect(HostId),
     /// Retry until the outcome is known, then call [`Coordinator::handle_appended`].
-    Append { position: u64, item: Item },
+    Append {
+        position: u64,
+        item: Item,
+    },
     /// Retry until it works, then call [`Coordinator::handle_page`].
-    Read { from: u64 },
+    Read {
+        from: u64,
+    },
     Pulse,
-    Compact { before: u64 },
+    Compact {
+        before: u64,
+    },
     /// Retry until it works, then call [`Coordinator::handle_store_holdings`].
     SurveyStore(Query),
     /// Retry until it works, then call [`Coordinator::handle_manifest_stored`].
     StoreManifest(Arc<Manifest>),
-    TrimStore { before: Step },
+    TrimStore {
+        before: Step,
+    },
     /// Something that an operator should be able to read afterwards.
     Note(String),
 }
@@ -130,7 +139,7 @@ impl Context {
 enum Role {
     Standby(Watch),
     Claiming,
-    Surveying(Survey),
+    Surveying(Box<Survey>),
     Leading(Box<Leader>),
 }
 
@@ -385,7 +394,7 @@ impl Coordinator {
         }
         match &mut self.role {
             Role::Claiming if self.cx.record.in_doubt => {
-                self.role = Role::Surveying(Survey::begin(&mut self.cx, self.remembered.take()));
+                self.role = Role::Surveying(Box::new(Survey::begin(&mut self.cx, self.remembered.take())));
             }
             Role::Claiming => self.lead(),
             Role::Leading(leader) => leader.enact(&mut self.cx, entry),
@@ -408,7 +417,7 @@ impl Coordinator {
         if let Some(hello) = hellos().find(|hello| survey::gives_away(hello, record)) {
             return self.step_down(format!("{} holds steps that the ledger lacks", hello.host.name));
         }
-        let foreign = hellos().filter(|hello| hello.job.is_some_and(|job| Some(job) != record.job()));
+        let foreign = hellos().filter(|hello| hello.job.is_some_and(|job| Some(job) != record.job));
         for host in foreign.map(|hello| hello.host.clone()).collect::<Vec<_>>() {
             self.cx.note(format!("turned away {} ({}): it holds another job's data", host.name, host.address));
             self.cx.send(host.id, ToHost::TurnedAway("its directory holds another job's data".into()));

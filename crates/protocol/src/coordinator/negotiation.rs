@@ -147,9 +147,10 @@ impl Negotiation {
     fn cut(&mut self, cx: &mut Context, payload: u64, table: u64) {
         let keepers = (0..RoundPlan::shards_for(payload)).map(|_| self.ring.place(cx.config.copies)).collect();
         let plan = RoundPlan { payload, table, keepers };
+        let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
         self.rounds.push(plan.clone());
         self.last_cut = cx.now;
-        cx.send_to_members(ToHost::Round { attempt: cx.record.attempt, keys: std::mem::take(&mut self.uncut), plan });
+        cx.send_to_members(ToHost::Round { attempt, index, keys: std::mem::take(&mut self.uncut), plan });
     }
 
     pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64) {

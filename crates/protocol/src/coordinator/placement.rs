@@ -59,7 +59,11 @@ mod tests {
 
     #[test]
     fn copies_go_to_different_machines_before_different_hosts() {
-        let host = |disk, address: &str| HostInfo { id: HostId { disk, boot: 0 }, address: address.into(), name: String::new() };
+        let host = |disk, address: &str| HostInfo {
+            id: HostId { disk, boot: 0 },
+            address: address.into(),
+            name: String::new(),
+        };
         let hosts = [host(0, "a:1"), host(1, "a:2"), host(2, "a:3"), host(3, "b:1")];
         let mut ring = Ring::new(hosts.iter(), 0);
         for _ in 0..8 {

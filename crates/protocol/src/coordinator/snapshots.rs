@@ -68,14 +68,17 @@ impl Protection {
         let members = record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         let wanted = cx.config.copies.min(members.clone().filter(|peer| peer.can_keep(cx.now)).count() as u32);
         let Some(snapshot) = &record.snapshot else { return Self { copies: 0, wanted, stored: false } };
-        let reachable = members.chain(cx.fleet.awake(cx.now).map(|(peer, _)| peer)).filter(|peer| peer.goodbye.is_none());
+        let reachable =
+            members.chain(cx.fleet.awake(cx.now).map(|(peer, _)| peer)).filter(|peer| peer.goodbye.is_none());
         let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
         let shards = record.log_since_snapshot().flat_map(|commit| &commit.rounds).flat_map(|round| &round.keepers);
         let left = |keepers: &Keepers| keepers.iter().filter(|host| reachable.contains(host)).count() as u32;
         Self {
             copies: snapshot.slices.iter().map(|slice| &slice.keepers).chain(shards).map(left).min().unwrap_or(0),
             wanted,
-            stored: cx.config.store.is_some() && snapshot.stored && record.log_since_snapshot().all(|commit| commit.stored),
+            stored: cx.config.store.is_some()
+                && snapshot.stored
+                && record.log_since_snapshot().all(|commit| commit.stored),
         }
     }
 
@@ -88,7 +91,11 @@ impl Protection {
 
 impl Snapshots {
     pub fn new(cx: &Context) -> Self {
-        Self { state_bytes: cx.record.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes), ended: cx.now, ..Self::default() }
+        Self {
+            state_bytes: cx.record.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
+            ended: cx.now,
+            ..Self::default()
+        }
     }
 
     pub fn is_taking(&self) -> bool {
@@ -111,7 +118,8 @@ impl Snapshots {
         if self.is_taking() || cx.since(self.ended) < BREATHER {
             return;
         }
-        let (steps, bytes) = cx.record.log_since_snapshot().fold((0, 0), |(n, bytes), commit| (n + 1, bytes + commit.bytes()));
+        let (steps, bytes) =
+            cx.record.log_since_snapshot().fold((0, 0), |(n, bytes), commit| (n + 1, bytes + commit.bytes()));
         let age = cx.since(self.ended);
         let long = (age >= USUAL_AGE && bytes >= 2 * self.state_bytes) || age >= GREATEST_AGE || steps >= MOST_STEPS;
         if long || self.needs_repair(cx) {
@@ -127,8 +135,13 @@ impl Snapshots {
         let record = &cx.record;
         let no_veterans = record.newcomers.len() == record.deal.hands.len();
         let trusted = |worker: &WorkerId| no_veterans || !record.newcomers.contains(worker);
-        let able = record.membership.crews.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(|peer| peer.can_keep(cx.now)));
-        let sources = able.map(|crew| (crew.host.clone(), crew.workers().filter(trusted).map(|worker| worker.serial).collect()));
+        let able = record
+            .membership
+            .crews
+            .iter()
+            .filter(|crew| cx.fleet.get(crew.host.id).is_some_and(|peer| peer.can_keep(cx.now)));
+        let sources =
+            able.map(|crew| (crew.host.clone(), crew.workers().filter(trusted).map(|worker| worker.serial).collect()));
         let sources: Vec<(HostInfo, Vec<Serial>)> = sources.collect();
         self.order(cx, sources.into_iter().filter(|(_, workers)| !workers.is_empty()).collect());
     }
@@ -174,7 +187,7 @@ impl Snapshots {
         }
         let record = &cx.record;
         let manifest = Manifest {
-            job: record.job().unwrap_or(new_job),
+            job: record.job.unwrap_or(new_job),
             id,
             index: record.head.index,
             step,
@@ -195,7 +208,8 @@ impl Snapshots {
     pub fn handle_saved(&mut self, cx: &mut Context, host: HostId, snapshot: u64, saved: Option<SavedSlices>) {
         let Some(taking) = self.taking.as_mut().filter(|taking| taking.manifest.id == snapshot) else { return };
         let Some(slices) = taking.writers.remove(&host) else { return };
-        let whole = |saved: &SavedSlices| slices.iter().all(|(index, _)| saved.hashes.iter().any(|(saved, _)| saved == index));
+        let whole =
+            |saved: &SavedSlices| slices.iter().all(|(index, _)| saved.hashes.iter().any(|(saved, _)| saved == index));
         let Some(saved) = saved.filter(whole) else {
             return self.give_up(cx, format!("{} could not save its slices", cx.fleet.name(host)));
         };
@@ -217,7 +231,10 @@ impl Snapshots {
     }
 
     pub fn handle_stored(&mut self, snapshot: u64) {
-        self.taking.iter_mut().filter(|taking| taking.manifest.id == snapshot).for_each(|taking| taking.published = true);
+        self.taking
+            .iter_mut()
+            .filter(|taking| taking.manifest.id == snapshot)
+            .for_each(|taking| taking.published = true);
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
@@ -246,7 +263,8 @@ impl Snapshots {
 
     /// The entry for a snapshot that is now saved.
     pub fn decide(&mut self, cx: &Context) -> Option<Body> {
-        let manifest = self.taking.as_ref().filter(|taking| taking.writers.is_empty() && taking.published)?.manifest.clone();
+        let manifest =
+            self.taking.as_ref().filter(|taking| taking.writers.is_empty() && taking.published)?.manifest.clone();
         let mut shards = 0;
         let affordable = cx.record.log.iter().rev().take_while(|commit| {
             shards += 1 + commit.rounds.iter().map(|round| round.keepers.len()).sum::<usize>();
@@ -256,7 +274,10 @@ impl Snapshots {
         let leases = cx.fleet.awake(cx.now).filter_map(|(peer, _)| peer.beat.lease).filter(|lease| *lease >= oldest);
         // One step of slack, for a learner whose lease is still on its way.
         let keep_from = leases.chain([Step(manifest.step.0.saturating_sub(1))]).min()?;
-        Some(Body::Snapshot { keep_from: keep_from.max(cx.record.keep_from).min(manifest.step), manifest: Arc::new(manifest) })
+        Some(Body::Snapshot {
+            keep_from: keep_from.max(cx.record.keep_from).min(manifest.step),
+            manifest: Arc::new(manifest),
+        })
     }
 
     pub fn handle_recorded(&mut self, now: Time) {

@@ -28,10 +28,11 @@ const INDEX_GAP: u64 = 1 << 16;
 
 /// Whether a host's first words show that the record lacks committed steps.
 pub fn gives_away(hello: &Hello, record: &Record) -> bool {
-    let beyond = hello.sealed.is_some_and(|(attempt, step)| attempt.index >= record.floor && step > record.committed.next());
-    match record.job() {
+    let beyond =
+        hello.sealed.is_some_and(|(attempt, step)| attempt.index >= record.floor && step > record.committed.next());
+    match record.job {
         Some(job) => hello.job == Some(job) && beyond,
-        None => hello.job.is_some() && record.floor == 0,
+        None => hello.job.is_some(),
     }
 }
 
@@ -55,7 +56,15 @@ impl Survey {
             cx.out.push_back(Action::SurveyStore(query));
         }
         let holdup = Holdup { reason: "the first host".into(), data_lost: false };
-        Self { query, remembered, answers: BTreeMap::new(), store: None, last_answer: cx.now, last_look: Time::ZERO, holdup }
+        Self {
+            query,
+            remembered,
+            answers: BTreeMap::new(),
+            store: None,
+            last_answer: cx.now,
+            last_look: Time::ZERO,
+            holdup,
+        }
     }
 
     pub fn ask(&mut self, cx: &mut Context, host: HostId) {
@@ -81,7 +90,10 @@ impl Survey {
         self.last_look = cx.now;
         let mut record = self.settle(cx).map_err(|holdup| self.holdup = holdup).ok()?;
         if record.committed != cx.record.committed {
-            cx.note(format!("the ledger ended at step {}; going on after step {}", cx.record.committed, record.committed));
+            cx.note(format!(
+                "the ledger ended at step {}; going on after step {}",
+                cx.record.committed, record.committed
+            ));
         }
         let seen = self.all().flat_map(|held| {
             let seals = held.seals.iter().map(|seal| seal.attempt.index);
@@ -129,28 +141,40 @@ impl Survey {
             return waiting("the first host");
         }
         let quiet = cx.since(self.last_answer);
-        let unanswered = cx.fleet.iter().any(|peer| !self.answers.contains_key(&peer.info().id) && cx.since(peer.heard) < GRACE);
+        let unanswered =
+            cx.fleet.iter().any(|peer| !self.answers.contains_key(&peer.info().id) && cx.since(peer.heard) < GRACE);
         if unanswered {
             return waiting("hosts, to say what they hold");
         }
 
         let known = self.newest_record(cx);
-        let Some(job) = known.job().or_else(|| self.manifests(None, known.floor).next().map(|manifest| manifest.job)) else {
+        let Some(job) = known.job.or_else(|| self.manifests(None, known.floor).next().map(|manifest| manifest.job))
+        else {
             return Ok(known);
         };
         let restored = self.restore(cx, known.clone(), job);
-        let alive = |record: &Record| record.membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
-        if cx.config.accept_data_loss && !restored.as_ref().is_ok_and(|record| alive(record) || self.can_rebuild(record)) {
+        let alive =
+            |record: &Record| record.membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
+        if cx.config.accept_data_loss
+            && !restored.as_ref().is_ok_and(|record| alive(record) || self.can_rebuild(record))
+        {
             let patient = !cx.config.embedded && quiet < GRACE_BEFORE_LOSS;
-            return if patient { waiting("more hosts, before steps are given up") } else { Ok(self.go_back(known, job)) };
+            return if patient {
+                waiting("more hosts, before steps are given up")
+            } else {
+                Ok(self.go_back(known, job))
+            };
         }
 
         // Only the ledger's own members are known to be the last ones; past its end, there may be any number more.
         let record = restored?;
-        let found: BTreeSet<u32> = self.answers.iter().filter(|(_, held)| !held.manifests.is_empty()).map(|(host, _)| host.disk).collect();
-        let all_found = !known.membership.is_empty() && known.membership.crews.iter().all(|crew| found.contains(&crew.host.id.disk));
+        let found: BTreeSet<u32> =
+            self.answers.iter().filter(|(_, held)| !held.manifests.is_empty()).map(|(host, _)| host.disk).collect();
+        let all_found = !known.membership.is_empty()
+            && known.membership.crews.iter().all(|crew| found.contains(&crew.host.id.disk));
         let sure = cx.config.embedded || (all_found && record.epoch() == known.epoch());
-        let stored = self.store.as_ref().is_some_and(|store| store.manifests.iter().any(|manifest| manifest.job == job));
+        let stored =
+            self.store.as_ref().is_some_and(|store| store.manifests.iter().any(|manifest| manifest.job == job));
         if !sure && quiet < if stored { GRACE_WITH_STORE } else { GRACE } {
             return waiting("more hosts, to say what they hold");
         }
@@ -161,7 +185,8 @@ impl Survey {
     fn newest_record(&self, cx: &Context) -> Record {
         let ledger = &cx.record;
         let others = self.all().filter_map(|held| held.record.as_ref()).chain(&self.remembered);
-        let ours = others.filter(|record| ledger.job().is_none_or(|job| record.job() == Some(job)) && record.head.index >= ledger.floor);
+        let ours = others
+            .filter(|record| ledger.job.is_none_or(|job| record.job == Some(job)) && record.head.index >= ledger.floor);
         ours.chain([ledger]).max_by_key(|record| (record.attempt.index, record.head.index)).unwrap_or(ledger).clone()
     }
 
@@ -173,7 +198,11 @@ impl Survey {
     }
 
     fn seals(&self, job: JobId) -> BTreeMap<AttemptId, &Arc<Commit>> {
-        self.all().flat_map(|held| &held.seals).filter(|seal| seal.job == job).map(|seal| (seal.attempt, seal)).collect()
+        self.all()
+            .flat_map(|held| &held.seals)
+            .filter(|seal| seal.job == job)
+            .map(|seal| (seal.attempt, seal))
+            .collect()
     }
 
     /// Adds to the record every step that the holdings prove, or leave possible, to have been reported.
@@ -190,20 +219,31 @@ impl Survey {
 
         // Any attempt older than the newest seal, or than the record's open one, is either its ancestor or void.
         let seals = self.seals(job);
-        let newest = seals.values().next_back().filter(|seal| seal.attempt.index >= record.attempt.index && seal.step > record.committed);
+        let newest = seals
+            .values()
+            .next_back()
+            .filter(|seal| seal.attempt.index >= record.attempt.index && seal.step > record.committed);
         let mut chain: Vec<&Arc<Commit>> = newest.into_iter().copied().collect();
         while let Some(child) = chain.last().filter(|child| child.parent != record.last_committed) {
-            let parent = seals.get(&child.parent).filter(|parent| parent.step > record.committed && parent.step.next() == child.step);
+            let parent = seals
+                .get(&child.parent)
+                .filter(|parent| parent.step > record.committed && parent.step.next() == child.step);
             let step = child.step.0 - 1;
-            chain.push(parent.ok_or_else(|| lost(format!("a host that holds the log of step {step}, which was committed")))?);
+            chain.push(
+                parent.ok_or_else(|| lost(format!("a host that holds the log of step {step}, which was committed")))?,
+            );
         }
         if let Some(last) = chain.first().filter(|last| !self.is_logged(last)) {
             // It was never reported if a keeper that is here lacks its shard. If the keepers are all away, only a
             // ledger that shows no sign of having gone back can vouch for that.
             let here = |keeper: &HostId| self.answers.keys().any(|host| host.disk == keeper.disk);
-            let refuted = last.stored && self.store.is_some() || last.shards().any(|shard| !self.has(shard.key) && shard.keepers.iter().any(here));
+            let refuted = last.stored && self.store.is_some()
+                || last.shards().any(|shard| !self.has(shard.key) && shard.keepers.iter().any(here));
             if !refuted && last.step > ledger_end.next() {
-                return Err(lost(format!("a host that holds the log of step {}, which may have been committed", last.step)));
+                return Err(lost(format!(
+                    "a host that holds the log of step {}, which may have been committed",
+                    last.step
+                )));
             }
             chain.remove(0);
         }
@@ -218,10 +258,18 @@ impl Survey {
         let witness = self.all().any(|held| {
             let sealed = held.seals.iter().any(|seal| seal.job == job && seal.step >= record.committed);
             let saved = held.manifests.iter().any(|manifest| manifest.job == job && manifest.step >= record.committed);
-            sealed || saved || held.record.as_ref().is_some_and(|known| known.job() == Some(job) && known.committed >= record.committed)
+            sealed
+                || saved
+                || held
+                    .record
+                    .as_ref()
+                    .is_some_and(|known| known.job == Some(job) && known.committed >= record.committed)
         });
-        if !witness {
-            return Err(lost(format!("a host or a store that holds the snapshot and log up to step {}", record.committed)));
+        if !witness && record.snapshot.is_some() {
+            return Err(lost(format!(
+                "a host or a store that holds the snapshot and log up to step {}",
+                record.committed
+            )));
         }
         Ok(record)
     }
@@ -234,13 +282,19 @@ impl Survey {
     /// The newest step that can be rebuilt, or the very beginning.
     fn go_back(&self, mut record: Record, job: JobId) -> Record {
         let seals = self.seals(job);
-        let commits: Vec<Arc<Commit>> = record.log.iter().cloned().chain(seals.values().map(|seal| (*seal).clone())).collect();
-        let proven: BTreeSet<AttemptId> = commits.iter().map(|commit| commit.parent).chain([record.last_committed]).collect();
-        let whole = self.manifests(Some(job), record.floor).find(|manifest| manifest.pieces().all(|(key, ..)| self.has(key)));
+        let commits: Vec<Arc<Commit>> =
+            record.log.iter().cloned().chain(seals.values().map(|seal| (*seal).clone())).collect();
+        let proven: BTreeSet<AttemptId> =
+            commits.iter().map(|commit| commit.parent).chain([record.last_committed]).collect();
+        let whole =
+            self.manifests(Some(job), record.floor).find(|manifest| manifest.pieces().all(|(key, ..)| self.has(key)));
         rebase(&mut record, whole.unwrap_or(&Arc::default()));
-        record.snapshot = whole.cloned();
+        (record.job, record.snapshot) = (Some(job), whole.cloned());
         while let Some(commit) = commits.iter().find(|commit| {
-            whole.is_some() && commit.parent == record.last_committed && proven.contains(&commit.attempt) && self.is_logged(commit)
+            whole.is_some()
+                && commit.parent == record.last_committed
+                && proven.contains(&commit.attempt)
+                && self.is_logged(commit)
         }) {
             record.advance(commit);
         }
@@ -253,6 +307,7 @@ fn rebase(record: &mut Record, manifest: &Arc<Manifest>) {
     disband(record, manifest.epoch);
     (record.committed, record.last_committed, record.keep_from) = (manifest.step, manifest.attempt, manifest.step);
     (record.cursor, record.pace, record.snapshot) = (manifest.cursor.clone(), manifest.pace, Some(manifest.clone()));
+    record.job = Some(manifest.job);
     record.log.clear();
 }
 

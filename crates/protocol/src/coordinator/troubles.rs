@@ -72,14 +72,16 @@ impl Troubles {
     /// A host whose saving keeps most of the others waiting is given nothing to keep for a while.
     pub fn watch_votes(&mut self, cx: &mut Context, negotiation: &Negotiation) {
         let hosts = || cx.record.membership.crews.iter().map(|crew| crew.host.id);
-        if !negotiation.is_sealed() || 2 * hosts().filter(|host| negotiation.has_voted(*host)).count() < hosts().count() {
+        if !negotiation.is_sealed() || 2 * hosts().filter(|host| negotiation.has_voted(*host)).count() < hosts().count()
+        {
             return;
         }
         if cx.since(*self.most_voted_since.get_or_insert(cx.now)) < 2 * Liveness::lateness(cx) {
             return;
         }
         let stage = |host| cx.fleet.get(host).map(|peer| peer.beat.stage);
-        let stuck = hosts().filter(|host| !negotiation.has_voted(*host) && matches!(stage(*host), Some(Stage::Disk | Stage::Store)));
+        let stuck = hosts()
+            .filter(|host| !negotiation.has_voted(*host) && matches!(stage(*host), Some(Stage::Disk | Stage::Store)));
         for host in stuck.collect::<Vec<_>>() {
             self.break_attempt(cx.now, format!("{} is too slow to save its share", cx.fleet.name(host)));
             cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.shunned_until = cx.now + SHUNNED);

@@ -1,0 +1,499 @@
+//! The agent's machine: it follows the leader's record, runs this host's side of each attempt, and brings its workers
+//! up to date.
+//!
+//! Events go in by `handle_*`, and actions come out of [`Host::poll`], to be carried out in order. Bytes never pass
+//! through here: buffers have names, and the shell sums, saves and fetches them when told to.
+
+mod attempt;
+mod saving;
+mod supply;
+mod tally;
+mod workers;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use self::attempt::Attempt;
+pub use self::attempt::Scribble;
+use self::saving::Saving;
+use self::supply::Supply;
+use self::workers::Worker;
+use crate::catalogue::Catalogue;
+use crate::clock::{AwakeClock, ms};
+use crate::local::{Buffer, ToWorker};
+use crate::membership::{HostInfo, Membership};
+use crate::message::{Cadence, Heartbeat, Hello, Holdup, Query, Report, Roster, ToHost, ToLeader, Trouble};
+use crate::piece::{PieceKey, PieceKind};
+use crate::record::{Body, Record};
+use crate::saved::{Commit, Manifest, RoundPlan};
+use crate::tensor::Signature;
+use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step, Time, encode};
+
+/// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
+const CHORES_EVERY: Duration = ms(500);
+/// How long an agent without workers stays for a leader that doesn't answer.
+const LINGER_ALONE: Duration = ms(3_000);
+
+/// A coordinator's place in the list that the host was given.
+pub type Link = usize;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Action {
+    Send(Link, ToLeader),
+    Tell(Serial, ToWorker<Buffer>),
+    /// The attempt before is over. From here on its workers may overwrite their tensors, so no sum of it that is
+    /// still being made may leave the host.
+    Begin(AttemptId, Option<Team>),
+    /// Sum a round with the other hosts, and call [`Host::handle_shard`] for each of its shards.
+    Reduce(Round),
+    /// Then call [`Host::handle_saved`]. The store is retried for as long as it matters; the disk is not.
+    Save {
+        key: PieceKey,
+        source: Source,
+        to: Sink,
+    },
+    /// Fill the buffers from wherever their pieces are, then call [`Host::handle_fetched`].
+    Fetch {
+        what: Wanted,
+        peers: Vec<HostInfo>,
+    },
+    /// No other buffer will be named again.
+    Keep(Keep),
+    Trim {
+        before: Step,
+    },
+    /// Send that coordinator what the disk holds, and this record.
+    Survey {
+        link: Link,
+        query: Query,
+        record: Option<Box<Record>>,
+    },
+    /// Then call [`Host::handle_disk_probed`].
+    ProbeDisk,
+    /// If the peer answers, call [`Host::handle_peer_reached`].
+    ProbePeer(HostInfo),
+    /// The job keeps its pieces in this store too.
+    UseStore(Option<String>),
+    /// The agent may exit, or with a reason must.
+    Exit(Option<String>),
+}
+
+/// This host's part in an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Team {
+    pub step: Step,
+    pub membership: Arc<Membership>,
+    /// Its place among the crews.
+    pub me: usize,
+    /// Its members, each with how many samples it has.
+    pub contributors: Vec<(Serial, Rank, u64)>,
+    pub total_samples: u64,
+    /// Hosts outside the membership to which it passes on every shard.
+    pub listeners: Vec<HostInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Round {
+    pub index: u32,
+    /// The number of its first shard among all of the attempt's.
+    pub first_shard: u32,
+    pub plan: RoundPlan,
+    pub signatures: Vec<Arc<Signature>>,
+    /// For each tensor, where each contributor has put it.
+    pub places: Vec<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Source {
+    Bytes(Vec<u8>),
+    Shard {
+        round: Buffer,
+        shard: u32,
+    },
+    /// In a worker's arena. It counts as not saved unless it has this hash.
+    Slice {
+        serial: Serial,
+        place: u64,
+        len: u64,
+        hash: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Sink {
+    Disk,
+    Store,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Wanted {
+    Step(Arc<Commit>),
+    Snapshot(Arc<Manifest>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Keep {
+    /// The rounds of these attempts, and of any from `open` on.
+    pub attempts: Vec<AttemptId>,
+    pub open: AttemptId,
+    pub snapshot: Option<u64>,
+}
+
+impl Keep {
+    pub fn covers(&self, buffer: Buffer) -> bool {
+        match buffer {
+            Buffer::Round { attempt, .. } => attempt.index >= self.open.index || self.attempts.contains(&attempt),
+            Buffer::Snapshot(id) => self.snapshot == Some(id),
+        }
+    }
+}
+
+/// What every part of the machine works with.
+#[derive(Clone, Debug)]
+struct Context {
+    now: Time,
+    hello: Hello,
+    record: Record,
+    leader: Option<Link>,
+    has_store: bool,
+    disk_failing: bool,
+    out: VecDeque<Action>,
+}
+
+impl Context {
+    fn id(&self) -> HostId {
+        self.hello.host.id
+    }
+
+    /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.
+    fn send(&mut self, message: ToLeader) {
+        self.out.extend(self.leader.map(|link| Action::Send(link, message)));
+    }
+
+    fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {
+        self.out.push_back(Action::Tell(serial, message));
+    }
+
+    fn save(&mut self, key: PieceKey, source: Source, to: Sink) {
+        self.out.push_back(Action::Save { key, source, to });
+    }
+
+    fn since(&self, then: Time) -> Duration {
+        self.now.saturating_sub(then)
+    }
+
+    fn cadence(&self) -> Cadence {
+        Cadence::of(self.record.membership.crews.len())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Host {
+    clock: AwakeClock,
+    cx: Context,
+    catalogue: Catalogue,
+    /// The attempt that was last begun, whether or not this host has a part in it.
+    begun: AttemptId,
+    attempt: Option<Attempt>,
+    workers: BTreeMap<Serial, Worker>,
+    /// The serials of its members, and the last epoch that may have changed them.
+    crew: (Vec<Serial>, Epoch),
+    /// Workers that have been launched and have not attached yet.
+    starting: u32,
+    leaving: bool,
+    supply: Supply,
+    saving: Option<Saving>,
+    /// The newest snapshot whose manifest is on our disk, or on its way there.
+    manifest_saved: Option<u64>,
+    must_reach: Vec<HostInfo>,
+    /// Since when some workers have been ready to join while others were still catching up.
+    gathering: Option<Time>,
+    roster_sent: Option<Roster>,
+    last_heartbeat: Time,
+    last_chores: Time,
+    last_heard: Time,
+    departing: bool,
+}
+
+impl Host {
+    /// `hello` says what is on the host's disk.
+    pub fn new(hello: Hello) -> Self {
+        let (record, out) = Default::default();
+        Self {
+            clock: AwakeClock::default(),
+            cx: Context { now: Time::ZERO, hello, record, leader: None, has_store: false, disk_failing: false, out },
+            catalogue: Catalogue::default(),
+            begun: AttemptId::default(),
+            attempt: None,
+            workers: BTreeMap::new(),
+            crew: Default::default(),
+            starting: 0,
+            leaving: false,
+            supply: Supply::default(),
+            saving: None,
+            manifest_saved: None,
+            must_reach: Vec::new(),
+            gathering: None,
+            roster_sent: None,
+            last_heartbeat: Time::ZERO,
+            last_chores: Time::ZERO,
+            last_heard: Time::ZERO,
+            departing: false,
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.cx.out.pop_front()
+    }
+
+    /// The first message on every new link to a coordinator.
+    pub fn hello(&self) -> Hello {
+        self.cx.hello.clone()
+    }
+
+    pub fn record(&self) -> &Record {
+        &self.cx.record
+    }
+
+    /// How often to read the workers' queues and then call [`Self::handle_tick`].
+    pub fn tick_every(&self) -> Duration {
+        (self.cx.cadence().batching / 2).min(ms(40))
+    }
+
+    /// The link has closed, or has been replaced by a new one.
+    pub fn handle_unlinked(&mut self, link: Link) {
+        self.cx.leader.take_if(|leader| *leader == link);
+    }
+
+    pub fn handle_message(&mut self, now: Time, link: Link, message: ToHost) {
+        self.cx.now = self.clock.advance(now);
+        let leads = self.cx.leader == Some(link);
+        if leads || matches!(message, ToHost::Holdup(_)) {
+            self.last_heard = self.cx.now;
+        }
+        match message {
+            ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
+            ToHost::Survey(query) => {
+                let record = self.cx.record.job.map(|_| Box::new(self.cx.record.clone()));
+                self.cx.out.push_back(Action::Survey { link, query, record });
+            }
+            ToHost::Holdup(holdup) => self.pass_on(holdup),
+            ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Some(why))),
+            _ if !leads => {}
+            ToHost::Entry(entry) => {
+                let was_finished = self.cx.record.finished;
+                if self.cx.record.apply(&entry).is_err() {
+                    // It can only be a leader that has gone back without a new welcome.
+                    self.cx.send(ToLeader::Ahead);
+                    return self.handle_unlinked(link);
+                }
+                if matches!(entry.body, Body::Commit { .. }) {
+                    self.check_paces();
+                }
+                self.follow_record(was_finished);
+            }
+            ToHost::Round { attempt, index, keys, plan } => {
+                if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+                    open.handle_round(&mut self.cx, index, &keys, plan);
+                }
+            }
+            ToHost::Seal { attempt, excused, storer } => {
+                if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+                    let me = self.cx.id();
+                    open.handle_seal(&mut self.cx, !excused.contains(&me), storer == me);
+                }
+            }
+            ToHost::Inquire(attempt) => {
+                if let Some(open) = self.attempt.as_ref().filter(|open| open.id == attempt) {
+                    self.cx.send(ToLeader::Report(attempt, Report::Testimony(open.testimony())));
+                }
+            }
+            ToHost::Describe(keys) => {
+                let known = keys.iter().filter_map(|key| self.catalogue.get(*key));
+                self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
+            }
+            ToHost::Order(order) => self.saving = Saving::begin(&mut self.cx, &self.workers, order),
+            ToHost::Heal(serials) => self.for_workers(&serials, Worker::heal),
+            ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
+            ToHost::MustReach(peer) => self.must_reach.push(peer),
+            ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
+            ToHost::Dismissed if self.departing => self.cx.out.push_back(Action::Exit(None)),
+            ToHost::Dismissed | ToHost::Ping => {}
+        }
+    }
+
+    fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>) {
+        if self.cx.record.is_ahead_of(&record) {
+            return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
+        }
+        let old = std::mem::replace(&mut self.cx.record, record);
+        if old.floor != self.cx.record.floor {
+            // Steps were given up, and some may be in our workers' states.
+            self.workers.values_mut().for_each(Worker::forget_state);
+            self.supply = Supply::default();
+        }
+        (self.cx.leader, self.cx.has_store, self.last_heard) = (Some(link), store.is_some(), self.cx.now);
+        self.cx.out.push_back(Action::UseStore(store));
+        (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
+        // A job that had finished before this host first heard of it is one that the host has come to resume.
+        self.follow_record(old.finished || old.head == AttemptId::default());
+        self.send_heartbeat();
+    }
+
+    fn follow_record(&mut self, was_finished: bool) {
+        self.cx.hello.job = self.cx.record.job.or(self.cx.hello.job);
+        self.save_manifest();
+        if self.begun != self.cx.record.attempt {
+            self.next_attempt();
+        }
+        if self.cx.record.finished && !was_finished {
+            self.workers.values_mut().for_each(Worker::note_finish);
+        }
+        self.tend_workers();
+    }
+
+    fn next_attempt(&mut self) {
+        let members = self.cx.record.membership.crew(self.cx.id()).into_iter().flat_map(|crew| &crew.members);
+        let crew: Vec<Serial> = members.map(|member| member.serial).collect();
+        if crew != self.crew.0 {
+            self.crew = (crew, self.cx.record.epoch());
+        }
+        self.begun = self.cx.record.attempt;
+        self.catalogue.next_attempt();
+        let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx));
+        if let Some(over) = over {
+            self.give_verdicts(&over);
+        }
+    }
+
+    /// Every host keeps the newest manifest, so that any one disk can tell a cold leader where the job stands.
+    fn save_manifest(&mut self) {
+        let unsaved = self.cx.record.snapshot.clone().filter(|manifest| Some(manifest.id) != self.manifest_saved);
+        if let Some(manifest) = unsaved {
+            self.manifest_saved = Some(manifest.id);
+            self.cx.save(manifest.key(), Source::Bytes(encode(&manifest)), Sink::Disk);
+        }
+    }
+
+    /// A shard of the open attempt is finished and in its buffer.
+    pub fn handle_shard(&mut self, attempt: AttemptId, round: u32, shard: u32, hash: u64) {
+        if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+            open.handle_shard(&mut self.cx, round, shard, hash);
+        }
+    }
+
+    /// The attempt's exchange with that peer has stalled, or may have lost a chunk.
+    pub fn handle_peer_trouble(&mut self, attempt: AttemptId, peer: HostId) {
+        if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+            open.complain(&mut self.cx, Trouble::Peer(peer));
+        }
+    }
+
+    pub fn handle_peer_reached(&mut self, peer: HostId) {
+        self.must_reach.retain(|other| other.id != peer);
+    }
+
+    /// A piece is synced, or could not be.
+    pub fn handle_saved(&mut self, key: PieceKey, to: Sink, saved: bool) {
+        self.cx.disk_failing |= to == Sink::Disk && !saved;
+        match key.kind {
+            PieceKind::Shard | PieceKind::Seal => {
+                if let Some(open) = self.attempt.as_mut().filter(|open| open.id.hash == key.origin) {
+                    open.handle_saved(&mut self.cx, to, saved);
+                }
+            }
+            PieceKind::Slice => {
+                self.saving = self.saving.take().and_then(|saving| saving.handle_saved(&mut self.cx, key, saved));
+            }
+            // Even if it failed: the snapshot is safe elsewhere, and a full disk needs the room.
+            PieceKind::Manifest => {
+                self.cx.out.push_back(Action::Trim { before: self.cx.record.keep_from.min(key.step) })
+            }
+        }
+    }
+
+    pub fn handle_disk_probed(&mut self, works: bool) {
+        if works && std::mem::take(&mut self.cx.disk_failing) {
+            self.manifest_saved = None;
+            self.save_manifest();
+        }
+    }
+
+    /// `outcome` names the piece that could not be had.
+    pub fn handle_fetched(&mut self, now: Time, what: &Wanted, outcome: Result<(), String>) {
+        self.cx.now = self.clock.advance(now);
+        self.supply.handle_fetched(&mut self.cx, what, outcome);
+        self.tend_workers();
+    }
+
+    /// This many workers are launched or about to be, and have not attached.
+    pub fn handle_starting(&mut self, count: u32) {
+        self.starting = count;
+    }
+
+    /// The host has had its preemption notice: all its workers leave at the next boundary.
+    pub fn handle_notice(&mut self) {
+        self.leaving = true;
+        self.workers.values_mut().for_each(|worker| worker.going = true);
+    }
+
+    /// No worker is left, or to come. [`Action::Exit`] follows once the job can do without this host's copies.
+    pub fn handle_departing(&mut self) {
+        if !std::mem::replace(&mut self.departing, true) {
+            self.tend_workers();
+            self.cx.send(ToLeader::Goodbye);
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Time) {
+        self.cx.now = self.clock.advance(now);
+        if let Some(attempt) = &mut self.attempt {
+            attempt.report(&mut self.cx);
+        }
+        self.tend_workers();
+        if self.cx.since(self.last_heartbeat) + self.tick_every() / 2 >= self.cx.cadence().heartbeat {
+            self.send_heartbeat();
+        }
+        if self.cx.since(self.last_chores) >= CHORES_EVERY {
+            self.last_chores = self.cx.now;
+            self.do_chores();
+        }
+    }
+
+    fn do_chores(&mut self) {
+        self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
+        self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
+        if self.cx.disk_failing {
+            self.cx.out.push_back(Action::ProbeDisk);
+        }
+        let alone = self.cx.since(self.last_heard);
+        if alone > LINGER_ALONE / 2 {
+            self.pass_on(Holdup {
+                reason: "a leader, since no coordinator answers this host as one".into(),
+                data_lost: false,
+            });
+        }
+        if self.departing {
+            self.cx.send(ToLeader::Goodbye);
+            if alone > LINGER_ALONE || self.begun == AttemptId::default() {
+                self.cx.out.push_back(Action::Exit(None));
+            }
+        }
+    }
+
+    fn send_heartbeat(&mut self) {
+        self.last_heartbeat = self.cx.now;
+        let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
+        let mut beat = Heartbeat {
+            silent: silent.collect(),
+            lease: self.supply.lease,
+            disk_failing: self.cx.disk_failing,
+            ..Heartbeat::default()
+        };
+        if let Some(attempt) = &self.attempt {
+            (beat.attempt, beat.busy, beat.stage) = (attempt.id, attempt.busy(), attempt.stage());
+        }
+        self.cx.send(ToLeader::Heartbeat(beat));
+    }
+}

@@ -1,0 +1,175 @@
+//! What learners catch up from: a snapshot and steps of the log, fetched once for the whole host.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::{Action, Context, Keep, Wanted};
+use crate::clock::ms;
+use crate::membership::HostInfo;
+use crate::message::ToLeader;
+use crate::record::Record;
+use crate::saved::{Commit, Manifest};
+use crate::{Step, Time};
+
+/// A worker this many steps behind a snapshot loads it instead of replaying.
+const WORTH_LOADING: u64 = 32;
+
+/// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
+pub fn depth(record: &Record) -> u64 {
+    if record.log.back().is_some_and(|commit| commit.bytes() > 64 << 20) { 1 } else { 6 }
+}
+
+/// What a worker should be given next.
+pub enum Feed {
+    Load(Arc<Manifest>),
+    Apply(Arc<Commit>),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Supply {
+    /// Each with whether it has arrived.
+    steps: BTreeMap<Step, (Arc<Commit>, bool)>,
+    image: Option<(Arc<Manifest>, bool)>,
+    /// What was asked for in this pass over the workers: the oldest state, and whether any needs the image.
+    oldest: Option<Step>,
+    image_needed: bool,
+    prefetched: bool,
+    /// A step that could not be fetched, which a snapshot may get a worker past.
+    gap: Option<Step>,
+    tries: u32,
+    retry_at: Time,
+    directory: Vec<HostInfo>,
+    kept: Keep,
+    pub lease: Option<Step>,
+}
+
+impl Supply {
+    /// This host took part in the step, and has its results.
+    pub fn hold(&mut self, commit: Arc<Commit>) {
+        self.steps.insert(commit.step, (commit, true));
+    }
+
+    /// Fetches what a worker with the state after `state` needs, and returns the first of it that is here.
+    pub fn next(&mut self, cx: &mut Context, state: Option<Step>) -> Option<Feed> {
+        let newest = cx.record.snapshot.clone()?;
+        let replays = state.filter(|&state| {
+            let shortcut =
+                cx.record.finished || self.gap == Some(state.next()) || newest.step.0 > state.0 + WORTH_LOADING;
+            cx.record.replays_from(state) && !(shortcut && newest.step > state)
+        });
+        let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
+        self.oldest = Some(self.oldest.map_or(from, |oldest| oldest.min(from)));
+        for step in (from.0 + 1..=from.0 + depth(&cx.record)).map(Step) {
+            let Some(commit) = cx.record.commit_of(step).cloned() else { break };
+            if !self.steps.contains_key(&step) && cx.now >= self.retry_at {
+                self.steps.insert(step, (commit.clone(), false));
+                self.fetch(cx, Wanted::Step(commit));
+            }
+        }
+        match replays {
+            Some(state) => {
+                self.steps.get(&state.next()).filter(|(_, here)| *here).map(|(commit, _)| Feed::Apply(commit.clone()))
+            }
+            None => self.image.as_ref().filter(|(_, here)| *here).map(|(manifest, _)| Feed::Load(manifest.clone())),
+        }
+    }
+
+    /// Returns the step of the snapshot that will be loaded. One that is on its way is seen through while it serves.
+    fn need_image(&mut self, cx: &mut Context, newest: &Arc<Manifest>, state: Option<Step>) -> Step {
+        self.image_needed = true;
+        let serves = |held: &Manifest| {
+            let useful = Some(held.step) > state
+                && cx.record.replays_from(held.step)
+                && self.gap.is_none_or(|gap| gap <= held.step);
+            held.id == newest.id || (useful && !cx.record.finished)
+        };
+        if !self.image.as_ref().is_some_and(|(held, _)| serves(held)) {
+            self.image = (cx.now >= self.retry_at).then(|| (newest.clone(), false));
+            if self.image.is_some() {
+                self.fetch(cx, Wanted::Snapshot(newest.clone()));
+            }
+        }
+        self.image.as_ref().map_or(newest.step, |(held, _)| held.step)
+    }
+
+    fn fetch(&self, cx: &mut Context, what: Wanted) {
+        let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
+        let peers = members.chain(&self.directory).cloned().collect();
+        cx.out.push_back(Action::Fetch { what, peers });
+    }
+
+    /// Ends a pass over the workers, and lets go of what none asked for. Workers that are still starting will want
+    /// the image, so it is fetched for them once, and kept.
+    pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
+        if starting && (self.image.is_some() || !self.prefetched) && cx.record.snapshot.is_some() {
+            self.prefetched = true;
+            let stale = self.image.as_ref().is_some_and(|(held, _)| !cx.record.replays_from(held.step));
+            if !stale {
+                self.next(cx, None);
+            }
+        }
+        if !std::mem::take(&mut self.image_needed) {
+            self.image = None;
+        }
+        let oldest = self.oldest.take();
+        self.lease =
+            oldest.filter(|oldest| *oldest < cx.record.committed || self.image.as_ref().is_some_and(|(_, here)| !here));
+        let reach = 2 * depth(&cx.record);
+        self.steps.retain(|step, _| {
+            oldest.is_some_and(|oldest| {
+                *step > oldest && (step.0 <= oldest.0 + reach || step.0 + reach > cx.record.committed.0)
+            })
+        });
+        let keep = Keep {
+            attempts: self.steps.values().map(|(commit, _)| commit.attempt).collect(),
+            open: cx.record.attempt,
+            snapshot: self.image.as_ref().map(|(manifest, _)| manifest.id),
+        };
+        if keep != self.kept {
+            self.kept = keep.clone();
+            cx.out.push_back(Action::Keep(keep));
+        }
+    }
+
+    pub fn handle_fetched(&mut self, cx: &mut Context, what: &Wanted, outcome: Result<(), String>) {
+        let here = match what {
+            Wanted::Step(commit) => self
+                .steps
+                .get_mut(&commit.step)
+                .filter(|(held, _)| held.attempt == commit.attempt)
+                .map(|held| &mut held.1),
+            Wanted::Snapshot(manifest) => {
+                self.image.as_mut().filter(|(held, _)| held.id == manifest.id).map(|held| &mut held.1)
+            }
+        };
+        let Some(here) = here.filter(|here| !**here) else { return };
+        let Err(missing) = outcome else {
+            *here = true;
+            if !matches!(what, Wanted::Step(commit) if self.gap.is_some_and(|gap| gap != commit.step))
+                && cx.now >= self.retry_at
+            {
+                (self.gap, self.tries) = (None, self.tries / 2);
+            }
+            return;
+        };
+        match what {
+            Wanted::Step(commit) => {
+                self.steps.remove(&commit.step);
+                self.gap =
+                    Some(self.gap.filter(|_| cx.now < self.retry_at).map_or(commit.step, |gap| gap.min(commit.step)));
+            }
+            Wanted::Snapshot(_) => self.image = None,
+        }
+        if cx.now >= self.retry_at {
+            self.tries += 1;
+            self.retry_at = cx.now + ms(100) * self.tries.min(5);
+            cx.send(ToLeader::Missing { what: missing, tries: self.tries });
+        }
+    }
+
+    pub fn handle_directory(&mut self, now: Time, hosts: Vec<HostInfo>) {
+        if hosts != self.directory {
+            (self.directory, self.retry_at) = (hosts, now);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The types that a user of [`crate::Job`] gives and gets.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::{Cursor, DType, Epoch, Image, Mismatch, Rank, Samples, Shape, StepNumber};
+
+pub type UserError = Box<dyn std::error::Error + Send + Sync>;
+
+/// The user's state: the same on every worker, and changed only by `apply` and `restore`.
+pub trait Replica {
+    /// Called once after each change, before `view`.
+    fn prepare(&mut self) -> Result<(), UserError> {
+        Ok(())
+    }
+
+    /// The state as bytes. Another thread reads them while the worker computes, until the next change.
+    fn view(&self) -> Image<'_>;
+
+    /// Takes on another worker's state, which may have grown more arrays than this one has.
+    fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError>;
+
+    /// Applies one committed step. It must give the same bits on every worker, and again in a replay.
+    fn apply(&mut self, update: &Update<'_>) -> Result<(), UserError>;
+}
+
+/// A result, in shared memory.
+#[derive(Clone, Debug)]
+pub struct Tensor<'a> {
+    pub name: &'a str,
+    pub dtype: DType,
+    pub shape: Shape,
+    /// Aligned to 16 bytes.
+    pub data: &'a [u8],
+}
+
+/// The results of a committed step.
+#[derive(Debug)]
+pub struct Update<'a> {
+    pub step: StepNumber,
+    pub epoch: Epoch,
+    /// This worker took no part in it.
+    pub replayed: bool,
+    /// In no particular order, but the same on every worker and in every replay.
+    pub tensors: Vec<Tensor<'a>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Batch {
+    /// Samples a step for this worker.
+    PerWorker(u64),
+    /// Samples a step for all members together, however many they are.
+    Global(u64),
+}
+
+pub type Interrupt = Box<dyn FnMut() -> Result<(), UserError> + Send>;
+
+pub struct Options {
+    pub batch: Batch,
+    /// The job ends once this many are consumed.
+    pub samples: Option<u64>,
+    /// The longest wait without progress.
+    pub timeout: Duration,
+    /// The `instep` command, which runs the embedded job of a worker that has no agent.
+    pub program: PathBuf,
+    /// Called every 100 ms of any wait. An error ends the wait.
+    pub interrupt: Option<Interrupt>,
+}
+
+impl Options {
+    pub fn new(batch: Batch) -> Self {
+        Self { batch, samples: None, timeout: Duration::from_secs(600), program: "instep".into(), interrupt: None }
+    }
+}
+
+/// A step to compute.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    pub number: StepNumber,
+    pub samples: Samples,
+}
+
+#[derive(Clone, Debug)]
+pub struct Membership {
+    pub epoch: Epoch,
+    pub rank: Rank,
+    /// Worker strings in rank order.
+    pub members: Arc<[String]>,
+    pub total_samples: u64,
+}
+
+/// Proof that a step is committed and saved.
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    pub step: StepNumber,
+    pub epoch: Epoch,
+    pub rank: Rank,
+    pub members: Arc<[String]>,
+    /// This worker's.
+    pub samples: Samples,
+    pub cursor: Cursor,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the step was refused; go on with the loop")]
+    Refused,
+    #[error("{0}")]
+    Mismatch(Box<Mismatch>),
+    #[error("{0}")]
+    StateMismatch(String),
+    #[error("{0}")]
+    Unreachable(String),
+    #[error("{0}")]
+    DataLost(String),
+    #[error("{0}")]
+    Misuse(String),
+    #[error("{0}")]
+    System(String),
+    #[error("{0}")]
+    User(UserError),
+}

@@ -1,0 +1,137 @@
+//! Reading the user's state for audits and snapshots, in the background while the worker computes.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use instep_protocol::Step;
+use instep_protocol::audit::{self, Duty, Hashes};
+use instep_protocol::local::{Chore, ToAgent};
+use instep_protocol::saved::{part_hash, part_range};
+
+use crate::image::Flat;
+use crate::link::Voice;
+use crate::shm::SLICES;
+use crate::{Error, Replica};
+
+/// Hashing up to this many blocks is quicker than starting a thread.
+const INLINE_BLOCKS: u64 = 2;
+
+/// The replica, and the threads that are reading it. It can't be changed or dropped before they have ended.
+pub(crate) struct Guarded<R> {
+    /// Boxed, so that a view stays valid when the job is moved.
+    replica: Box<R>,
+    /// Borrows from `replica`, whatever its lifetime says.
+    view: Option<Arc<Flat<'static>>>,
+    audit: Option<(Duty, Audit)>,
+    copiers: Vec<JoinHandle<()>>,
+    /// Where in the arena the next slices go. It moves on, since the agent may still be saving the last ones.
+    next_place: u64,
+}
+
+enum Audit {
+    Running(JoinHandle<Hashes>),
+    Done(Hashes),
+}
+
+impl<R> Guarded<R> {
+    pub fn new(replica: R) -> Self {
+        Self { replica: Box::new(replica), view: None, audit: None, copiers: Vec::new(), next_place: SLICES.start }
+    }
+
+    pub fn get(&self) -> &R {
+        &self.replica
+    }
+
+    pub fn get_mut(&mut self) -> &mut R {
+        self.hashes();
+        self.copiers.drain(..).for_each(|copier| drop(copier.join()));
+        (self.view, self.audit) = (None, None);
+        &mut self.replica
+    }
+
+    /// The outcome of the last audit that was started.
+    pub fn hashes(&mut self) -> Hashes {
+        let Some((duty, audit)) = self.audit.take() else { return Hashes::default() };
+        let hashes = match audit {
+            Audit::Running(thread) => thread.join().unwrap_or_default(),
+            Audit::Done(hashes) => hashes,
+        };
+        self.audit = Some((duty, Audit::Done(hashes)));
+        hashes
+    }
+}
+
+impl<R> Drop for Guarded<R> {
+    fn drop(&mut self) {
+        self.get_mut();
+    }
+}
+
+impl<R: Replica> Guarded<R> {
+    pub fn flat(&mut self) -> Result<Arc<Flat<'static>>, Error> {
+        if let Some(view) = &self.view {
+            return Ok(view.clone());
+        }
+        self.replica.prepare().map_err(Error::User)?;
+        let flat = Flat::of(&self.replica.view());
+        // SAFETY: the view borrows from the boxed replica. That is changed or dropped only after `get_mut`, which
+        // ends every thread that has the view and drops ours. Callers in this crate keep it only within one call.
+        let flat = unsafe { std::mem::transmute::<Flat<'_>, Flat<'static>>(flat) };
+        Ok(self.view.insert(Arc::new(flat)).clone())
+    }
+
+    /// Starts hashing the state as it is before `step`.
+    pub fn start_audit(&mut self, step: Step, duty: Duty) -> Result<(), Error> {
+        let flat = self.flat()?;
+        self.hashes();
+        let (window, share) = (audit::window(step, flat.blocks()), duty.blocks(flat.blocks()));
+        let inline = (window.end - window.start) + (share.end - share.start) <= INLINE_BLOCKS;
+        let hash =
+            move || Hashes { state_bytes: flat.bytes, window: flat.hash_blocks(window), duty: flat.hash_blocks(share) };
+        self.audit = Some((duty, if inline { Audit::Done(hash()) } else { Audit::Running(spawn(hash)?) }));
+        Ok(())
+    }
+
+    /// Starts copying slices into the arena, and tells the agent when they are there.
+    pub fn start_copy(&mut self, chore: Chore, model: u64, voice: Arc<Voice>) -> Result<(), Error> {
+        let flat = self.flat()?;
+        let Chore { snapshot, count, copy, hash, .. } = chore;
+        let state_bytes = flat.bytes;
+        let range = move |index: u32| part_range(state_bytes, index, count);
+        let len: u64 = copy.iter().map(|index| range(*index).end - range(*index).start).sum();
+        if len > SLICES.end - SLICES.start {
+            return Err(Error::System(format!("a state of {state_bytes} bytes is more than one worker can save")));
+        }
+        if self.next_place + len > SLICES.end {
+            self.copiers.drain(..).for_each(|copier| drop(copier.join()));
+            self.next_place = SLICES.start;
+        }
+        let place = self.next_place;
+        self.next_place = (place + len).next_multiple_of(4096);
+        self.copiers.retain(|copier| !copier.is_finished());
+        self.copiers.push(spawn(move || {
+            // SAFETY: the arena is writable, and no copier that still runs has these bytes, as arranged just above.
+            let mut room = unsafe { voice.arena.memory().get_mut(place, len) };
+            let mut hashes = Vec::new();
+            for index in copy {
+                let (slice, rest) = room.split_at_mut((range(index).end - range(index).start) as usize);
+                let mut at = 0;
+                flat.read(range(index), |bytes| {
+                    slice[at..at + bytes.len()].copy_from_slice(bytes);
+                    at += bytes.len();
+                });
+                hashes.push((index, part_hash(index.into(), slice)));
+                room = rest;
+            }
+            hashes.extend(hash.into_iter().map(|index| (index, flat.hash(index.into(), range(index)))));
+            // If the agent is gone, the worker's own next call says so.
+            voice.say(&ToAgent::Copied { snapshot, place, state_bytes, model, hashes }).ok();
+        })?);
+        Ok(())
+    }
+}
+
+fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<JoinHandle<T>, Error> {
+    let thread = std::thread::Builder::new().name("instep-chore".into()).spawn(work);
+    thread.map_err(|error| Error::System(format!("can't start a thread: {error}")))
+}

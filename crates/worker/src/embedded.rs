@@ -1,0 +1,42 @@
+//! The one-worker job of a program that was not started by `instep run`.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use crate::Error;
+
+/// An agent with its own coordinator. It removes its directory and exits when our end of its input closes.
+pub(crate) struct Embedded {
+    agent: Child,
+    pub socket: String,
+}
+
+impl Embedded {
+    pub fn start(program: &Path) -> Result<Self, Error> {
+        let failed = |error| Error::System(format!("can't start {} for an embedded job: {error}", program.display()));
+        let dir = tempfile::Builder::new().prefix("instep-").tempdir().map_err(failed)?;
+        let socket = format!("@{}", dir.path().file_name().unwrap_or_default().display());
+        let mut command = Command::new(program);
+        command.args(["run", "--workers", "1", "--ephemeral", "--attach", &socket, "--dir"]).arg(dir.path());
+        // In a group of its own, so that Ctrl-C reaches only the user's program.
+        let agent = command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn().map_err(failed)?;
+        drop(dir.keep());
+        Ok(Self { agent, socket })
+    }
+
+    pub fn has_exited(&mut self) -> bool {
+        !matches!(self.agent.try_wait(), Ok(None))
+    }
+}
+
+impl Drop for Embedded {
+    fn drop(&mut self) {
+        // Forked children may hold its input open, so closing ours is not enough.
+        if !self.has_exited() {
+            rustix::process::kill_process(rustix::process::Pid::from_child(&self.agent), rustix::process::Signal::HUP)
+                .ok();
+            self.agent.wait().ok();
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The agent's allocator for the heap that its workers read results from.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use crate::shm::{HEAP_BYTES, Mapping};
+
+const PAGE: u64 = 4096;
+/// Free memory is kept warm for the next step, but a region this large is a snapshot, which is not needed again.
+const TOO_LARGE_TO_KEEP: u64 = 256 << 20;
+
+#[derive(Debug)]
+pub struct Heap {
+    memory: Mapping,
+    /// Start to length. The lowest gap that fits is taken, so the same few pages serve step after step.
+    free: Mutex<BTreeMap<u64, u64>>,
+}
+
+impl Heap {
+    pub fn create() -> io::Result<Arc<Self>> {
+        let memory = Mapping::create("instep-results", HEAP_BYTES)?;
+        Ok(Arc::new(Self { memory, free: Mutex::new(BTreeMap::from([(0, HEAP_BYTES)])) }))
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.memory.file()
+    }
+
+    fn free(&self) -> MutexGuard<'_, BTreeMap<u64, u64>> {
+        self.free.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A region of `len` bytes, cut at `cuts` into parts that are each filled once. `None` if it can't fit.
+    pub fn allocate(
+        self: &Arc<Self>,
+        len: u64,
+        cuts: impl IntoIterator<Item = u64>,
+    ) -> Option<(Arc<Region>, Vec<Blank>)> {
+        let room = len.max(1).checked_next_multiple_of(PAGE)?;
+        let mut free = self.free();
+        let (&offset, &gap) = free.iter().find(|(_, gap)| **gap >= room)?;
+        free.remove(&offset);
+        if gap > room {
+            free.insert(offset + room, gap - room);
+        }
+        drop(free);
+        let region = Arc::new(Region { heap: self.clone(), offset, room });
+        let mut start = 0;
+        let blanks = cuts.into_iter().chain([len]).map(|end| {
+            let end = end.clamp(start, len);
+            Blank(Filled { region: region.clone(), len: end - start, start: std::mem::replace(&mut start, end) })
+        });
+        let blanks = blanks.collect();
+        Some((region, blanks))
+    }
+}
+
+/// Bytes of the heap that are not reused while anyone holds this, as the agent does for each worker that may read it.
+#[derive(Debug)]
+pub struct Region {
+    heap: Arc<Heap>,
+    offset: u64,
+    room: u64,
+}
+
+impl Region {
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        if self.room >= TOO_LARGE_TO_KEEP {
+            self.heap.memory.discard(self.offset, self.room);
+        }
+        let mut free = self.heap.free();
+        let room = self.room + free.remove(&(self.offset + self.room)).unwrap_or(0);
+        match free.range_mut(..self.offset).next_back() {
+            Some((start, gap)) if start + *gap == self.offset => *gap += room,
+            _ => drop(free.insert(self.offset, room)),
+        }
+    }
+}
+
+/// The sole right to write one part of a region.
+#[derive(Debug)]
+pub struct Blank(Filled);
+
+impl Blank {
+    /// Fills it with these bytes end to end, or gives it back if they are not its length.
+    pub fn fill(self, parts: &[impl AsRef<[u8]>]) -> Result<Filled, Self> {
+        let Filled { region, start, len } = &self.0;
+        if parts.iter().map(|part| part.as_ref().len() as u64).sum::<u64>() != *len {
+            return Err(self);
+        }
+        // SAFETY: regions don't overlap, nor do a region's blanks, and no `Filled` of this part exists yet.
+        let mut rest = unsafe { region.heap.memory.get_mut(region.offset + start, *len) };
+        for part in parts {
+            let (here, beyond) = rest.split_at_mut(part.as_ref().len());
+            here.copy_from_slice(part.as_ref());
+            rest = beyond;
+        }
+        Ok(self.0)
+    }
+}
+
+/// A part of a region that will not change again.
+#[derive(Clone, Debug)]
+pub struct Filled {
+    region: Arc<Region>,
+    start: u64,
+    len: u64,
+}
+
+impl AsRef<[u8]> for Filled {
+    fn as_ref(&self) -> &[u8] {
+        self.region.heap.memory.get(self.region.offset + self.start, self.len).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_region_is_reused_only_after_its_last_holder_lets_go() {
+        let heap = Heap::create().unwrap();
+        let (first, mut blanks) = heap.allocate(6, [2]).unwrap();
+        let tail = blanks.pop().unwrap().fill(&[b"cd", b"ef"]).unwrap();
+        assert!(blanks.pop().unwrap().fill(&[b"too long"]).is_err());
+        drop(first);
+        let second = heap.allocate(6, []).unwrap();
+        assert_ne!(second.0.offset(), 0);
+        assert_eq!(tail.as_ref(), b"cdef");
+        drop((tail, second));
+        assert_eq!(*heap.free(), BTreeMap::from([(0, HEAP_BYTES)]));
+    }
+}

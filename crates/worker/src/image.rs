@@ -1,0 +1,163 @@
+//! A replica's state as one string of bytes: a header, then its arrays. That string is what is hashed and saved.
+
+use std::ops::Range;
+
+use instep_protocol::audit::BLOCK_BYTES;
+use instep_protocol::saved::part_hash;
+use instep_protocol::tensor::ALIGN;
+use instep_protocol::{decode, encode};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::Shape;
+
+#[derive(Clone, Debug, Default)]
+pub struct Image<'a> {
+    /// Whatever is not an array, such as nesting and scalars. Equal states must have equal text.
+    pub meta: &'a str,
+    pub arrays: Vec<Array<'a>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Array<'a> {
+    pub name: &'a str,
+    /// As safetensors names it: `F32`, `BF16`, `BOOL`.
+    pub dtype: &'a str,
+    pub shape: Shape,
+    pub data: &'a [u8],
+}
+
+/// The text, and each array's name, type, shape and length.
+type Header<'a> = (&'a str, Vec<(&'a str, &'a str, Shape, u64)>);
+
+impl<'a> Image<'a> {
+    /// Reads a saved state.
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (len, rest) = bytes.split_first_chunk()?;
+        let header = rest.get(..usize::try_from(u64::from_le_bytes(*len)).ok()?)?;
+        let (meta, listed): Header = decode(header).ok()?;
+        let mut end = 8 + header.len();
+        let arrays = listed.into_iter().map(|(name, dtype, shape, len)| {
+            let start = end.next_multiple_of(ALIGN as usize);
+            end = start.checked_add(usize::try_from(len).ok()?)?;
+            Some(Array { name, dtype, shape, data: bytes.get(start..end)? })
+        });
+        Some(Self { meta, arrays: arrays.collect::<Option<_>>()? })
+    }
+
+    /// The hash of the arrays' names, types and shapes.
+    pub(crate) fn model(&self) -> u64 {
+        let forms = self.arrays.iter().map(|array| xxh3_64(&encode(&(array.name, array.dtype, &array.shape))));
+        forms.fold(0, u64::wrapping_add)
+    }
+
+    /// The plainest way in which this state is not of the job's model.
+    pub(crate) fn difference(&self, jobs: &Image) -> String {
+        let form = |array: &Array| format!("{}{:?}", array.dtype.to_lowercase(), array.shape.as_slice());
+        let ours =
+            self.arrays.iter().find_map(|ours| match jobs.arrays.iter().find(|theirs| theirs.name == ours.name) {
+                None => Some(format!("the job has no {:?}", ours.name)),
+                Some(theirs) if form(theirs) == form(ours) => None,
+                Some(theirs) => Some(format!("{:?} is {} here but {} in the job", ours.name, form(ours), form(theirs))),
+            });
+        let lacking = || jobs.arrays.iter().find(|theirs| self.arrays.iter().all(|ours| ours.name != theirs.name));
+        let theirs = || lacking().map(|theirs| format!("the job has {:?}, and this worker doesn't", theirs.name));
+        ours.or_else(theirs).unwrap_or_else(|| "its arrays differ".into())
+    }
+}
+
+/// An image laid out end to end, without copying its arrays.
+pub(crate) struct Flat<'a> {
+    header: Vec<u8>,
+    /// Each array and where it starts.
+    arrays: Vec<(u64, &'a [u8])>,
+    pub bytes: u64,
+}
+
+impl<'a> Flat<'a> {
+    pub fn of(image: &Image<'a>) -> Self {
+        let listed =
+            image.arrays.iter().map(|array| (array.name, array.dtype, array.shape.clone(), array.data.len() as u64));
+        let encoded = encode::<Header>(&(image.meta, listed.collect()));
+        let header = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
+        let mut bytes = header.len() as u64;
+        let place = |array: &Array<'a>| {
+            let start = bytes.next_multiple_of(ALIGN);
+            bytes = start + array.data.len() as u64;
+            (start, array.data)
+        };
+        Self { arrays: image.arrays.iter().map(place).collect(), header, bytes }
+    }
+
+    /// Visits the bytes of `range` in order.
+    pub fn read(&self, range: Range<u64>, mut visit: impl FnMut(&[u8])) {
+        const PADDING: [u8; ALIGN as usize] = [0; ALIGN as usize];
+        let first = self.arrays.partition_point(|(start, data)| start + (data.len() as u64) < range.start);
+        let mut at = range.start;
+        for (start, data) in [(0, &self.header[..])].into_iter().chain(self.arrays[first..].iter().copied()) {
+            let (from, to) = (start.clamp(at, range.end), (start + data.len() as u64).clamp(at, range.end));
+            visit(&PADDING[..(from - at) as usize]);
+            if to > from {
+                visit(&data[(from - start) as usize..(to - start) as usize]);
+            }
+            at = to;
+            if at == range.end {
+                break;
+            }
+        }
+    }
+
+    /// The same as [`part_hash`] of those bytes.
+    pub fn hash(&self, index: u64, range: Range<u64>) -> u64 {
+        let holder =
+            self.arrays.partition_point(|(start, _)| *start <= range.start).checked_sub(1).map(|at| self.arrays[at]);
+        if let Some(bytes) =
+            holder.and_then(|(start, data)| data.get((range.start - start) as usize..(range.end - start) as usize))
+        {
+            return part_hash(index, bytes);
+        }
+        let mut hasher = Xxh3::with_seed(index);
+        self.read(range, |bytes| hasher.update(bytes));
+        hasher.digest()
+    }
+
+    pub fn blocks(&self) -> u64 {
+        self.bytes.div_ceil(BLOCK_BYTES)
+    }
+
+    pub fn hash_blocks(&self, blocks: Range<u64>) -> u64 {
+        let hash = |block: u64| self.hash(block, block * BLOCK_BYTES..((block + 1) * BLOCK_BYTES).min(self.bytes));
+        blocks.map(hash).fold(0, u64::wrapping_add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_cut_of_a_state_reads_and_hashes_as_its_saved_bytes() {
+        let data: Vec<u8> = (0..=255).collect();
+        let array =
+            |name, len: usize| Array { name, dtype: "U8", shape: Shape::from_slice(&[len as u64]), data: &data[..len] };
+        let image = Image {
+            meta: "{}",
+            arrays: vec![array("a", 5), array("none", 0), array("b", 64), array("c", 33), array("end", 0)],
+        };
+        let flat = Flat::of(&image);
+        let read = |range| {
+            let mut bytes = Vec::new();
+            flat.read(range, |part| bytes.extend_from_slice(part));
+            bytes
+        };
+        let saved = read(0..flat.bytes);
+        let parsed = Image::parse(&saved).unwrap();
+        assert_eq!((parsed.model(), parsed.meta, parsed.arrays[3].data), (image.model(), "{}", &data[..33]));
+        for start in 0..=flat.bytes {
+            for end in start..=flat.bytes {
+                assert_eq!(read(start..end), saved[start as usize..end as usize]);
+                assert_eq!(flat.hash(7, start..end), part_hash(7, &saved[start as usize..end as usize]));
+            }
+        }
+        assert!(Image::parse(&saved[..saved.len() - 20]).is_none());
+    }
+}

@@ -1,0 +1,192 @@
+//! The worker's socket to its agent, and the thread that shows the agent that the process is awake.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSliceMut, Write};
+use std::mem::MaybeUninit;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use instep_protocol::local::{Span, ToWorker};
+use instep_protocol::{WorkerId, decode, encode, frame};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::shm::{Arena, Mapping};
+
+/// Names the agent's socket: a path, or `@` and an abstract name.
+pub const AGENT_VARIABLE: &str = "INSTEP_AGENT";
+/// Numbers the processes that an agent has started.
+pub const LAUNCH_VARIABLE: &str = "INSTEP_LAUNCH";
+const BEAT: Duration = Duration::from_millis(60);
+
+pub fn socket_address(name: &str) -> io::Result<SocketAddr> {
+    name.strip_prefix('@').map_or_else(|| SocketAddr::from_pathname(name), SocketAddr::from_abstract_name)
+}
+
+/// The agent's first message, which brings the files of the heap and the arena along.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Reception {
+    version: String,
+    worker: WorkerId,
+}
+
+impl Reception {
+    pub fn of(worker: WorkerId) -> Self {
+        Self { version: env!("CARGO_PKG_VERSION").into(), worker }
+    }
+}
+
+/// The half of the link that any thread may use.
+pub(crate) struct Voice {
+    socket: UnixStream,
+    writing: Mutex<()>,
+    pub arena: Arena,
+    closed: AtomicBool,
+}
+
+impl Voice {
+    pub fn say(&self, message: &impl Serialize) -> Result<(), Error> {
+        let mut bytes = Vec::new();
+        frame::write(&encode(message), &mut bytes);
+        let _alone = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+        (&self.socket).write_all(&bytes).map_err(gone)
+    }
+
+    /// Beats without the interpreter's lock, so a busy worker is never taken for a paused one.
+    fn beat(&self, die_with_agent: bool) {
+        while !self.closed.load(Ordering::Acquire) {
+            self.arena.header().beat.fetch_add(1, Ordering::Relaxed);
+            if wait_for(&self.socket, PollFlags::RDHUP, BEAT) {
+                if die_with_agent && !self.closed.load(Ordering::Acquire) {
+                    eprintln!("instep: this worker's agent is gone, and so is the worker");
+                    rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL).ok();
+                }
+                return;
+            }
+        }
+    }
+}
+
+fn wait_for(socket: &UnixStream, event: PollFlags, longest: Duration) -> bool {
+    let longest = Timespec::try_from(longest).unwrap_or_default();
+    rustix::event::poll(&mut [PollFd::new(socket, event)], Some(&longest)).is_ok_and(|ready| ready > 0)
+}
+
+fn gone(error: impl std::fmt::Display) -> Error {
+    Error::Unreachable(format!("lost the link to this host's agent: {error}"))
+}
+
+pub(crate) type Message = ToWorker<Span>;
+
+pub(crate) struct Link {
+    pub voice: Arc<Voice>,
+    pub worker: WorkerId,
+    /// Never unmapped, so that an array which outlives its update shows stale bytes instead of crashing.
+    pub heap: &'static Mapping,
+    /// Messages that are not handled yet, each with how many came before it.
+    pub inbox: VecDeque<(u64, Message)>,
+    received: u64,
+    unparsed: Vec<u8>,
+    owner: u32,
+}
+
+impl Link {
+    /// `None` while the agent isn't there yet.
+    pub fn try_connect(socket: &str) -> Option<UnixStream> {
+        UnixStream::connect_addr(&socket_address(socket).ok()?).ok()
+    }
+
+    pub fn is_answered(socket: &UnixStream, longest: Duration) -> bool {
+        wait_for(socket, PollFlags::IN, longest)
+    }
+
+    pub fn open(socket: UnixStream, die_with_agent: bool) -> Result<Self, Error> {
+        if rustix::net::sockopt::socket_peercred(&socket).map_err(gone)?.uid != rustix::process::geteuid() {
+            return Err(Error::System("the agent's socket belongs to another user".into()));
+        }
+        let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+        let mut control = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::CMSG_CLOEXEC;
+        let len =
+            rustix::net::recvmsg(&socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags).map_err(gone)?.bytes;
+        let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else {
+            return Err(gone("it turned this worker away; its log says why"));
+        };
+        let reception = decode::<Reception>(&bytes[..len]).ok().filter(|got| got.version == env!("CARGO_PKG_VERSION"));
+        let (Some(reception), Some(heap), Some(arena)) = (reception, files.next(), files.next()) else {
+            return Err(Error::System("the agent is of another version of instep".into()));
+        };
+        let unmappable = |error| Error::System(format!("can't map shared memory: {error}\nhint: is `ulimit -v` set?"));
+        let heap = Box::leak(Box::new(Mapping::open(heap, false).map_err(unmappable)?));
+        let arena = Arena::open(arena).map_err(unmappable)?;
+        let voice = Arc::new(Voice { socket, writing: Mutex::new(()), arena, closed: AtomicBool::new(false) });
+        // The arena stays mapped too, for buffers that the user was lent.
+        std::mem::forget(voice.clone());
+        let beating = voice.clone();
+        let thread = std::thread::Builder::new().name("instep-beat".into()).stack_size(64 << 10);
+        thread
+            .spawn(move || beating.beat(die_with_agent))
+            .map_err(|error| Error::System(format!("can't start a thread: {error}")))?;
+        let (inbox, unparsed) = Default::default();
+        Ok(Self { voice, worker: reception.worker, heap, inbox, received: 0, unparsed, owner: std::process::id() })
+    }
+
+    /// Whether the agent has sent something that `receive` has not fetched.
+    pub fn has_news(&self) -> bool {
+        self.voice.arena.header().sent.load(Ordering::Acquire) > self.received
+    }
+
+    /// Moves what has arrived into the inbox, waiting at most this long for something to.
+    pub fn receive(&mut self, longest: Duration) -> Result<(), Error> {
+        if !longest.is_zero() && !wait_for(&self.voice.socket, PollFlags::IN, longest) {
+            return Ok(());
+        }
+        self.unparsed.reserve(16 << 10);
+        match rustix::net::recv(
+            &self.voice.socket,
+            rustix::buffer::spare_capacity(&mut self.unparsed),
+            RecvFlags::DONTWAIT,
+        ) {
+            Ok((0, _)) => return Err(gone("it has exited")),
+            Ok(_) | Err(Errno::AGAIN | Errno::INTR) => {}
+            Err(error) => return Err(gone(error)),
+        }
+        let mut parsed = 0;
+        while let Some((head, len)) = frame::split(&self.unparsed[parsed..]).map_err(gone)? {
+            self.inbox.push_back((self.received, decode(head).map_err(gone)?));
+            self.received += 1;
+            parsed += len;
+        }
+        self.unparsed.drain(..parsed);
+        Ok(())
+    }
+
+    /// Lets the agent reuse the buffers of every message that has left the inbox.
+    pub fn release(&self) {
+        let done = self.inbox.front().map_or(self.received, |(before, _)| *before);
+        self.voice.arena.header().released.store(done, Ordering::Release);
+    }
+
+    pub fn close(&self) {
+        // A forked child shares the socket, and must leave it alone.
+        if std::process::id() == self.owner && !self.voice.closed.swap(true, Ordering::AcqRel) {
+            self.voice.socket.shutdown(std::net::Shutdown::Both).ok();
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.voice.closed.load(Ordering::Acquire)
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.close();
+    }
+}

@@ -1,0 +1,174 @@
+//! The memory that a worker shares with its agent.
+//!
+//! Each worker has an [`Arena`], which it writes and the agent reads; each host has one heap of results, which the
+//! agent writes and its workers read. Both are anonymous files, huge and sparse: they are mapped once, never move,
+//! take memory only where touched, don't depend on the size of `/dev/shm`, and vanish with their last user. They are
+//! sealed against shrinking, so nobody can turn another's read into a crash.
+//!
+//! Nothing here can stop another process from writing bytes while we read them. So they are only ever read as plain
+//! bytes, for which any value is valid, and whatever is parsed is first copied out.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::ptr::NonNull;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use instep_protocol::local::ARENA_TENSORS;
+use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
+
+pub const HEAP_BYTES: u64 = 1 << 40;
+/// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
+const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
+pub const SLICES: Range<u64> = ARENA_TENSORS.end..2 * ARENA_TENSORS.end;
+
+#[derive(Debug)]
+pub struct Mapping {
+    file: OwnedFd,
+    base: NonNull<u8>,
+    len: u64,
+}
+
+// SAFETY: the mapping belongs to no thread, and every write to it goes through an atomic or an `unsafe` method.
+unsafe impl Send for Mapping {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    pub fn create(name: &str, len: u64) -> io::Result<Self> {
+        let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        rustix::fs::ftruncate(&file, len)?;
+        rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Self::open(file, true)
+    }
+
+    pub fn open(file: OwnedFd, writable: bool) -> io::Result<Self> {
+        let len = rustix::fs::fstat(&file)?.st_size as u64;
+        let access = if writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
+        // SAFETY: the kernel picks the address, so nothing of ours is replaced, and the advice changes no contents.
+        let base = unsafe {
+            let base = rustix::mm::mmap(std::ptr::null_mut(), len as usize, access, MapFlags::SHARED, &file, 0)?;
+            // A core dump would fill in every hole.
+            rustix::mm::madvise(base, len as usize, Advice::LinuxDontDump).ok();
+            base
+        };
+        Ok(Self { file, base: NonNull::new(base.cast()).ok_or(io::ErrorKind::OutOfMemory)?, len })
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+
+    /// `None` if out of bounds.
+    pub fn get(&self, offset: u64, len: u64) -> Option<&[u8]> {
+        offset.checked_add(len).filter(|end| *end <= self.len)?;
+        // SAFETY: in bounds of a mapping that lives as long as `self` and whose file can't shrink.
+        Some(unsafe { std::slice::from_raw_parts(self.base.as_ptr().add(offset as usize), len as usize) })
+    }
+
+    /// # Safety
+    /// The mapping must be writable, and nobody in this process may use these bytes while the slice is in use.
+    #[allow(clippy::mut_from_ref)]
+    pub unsafe fn get_mut(&self, offset: u64, len: u64) -> &mut [u8] {
+        assert!(
+            offset.checked_add(len).is_some_and(|end| end <= self.len),
+            "{len} bytes at {offset} are out of bounds"
+        );
+        // SAFETY: in bounds as just checked, and exclusive by the caller's promise.
+        unsafe { std::slice::from_raw_parts_mut(self.base.as_ptr().add(offset as usize), len as usize) }
+    }
+
+    /// Gives the memory behind some bytes back to the system. They read as zeros afterwards.
+    pub fn discard(&self, offset: u64, len: u64) {
+        // Failing only keeps the memory for longer.
+        rustix::fs::fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len).ok();
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: it is our mapping, and every slice of it borrows from `self`.
+        unsafe { rustix::mm::munmap(self.base.as_ptr().cast(), self.len as usize) }.ok();
+    }
+}
+
+/// The start of an arena.
+#[repr(C)]
+pub struct Header {
+    /// The hash of the attempt that the queue belongs to. A worker carries its gradients by changing only this.
+    pub attempt: AtomicU64,
+    /// Bytes in the queue. Each submission is its tensor's place, its signature's length, and that signature.
+    queued: AtomicU64,
+    /// Counts up while the worker's process is awake.
+    pub beat: AtomicU64,
+    /// The worker is done with the buffers of this many messages.
+    pub released: AtomicU64,
+    /// The agent has sent this many messages, so that `submit` can tell without a system call.
+    pub sent: AtomicU64,
+}
+
+#[derive(Debug)]
+pub struct Arena(Mapping);
+
+impl Arena {
+    pub fn create() -> io::Result<Self> {
+        Mapping::create("instep-arena", SLICES.end).map(Self)
+    }
+
+    pub(crate) fn open(file: OwnedFd) -> io::Result<Self> {
+        let mapping = Mapping::open(file, true)?;
+        if mapping.len == SLICES.end { Ok(Self(mapping)) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+
+    pub fn memory(&self) -> &Mapping {
+        &self.0
+    }
+
+    pub fn header(&self) -> &Header {
+        // SAFETY: the mapping is page-aligned and longer than a header, whose fields are atomics valid at any value.
+        unsafe { self.0.base.cast().as_ref() }
+    }
+
+    /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
+    pub(crate) fn begin(&self, attempt: u64) {
+        self.header().queued.store(0, Ordering::Release);
+        self.header().attempt.store(attempt, Ordering::Release);
+    }
+
+    /// Publishes a submission whose tensor is already at `place`. `queued` is the queue's length so far.
+    ///
+    /// # Safety
+    /// Only one thread may push.
+    pub(crate) unsafe fn push(&self, queued: &mut u64, place: u64, signature: &[u8]) -> Option<()> {
+        let len = 12 + signature.len() as u64;
+        let at = Some(QUEUE.start + *queued).filter(|at| at + len <= QUEUE.end)?;
+        // SAFETY: beyond `queued`, which nobody reads, and written by this thread alone.
+        let record = unsafe { self.0.get_mut(at, len) };
+        record[..8].copy_from_slice(&place.to_le_bytes());
+        record[8..12].copy_from_slice(&(signature.len() as u32).to_le_bytes());
+        record[12..].copy_from_slice(signature);
+        *queued += len;
+        self.header().queued.store(*queued, Ordering::Release);
+        Some(())
+    }
+
+    /// Copies out what was submitted for `attempt` beyond the first `read` bytes. `None`: the header is nonsense.
+    pub fn read_queue(&self, attempt: u64, read: u64, into: &mut Vec<u8>) -> Option<()> {
+        into.clear();
+        if self.header().attempt.load(Ordering::Acquire) == attempt {
+            let queued = self.header().queued.load(Ordering::Acquire);
+            let news = queued.checked_sub(read).filter(|_| queued <= QUEUE.end - QUEUE.start)?;
+            into.extend_from_slice(self.0.get(QUEUE.start + read, news)?);
+        }
+        Some(())
+    }
+}
+
+/// The first submission in bytes from [`Arena::read_queue`]: its place, its encoded signature, and the rest.
+pub fn split_submission(queue: &[u8]) -> Option<(u64, &[u8], &[u8])> {
+    let (place, rest) = queue.split_first_chunk()?;
+    let (len, rest) = rest.split_first_chunk()?;
+    let (signature, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+    Some((u64::from_le_bytes(*place), signature, rest))
+}
