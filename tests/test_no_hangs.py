@@ -111,22 +111,18 @@ def test_a_directory_serves_one_process_at_a_time(cluster):
     assert result.returncode > 0 and str(host.dir) in result.stderr
 
 
-def submit_more_than_fits():
-    try:
-        with instep.join({}, lambda update: log("summed", right=bool(update["t"].all())), batch=1) as job:
-            for step in job.steps(until=1):
-                step.submit("t", np.ones(2**24))
-                step.commit()
-    except instep.HostError as error:
-        log("raised", message=str(error))
+def submit_128_mib():
+    with instep.join({}, lambda update: log("summed", right=bool(update["t"].all())), batch=1) as job:
+        for step in job.steps(until=1):
+            step.submit("t", np.ones(2**24))
+            step.commit()
 
 
-def test_a_full_dev_shm_is_no_crash(cluster):
+def test_a_small_dev_shm_is_no_obstacle(cluster):
     private = ["unshare", "--user", "--map-root-user", "--mount"]
     if not shutil.which("unshare") or subprocess.run([*private, "true"], check=False).returncode:
         pytest.skip("a small /dev/shm needs a mount namespace")
     shrink = ["sh", "-c", 'mount -t tmpfs -o size=16m tmpfs /dev/shm && exec "$@"', "sh"]
     run = [INSTEP, "run", "--workers", "1", "--dir", str(cluster.dir / "job"), "--"]
-    cluster.finish(cluster.spawn("host", [*private, *shrink, *run, *command_for(submit_more_than_fits)]))
-    # Memory that does not come from /dev/shm is as good an answer as a clear error.
-    assert cluster.events("summed", right=True) or "shared memory" in cluster.events("raised")[0].message
+    cluster.finish(cluster.spawn("host", [*private, *shrink, *run, *command_for(submit_128_mib)]))
+    assert cluster.events("summed", right=True)

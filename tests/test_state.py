@@ -143,5 +143,5 @@ def test_a_joiner_with_another_shape_or_fewer_arrays_is_turned_away(cluster):
         cluster.finish(cluster.host(join_with, args={"shapes": shapes}))
     reshaped, smaller = cluster.events("refused")
     assert '"a" is f64[3, 2] here but f64[2, 3] in the job' in reshaped.message
-    assert '"b" is absent here' in smaller.message
+    assert 'the job has "b"' in smaller.message
     assert cluster.status()["epoch"] == epoch

@@ -53,7 +53,7 @@ class DataLost(Error):
 
 
 class HostError(Error, OSError):
-    """This machine let the worker down: shared memory is full, say, or the agent is gone."""
+    """This machine let the worker down: shared memory can't be mapped, say, or a thread can't be started."""
 
 
 class UsageError(Error, ValueError):

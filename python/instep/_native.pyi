@@ -1,6 +1,6 @@
 """Types of the extension module built from crates/python."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Any, final
 
 import numpy as np
@@ -9,8 +9,6 @@ from numpy.typing import NDArray
 from ._replica import Replica
 
 __version__: str
-
-def layout(state: object, portable: Callable[[Any, str], tuple[str, NDArray[Any]]]) -> list[tuple[str, str]]: ...
 
 @final
 class Results:

@@ -1,6 +1,5 @@
 """The user's state and `apply`, in the form that the native module calls."""
 
-import hashlib
 import json
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Protocol
@@ -8,8 +7,6 @@ from typing import Any, Protocol
 from . import _native, _state
 from ._errors import StateMismatch, UnsupportedType
 from ._tensors import Array
-
-Layout = list[tuple[str, str]]
 
 
 class Stateful(Protocol):
@@ -56,11 +53,7 @@ class Replica:
             raise UnsupportedType(f"apply must be a function of one update, not {apply!r}")
         self._state = state
         self._apply = apply
-        self._layout = _native.layout(self.current(), _state.portable)
-        self._restored = False
         self.applied = 0
-        self.model = hashlib.blake2b(json.dumps(self._layout).encode(), digest_size=8).hexdigest()
-        """Names the arrays that the job began with. It is saved with the state, which may have grown since."""
 
     def current(self) -> Any:
         return self._state if isinstance(self._state, dict) else self._state.state_dict()
@@ -70,27 +63,12 @@ class Replica:
         self._apply(Update(results, step, epoch, replayed))
         self.applied = step
 
-    def restore(self, meta: str, layout: Layout, arrays: list[Array]) -> None:
+    def restore(self, meta: str, arrays: list[Array]) -> None:
         try:
-            saved = json.loads(meta)
-            model, tree = saved["model"], saved["state"]
-        except (ValueError, KeyError, TypeError):
+            tree = json.loads(meta)
+        except ValueError:
             raise StateMismatch("the job's state was not saved by a Python worker") from None
-        # A worker belongs if it starts as the job did, or as the job is now.
-        if not self._restored and model != self.model and layout != self._layout:
-            raise StateMismatch(f"this worker's model is not the job's: {_difference(self._layout, layout)}")
-        self.model, self._restored = model, True
-        restored = _state.Restorer(arrays, reuse_containers=isinstance(self._state, dict)).restore(tree, self.current())
+        in_place = isinstance(self._state, dict)
+        restored = _state.Restorer(arrays, reuse_containers=in_place).restore(tree, self.current())
         if not isinstance(self._state, dict):
             self._state.load_state_dict(restored)
-
-
-def _difference(ours: Layout, theirs: Layout) -> str:
-    here, there = dict(ours), dict(theirs)
-    differences = [
-        f'"{name}" is {here.get(name, "absent")} here but {there.get(name, "absent")} in the job'
-        for name in here | there
-        if here.get(name) != there.get(name)
-    ]
-    more = f"; and {len(differences) - 3} more" if len(differences) > 3 else ""
-    return "; ".join(differences[:3]) + more

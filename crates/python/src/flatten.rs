@@ -1,0 +1,185 @@
+//! Nested Python state as a list of arrays and a JSON tree of everything else. This runs after every step.
+//!
+//! In the tree, `None`, booleans, integers, finite floats, strings and lists are themselves. The rest are
+//! `{"dict": [[key, value], ...]}` sorted by key, `{"tuple": [...]}`, `{"float": "inf"}`, and `{"array": kind}`,
+//! which stands for the next array of the list. `python/instep/_state.py` reads it back.
+
+use std::fmt::Write;
+
+use numpy::{PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
+use rustc_hash::FxHashSet;
+
+use crate::array::{Element, Pinned};
+use crate::error::{misuse, unsupported};
+
+/// Deeper than any real state, and shallow enough that a container that holds itself can't overflow the stack.
+const MAX_DEPTH: usize = 64;
+
+pub struct Leaf {
+    /// The keys that lead to the array, joined by slashes.
+    pub name: String,
+    pub element: &'static Element,
+    pub array: Pinned,
+}
+
+#[derive(Default)]
+pub struct Flat {
+    pub tree: String,
+    pub leaves: Vec<Leaf>,
+}
+
+/// `portable(value, name)` turns whatever is not a plain NumPy array into its node and such an array, or raises.
+pub fn flatten(state: &Bound<'_, PyAny>, portable: &Bound<'_, PyAny>) -> PyResult<Flat> {
+    let mut walk = Walk { flat: Flat::default(), path: String::new(), portable };
+    walk.value(state, 0)?;
+    make_names_unique(&mut walk.flat.leaves);
+    Ok(walk.flat)
+}
+
+/// The keys `1` and `"1"`, or `"a/b"` and `"a"` then `"b"`, lead to one name.
+fn make_names_unique(leaves: &mut [Leaf]) {
+    let mut seen = FxHashSet::with_capacity_and_hasher(leaves.len(), Default::default());
+    for leaf in leaves {
+        while seen.contains(leaf.name.as_str()) {
+            leaf.name.push('\'');
+        }
+        seen.insert(leaf.name.as_str());
+    }
+}
+
+struct Walk<'a, 'py> {
+    flat: Flat,
+    path: String,
+    portable: &'a Bound<'py, PyAny>,
+}
+
+impl<'py> Walk<'_, 'py> {
+    fn value(&mut self, value: &Bound<'py, PyAny>, depth: usize) -> PyResult<()> {
+        if depth > MAX_DEPTH {
+            return Err(misuse(format!("the state is nested over {MAX_DEPTH} deep; does it contain itself?")));
+        }
+        if let Ok(array) = value.cast::<PyUntypedArray>()
+            && let Some(element) = Element::described_by(&array.dtype())
+        {
+            self.array(r#"{"array":"numpy"}"#, element, array)
+        } else if scalar(value, &mut self.flat.tree)? {
+            Ok(())
+        } else if let Ok(dict) = value.cast::<PyDict>() {
+            self.dict(dict, depth)
+        } else if let Ok(list) = value.cast::<PyList>() {
+            self.sequence("[", list.iter(), "]", depth)
+        } else if let Ok(tuple) = value.cast::<PyTuple>() {
+            self.sequence(r#"{"tuple":["#, tuple.iter(), "]}", depth)
+        } else {
+            let (node, array): (String, Bound<'py, PyUntypedArray>) =
+                self.portable.call1((value, &self.path))?.extract()?;
+            let element = Element::described_by(&array.dtype())
+                .ok_or_else(|| unsupported(format!("{:?} in the state is {}", self.path, array.dtype())))?;
+            self.array(&node, element, &array)
+        }
+    }
+
+    fn array(&mut self, node: &str, element: &'static Element, array: &Bound<'py, PyUntypedArray>) -> PyResult<()> {
+        self.flat.tree.push_str(node);
+        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array: Pinned::new(array)? });
+        Ok(())
+    }
+
+    fn dict(&mut self, dict: &Bound<'py, PyDict>, depth: usize) -> PyResult<()> {
+        let mut keys = String::new();
+        let mut items = Vec::with_capacity(dict.len());
+        for (key, value) in dict {
+            let start = keys.len();
+            if !write_key(&key, &mut keys, depth)? {
+                let kind = key.get_type().name()?;
+                return Err(unsupported(format!("a key under {:?} in the state is a {kind}", self.path)));
+            }
+            items.push((start..keys.len(), value));
+        }
+        // Workers may have filled their dicts in different orders, and must still agree on every byte.
+        items.sort_unstable_by_key(|(key, _)| &keys[key.clone()]);
+        self.flat.tree.push_str(r#"{"dict":["#);
+        for (index, (key, value)) in items.into_iter().enumerate() {
+            let key = &keys[key];
+            self.flat.tree.extend([if index == 0 { "[" } else { ",[" }, key, ","]);
+            self.child(key.trim_matches('"'), &value, depth)?;
+            self.flat.tree.push(']');
+        }
+        self.flat.tree.push_str("]}");
+        Ok(())
+    }
+
+    fn sequence(
+        &mut self,
+        open: &str,
+        items: impl Iterator<Item = Bound<'py, PyAny>>,
+        close: &str,
+        depth: usize,
+    ) -> PyResult<()> {
+        self.flat.tree.push_str(open);
+        for (index, item) in items.enumerate() {
+            if index > 0 {
+                self.flat.tree.push(',');
+            }
+            self.child(&index.to_string(), &item, depth)?;
+        }
+        self.flat.tree.push_str(close);
+        Ok(())
+    }
+
+    fn child(&mut self, key: &str, value: &Bound<'py, PyAny>, depth: usize) -> PyResult<()> {
+        let parent = self.path.len();
+        self.path.extend([if depth == 0 { "" } else { "/" }, key]);
+        self.value(value, depth + 1)?;
+        self.path.truncate(parent);
+        Ok(())
+    }
+}
+
+/// Writes a scalar or a tuple of them, and says whether the key was one.
+fn write_key(key: &Bound<'_, PyAny>, out: &mut String, depth: usize) -> PyResult<bool> {
+    if scalar(key, out)? {
+        return Ok(true);
+    }
+    let Ok(tuple) = key.cast::<PyTuple>() else {
+        // NumPy's integers equal Python's as keys.
+        return Ok(key.extract::<i64>().is_ok_and(|number| write!(out, "{number}").is_ok()));
+    };
+    out.push_str(r#"{"tuple":["#);
+    for (index, item) in tuple.iter().enumerate() {
+        if index > 0 {
+            out.push(',');
+        }
+        if depth > MAX_DEPTH || !write_key(&item, out, depth + 1)? {
+            return Ok(false);
+        }
+    }
+    out.push_str("]}");
+    Ok(true)
+}
+
+/// Writes one of Python's own scalars, and says whether the value was one.
+fn scalar(value: &Bound<'_, PyAny>, out: &mut String) -> PyResult<bool> {
+    if let Ok(text) = value.cast::<PyString>() {
+        let text = text.to_str()?;
+        if text.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+            out.push_str(&serde_json::Value::from(text).to_string());
+        } else {
+            out.extend(["\"", text, "\""]);
+        }
+    } else if value.is_none() {
+        out.push_str("null");
+    } else if let Ok(flag) = value.cast_exact::<PyBool>() {
+        out.push_str(if flag.is_true() { "true" } else { "false" });
+    } else if value.is_exact_instance_of::<PyInt>() {
+        out.push_str(value.str()?.to_str()?);
+    } else if let Ok(number) = value.cast_exact::<PyFloat>().map(|number| number.value()) {
+        // `{:?}` always reads back as the same float, never as an integer.
+        out.push_str(&if number.is_finite() { format!("{number:?}") } else { format!(r#"{{"float":"{number}"}}"#) });
+    } else {
+        return Ok(false);
+    }
+    Ok(true)
+}

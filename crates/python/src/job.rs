@@ -1,0 +1,247 @@
+//! The worker's `Job` for Python. Every call that may wait releases the interpreter lock.
+//!
+//! Each step that is offered gets a new *ticket*, which later calls must show, so that a step or a handle that has
+//! been kept too long is an error instead of a part of the next step.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use instep_worker::{Batch, Error, Handle, Op, Options, Rank, Reserved, Samples, StepNumber};
+use numpy::{PyArrayDescr, PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyList;
+
+use crate::array::{self, Element, Pinned};
+use crate::error::{exception, misuse};
+use crate::guarded::Guarded;
+use crate::replica::PythonReplica;
+
+/// Taking the interpreter lock back can cost milliseconds, so it is kept during copies smaller than this.
+const LONG_COPY_BYTES: usize = 1 << 20;
+
+type Worker = instep_worker::Job<PythonReplica>;
+
+/// Step, epoch, rank, members, samples, the cursor's next sample, and its owed ranges.
+type Receipt = (u64, u64, u32, Py<PyList>, Vec<u64>, u64, Vec<(u64, u64)>);
+
+#[pyclass(frozen, module = "instep._native")]
+pub struct Job {
+    #[pyo3(get)]
+    worker: String,
+    session: Guarded<Session>,
+}
+
+struct Session {
+    worker: Worker,
+    ticket: u64,
+    committed: bool,
+    handles: Vec<Handle>,
+    buffers: Vec<Option<Reserved>>,
+    /// Thousands of strings, so they are made once an epoch.
+    members: Option<(Arc<[String]>, Py<PyList>)>,
+}
+
+impl Session {
+    fn wait<'a, R: Send>(
+        &'a mut self,
+        py: Python<'_>,
+        call: impl FnOnce(&'a mut Worker) -> Result<R, Error> + Send,
+    ) -> PyResult<R> {
+        let worker = &mut self.worker;
+        py.detach(|| call(worker)).map_err(|error| exception(py, error))
+    }
+
+    fn retire_ticket(&mut self) {
+        self.ticket += 1;
+        self.committed = false;
+        self.handles.clear();
+        self.buffers.clear();
+    }
+
+    fn remember(&mut self, handle: Handle) -> usize {
+        self.handles.push(handle);
+        self.handles.len() - 1
+    }
+
+    fn members(&mut self, py: Python<'_>, members: Arc<[String]>) -> PyResult<Py<PyList>> {
+        match &self.members {
+            Some((known, list)) if Arc::ptr_eq(known, &members) || *known == members => Ok(list.clone_ref(py)),
+            _ => {
+                let list = PyList::new(py, members.iter())?.unbind();
+                Ok(self.members.insert((members, list)).1.clone_ref(py))
+            }
+        }
+    }
+}
+
+impl Job {
+    fn in_step<R>(&self, py: Python<'_>, ticket: u64, call: impl FnOnce(&mut Session) -> PyResult<R>) -> PyResult<R> {
+        self.session.with(py, |session| match session {
+            Session { ticket: current, .. } if *current != ticket => {
+                Err(misuse("this step is over; use the one that `job.steps()` yielded last"))
+            }
+            Session { committed: true, .. } => Err(misuse("this step is over: `commit` has been called")),
+            _ => call(session),
+        })
+    }
+}
+
+#[pymethods]
+impl Job {
+    #[new]
+    fn join(
+        replica: Bound<'_, PyAny>,
+        batch: u64,
+        batch_is_global: bool,
+        samples: Option<u64>,
+        timeout: f64,
+        program: PathBuf,
+    ) -> PyResult<Self> {
+        let py = replica.py();
+        let mut options = Options::new(if batch_is_global { Batch::Global(batch) } else { Batch::PerWorker(batch) });
+        options.samples = samples;
+        options.timeout = Duration::try_from_secs_f64(timeout).map_err(|error| misuse(format!("timeout: {error}")))?;
+        options.program = program;
+        options.interrupt = Some(Box::new(|| Ok(Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(()))?)));
+        let replica = PythonReplica::new(replica.unbind());
+        let worker = py.detach(|| Worker::join(replica, options)).map_err(|error| exception(py, error))?;
+        let session =
+            Session { worker, ticket: 0, committed: false, handles: Vec::new(), buffers: Vec::new(), members: None };
+        Ok(Self { worker: session.worker.worker().to_owned(), session: Guarded::new(session) })
+    }
+
+    fn applied(&self, py: Python<'_>) -> PyResult<u64> {
+        self.session.with(py, |session| Ok(session.worker.applied().0))
+    }
+
+    /// The ticket, number and samples of the next step.
+    fn next_step(&self, py: Python<'_>, until: Option<u64>) -> PyResult<Option<(u64, u64, Vec<u64>)>> {
+        self.session.with(py, |session| {
+            session.retire_ticket();
+            let offer = session.wait(py, |worker| worker.next_step(until.map(StepNumber)))?;
+            Ok(offer.map(|offer| (session.ticket, offer.number.0, positions(&offer.samples))))
+        })
+    }
+
+    /// Epoch, rank, members and total samples.
+    fn membership(&self, py: Python<'_>, ticket: u64) -> PyResult<(u64, u32, Py<PyList>, u64)> {
+        self.in_step(py, ticket, |session| {
+            let seen = session.wait(py, Worker::membership)?;
+            Ok((seen.epoch.0, seen.rank.0, session.members(py, seen.members)?, seen.total_samples))
+        })
+    }
+
+    fn submit(
+        &self,
+        ticket: u64,
+        name: &str,
+        array: &Bound<'_, PyUntypedArray>,
+        op: &str,
+        root: u32,
+    ) -> PyResult<usize> {
+        let py = array.py();
+        let (dtype, op) = (array::combinable(name, &array.dtype())?, operation(op, root)?);
+        let array = Pinned::new(array)?;
+        let submit = |worker: &mut Worker| worker.submit(name, dtype, &array.shape, op, array.bytes());
+        self.in_step(py, ticket, |session| {
+            let handle = if array.bytes().len() < LONG_COPY_BYTES {
+                submit(&mut session.worker).map_err(|error| exception(py, error))?
+            } else {
+                session.wait(py, submit)?
+            };
+            Ok(session.remember(handle))
+        })
+    }
+
+    /// The buffer's number, and an array over its shared memory.
+    fn reserve<'py>(
+        &self,
+        ticket: u64,
+        name: &str,
+        shape: Vec<u64>,
+        descr: &Bound<'py, PyArrayDescr>,
+        op: &str,
+    ) -> PyResult<(usize, Bound<'py, PyUntypedArray>)> {
+        let py = descr.py();
+        let (dtype, op) = (array::combinable(name, descr)?, operation(op, 0)?);
+        self.in_step(py, ticket, |session| {
+            let (reserved, data) = session.wait(py, |worker| worker.reserve(name, dtype, &shape, op))?;
+            // SAFETY: the worker gave us this memory to write, and keeps it mapped while the process lives.
+            let view = unsafe { array::view(py, Element::of(dtype), &shape, std::ptr::from_mut(data), true) }?;
+            session.buffers.push(Some(reserved));
+            Ok((session.buffers.len() - 1, view))
+        })
+    }
+
+    fn publish(&self, py: Python<'_>, ticket: u64, buffer: usize) -> PyResult<usize> {
+        self.in_step(py, ticket, |session| {
+            let reserved = session.buffers.get_mut(buffer).and_then(Option::take);
+            let reserved = reserved.ok_or_else(|| misuse("this buffer has been submitted already"))?;
+            let handle = session.worker.publish(reserved).map_err(|error| exception(py, error))?;
+            Ok(session.remember(handle))
+        })
+    }
+
+    /// A copy of the result.
+    fn wait<'py>(&self, py: Python<'py>, ticket: u64, handle: usize) -> PyResult<Bound<'py, PyAny>> {
+        self.in_step(py, ticket, |session| {
+            let handle = *session.handles.get(handle).ok_or_else(|| misuse("no such handle"))?;
+            let result = session.wait(py, |worker| worker.wait(handle))?;
+            // SAFETY: the view is read-only, and is gone before the result's borrow ends.
+            let view = unsafe { array::view(py, Element::of(result.dtype), &result.shape, result.data, false) }?;
+            view.call_method0(intern!(py, "copy"))
+        })
+    }
+
+    fn commit(&self, py: Python<'_>, ticket: u64) -> PyResult<Option<Receipt>> {
+        self.in_step(py, ticket, |session| {
+            if session.buffers.iter().any(Option::is_some) {
+                return Err(misuse("a buffer of this step was never submitted; call its `submit` before `commit`"));
+            }
+            // After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
+            let verdict = session.wait(py, Worker::commit)?;
+            session.committed = true;
+            let Some(receipt) = verdict else { return Ok(None) };
+            let (members, samples) = (session.members(py, receipt.members)?, positions(&receipt.samples));
+            let owed = receipt.cursor.owed.ranges().iter().map(|range| (range.start, range.end)).collect();
+            Ok(Some((receipt.step.0, receipt.epoch.0, receipt.rank.0, members, samples, receipt.cursor.next, owed)))
+        })
+    }
+
+    fn upcoming(&self, py: Python<'_>, steps: usize) -> PyResult<Vec<Vec<u64>>> {
+        self.session.with(py, |session| Ok(session.worker.upcoming(steps).iter().map(positions).collect()))
+    }
+
+    fn step_aside(&self, py: Python<'_>) -> PyResult<()> {
+        self.session.with(py, |session| {
+            session.wait(py, Worker::step_aside)?;
+            session.retire_ticket();
+            Ok(())
+        })
+    }
+
+    /// Without `leave`, the job takes this worker for lost.
+    fn close(&self, py: Python<'_>, leave: bool) -> PyResult<()> {
+        let Some(Session { mut worker, .. }) = self.session.take(py)? else { return Ok(()) };
+        py.detach(move || if leave { worker.leave() } else { Ok(()) }).map_err(|error| exception(py, error))
+    }
+}
+
+fn positions(samples: &Samples) -> Vec<u64> {
+    samples.iter().collect()
+}
+
+fn operation(name: &str, root: u32) -> PyResult<Op> {
+    Ok(match name {
+        "mean" => Op::Mean,
+        "sample_mean" => Op::SampleMean,
+        "sum" => Op::Sum,
+        "min" => Op::Min,
+        "max" => Op::Max,
+        "instep::broadcast" => Op::Broadcast(Rank(root)),
+        "instep::gather" => Op::Gather,
+        _ => return Err(misuse(format!("op is {name:?}; it must be mean, sample_mean, sum, min or max"))),
+    })
+}

@@ -1,0 +1,20 @@
+//! `instep._native`: the worker API as Python sees it.
+//!
+//! Only what must be fast or must touch memory is here. The API that users type is in `python/instep`.
+
+mod array;
+mod error;
+mod flatten;
+mod guarded;
+mod job;
+mod replica;
+mod results;
+
+use pyo3::prelude::*;
+
+#[pymodule(gil_used = true)]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<job::Job>()?;
+    module.add_class::<results::Results>()
+}

@@ -1,0 +1,93 @@
+//! The user's Python state and `apply`, as the worker's [`Replica`].
+
+use std::ops::Range;
+
+use instep_worker::{Array, Image, Replica, Update, UserError};
+use pyo3::intern;
+use pyo3::prelude::*;
+
+use crate::array::{self, Element};
+use crate::error::{misuse, unsupported};
+use crate::flatten::{Leaf, flatten};
+use crate::results::Results;
+
+pub struct PythonReplica {
+    /// An `instep._replica.Replica`.
+    object: Py<PyAny>,
+    meta: String,
+    leaves: Vec<Leaf>,
+    /// Results that the last `apply` kept a reference to. Their memory is about to be reused.
+    kept: Vec<Range<usize>>,
+}
+
+impl PythonReplica {
+    pub fn new(object: Py<PyAny>) -> Self {
+        Self { object, meta: String::new(), leaves: Vec::new(), kept: Vec::new() }
+    }
+
+    fn flatten(&mut self, py: Python<'_>) -> PyResult<()> {
+        let object = self.object.bind(py);
+        let flat = flatten(&object.call_method0(intern!(py, "current"))?, &object.getattr(intern!(py, "portable"))?)?;
+        (self.meta, self.leaves) = (flat.tree, flat.leaves);
+        Ok(())
+    }
+
+    /// A slice of a result in the state would change under the user's feet, and differently on each worker.
+    fn check_for_kept_results(&mut self) -> PyResult<()> {
+        let kept = std::mem::take(&mut self.kept);
+        let borrows = |leaf: &&Leaf| kept.iter().any(|range| range.contains(&(leaf.array.bytes().as_ptr() as usize)));
+        match self.leaves.iter().find(borrows) {
+            Some(Leaf { name, .. }) => Err(misuse(format!(
+                "{name:?} in the state shares memory with an update, which is valid only during `apply`; store a copy"
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Replica for PythonReplica {
+    fn prepare(&mut self) -> Result<(), UserError> {
+        Python::attach(|py| self.flatten(py))?;
+        Ok(self.check_for_kept_results()?)
+    }
+
+    fn view(&self) -> Image<'_> {
+        let arrays = self.leaves.iter().map(|Leaf { name, element, array }| Array {
+            name,
+            dtype: element.safetensors,
+            shape: array.shape.clone(),
+            data: array.bytes(),
+        });
+        Image { meta: &self.meta, arrays: arrays.collect() }
+    }
+
+    fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError> {
+        Python::attach(|py| {
+            self.leaves.clear();
+            self.kept.clear();
+            let mut views = Vec::new();
+            for Array { name, dtype, shape, data } in &image.arrays {
+                let element = Element::named(dtype)
+                    .ok_or_else(|| unsupported(format!("{name:?} in the job's state is {dtype}")))?;
+                // SAFETY: the view is read-only, and is reclaimed below while the image is still borrowed.
+                views.push(unsafe { array::view(py, element, shape, *data, false) }?);
+            }
+            let outcome = self.object.call_method1(py, "restore", (image.meta, &views));
+            views.into_iter().try_for_each(|view| array::reclaim(view).map(drop))?;
+            outcome?;
+            Ok(())
+        })
+    }
+
+    fn apply(&mut self, update: &Update<'_>) -> Result<(), UserError> {
+        Python::attach(|py| {
+            // Let go first, so that arrays that `apply` replaces are freed at once.
+            self.leaves.clear();
+            self.kept = Results::lend(py, &update.tensors, |results| {
+                let arguments = (results, update.step.0, update.epoch.0, update.replayed);
+                self.object.call_method1(py, intern!(py, "apply"), arguments).map(drop)
+            })?;
+            Ok(())
+        })
+    }
+}
