@@ -1,0 +1,92 @@
+//! The flags of `instep drill`.
+
+use std::path::PathBuf;
+
+use instep_workload::Workload;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum StandIn {
+    Rust,
+    Python,
+}
+
+// A doc comment here would replace the command's own help.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The workload: a fleet, a model, a pace and a list of faults
+    #[arg(value_name = "WORKLOAD.toml")]
+    pub workload: PathBuf,
+    /// Where the reports, histories and logs go. An earlier drill's are replaced
+    #[arg(long, value_name = "DIR", default_value = "out/drill")]
+    pub out: PathBuf,
+    /// Replaces the workload's seed
+    #[arg(long, value_name = "N")]
+    pub seed: Option<u64>,
+    /// Replaces the workload's duration_s
+    #[arg(long, value_name = "SECONDS")]
+    pub duration: Option<f64>,
+    /// Replaces any key of the workload, as in fleet.hosts=64 or fault.0.count=2
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+    /// Which worker API the stand-ins use
+    #[arg(long, value_name = "LANGUAGE", default_value = "rust")]
+    pub stand_in: StandIn,
+    /// The interpreter of Python stand-ins [default: the one beside this program, or python3]
+    #[arg(long, value_name = "PATH")]
+    pub python: Option<PathBuf>,
+    /// Where the machines' disks go; they are removed at the end [default: in --out]
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Leave the disks in place, to look at them
+    #[arg(long)]
+    pub keep_data: bool,
+    /// The store of a workload that has one, as file:// or s3://. It must be empty [default: a folder in --data]
+    #[arg(long, value_name = "URL")]
+    pub store: Option<String>,
+    /// More flags for every coordinator, as in "--copies 2"
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
+    pub coordinator_flags: Vec<String>,
+    /// More flags for every agent
+    #[arg(long, value_name = "FLAGS", allow_hyphen_values = true)]
+    pub agent_flags: Vec<String>,
+    /// Without the privileges for a real power_loss, apply and report it as a kill instead of failing
+    #[arg(long)]
+    pub kill_for_power_loss: bool,
+    /// Show no progress
+    #[arg(long)]
+    pub quiet: bool,
+    #[command(flatten)]
+    pub security: instep_net::SecurityArgs,
+    #[command(flatten)]
+    pub spread: Spread,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "On many machines (the same command on each, but for --index)")]
+pub struct Spread {
+    /// Every machine's name or IPv4 address
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires_all = ["index", "start_at"])]
+    pub machines: Vec<String>,
+    /// This machine's place in --machines, from 0
+    #[arg(long, value_name = "N", requires = "machines")]
+    pub index: Option<usize>,
+    /// Second 0 of the schedule, in seconds since 1970. Leave time for the job to have started by then
+    #[arg(long, value_name = "TIME", requires = "machines")]
+    pub start_at: Option<f64>,
+    /// How many of the first machines run no hosts [default: one for each coordinator, if that leaves most]
+    #[arg(long, value_name = "N", requires = "machines")]
+    pub control_machines: Option<usize>,
+    /// The lowest port to listen on. All are below 16384
+    #[arg(long, value_name = "PORT", default_value_t = 7100, value_parser = clap::value_parser!(u16).range(1024..16000))]
+    pub first_port: u16,
+}
+
+impl Args {
+    /// The workload as it is to be run.
+    pub fn load_workload(&self) -> Result<Workload, String> {
+        let seed = self.seed.map(|seed| format!("seed={seed}"));
+        let duration = self.duration.map(|seconds| format!("duration_s={seconds:?}"));
+        let overrides: Vec<_> = self.set.iter().cloned().chain(seed).chain(duration).collect();
+        Workload::load_with(&self.workload, &overrides).map_err(|error| format!("{}: {error}", self.workload.display()))
+    }
+}

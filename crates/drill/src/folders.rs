@@ -1,0 +1,87 @@
+//! Makes the drill's folders ready, and keeps what is left in them small.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use instep_workload::events::{EVENTS_FILE, HISTORIES, WORKLOAD_FILE};
+
+use crate::layout::{LOGS, Layout};
+
+/// In both folders. It marks them as a drill's, and on many machines says which drill's.
+const MARK: &str = ".drill";
+const OURS: [&str; 6] = [EVENTS_FILE, WORKLOAD_FILE, HISTORIES, LOGS, "report.json", "report.html"];
+/// For the janitor of a drill that has just been killed.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+/// All machines' logs together. They must fit through a small pipe, beside the histories.
+const LOG_BUDGET: u64 = 8 << 20;
+
+pub struct Claim {
+    /// Held for as long as the folders are in use.
+    pub lock: File,
+    /// This very drill has run here before.
+    pub resumed: bool,
+}
+
+/// Clears out an earlier drill, unless it has the same `identity`.
+pub fn claim(layout: &Layout, identity: Option<&str>, workload: &str) -> io::Result<Claim> {
+    let out = &layout.out;
+    fs::create_dir_all(out)?;
+    if let Some(name) = OURS.iter().find(|name| !out.join(MARK).exists() && out.join(name).is_dir()) {
+        return Err(io::Error::other(format!("it has a folder `{name}` that no drill made")));
+    }
+    let lock = lock(&out.join(MARK))?;
+    let is_same =
+        |folder: &Path| identity.is_some() && fs::read_to_string(folder.join(MARK)).ok().as_deref() == identity;
+    let resumed = is_same(out) || is_same(&layout.data);
+    let stale = OURS.iter().map(|name| out.join(name)).filter(|_| !is_same(out));
+    for path in stale.chain((!is_same(&layout.data)).then(|| layout.data.clone())).filter(|path| path.exists()) {
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+    }
+    for folder in [&out.join(HISTORIES), &out.join(LOGS), &layout.data] {
+        fs::create_dir_all(folder)?;
+    }
+    File::options().create(true).append(true).open(out.join(EVENTS_FILE))?;
+    let identity = identity.unwrap_or_default();
+    for (path, text) in
+        [(out.join(WORKLOAD_FILE), workload), (out.join(MARK), identity), (layout.data.join(MARK), identity)]
+    {
+        // Without its mark, a machine that comes back from a power cut would clear out its own disks.
+        if fs::read_to_string(&path).ok().as_deref() != Some(text) {
+            fs::write(&path, text)?;
+            path.ancestors().take(3).try_for_each(|path| File::open(path)?.sync_all())?;
+        }
+    }
+    Ok(Claim { lock, resumed })
+}
+
+fn lock(path: &Path) -> io::Result<File> {
+    let (file, deadline) = (File::options().create(true).append(true).open(path)?, Instant::now() + LOCK_PATIENCE);
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(50)),
+            Err(TryLockError::WouldBlock) => return Err(io::Error::other("another drill is using it")),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+}
+
+/// Cuts the middle out of logs that are over this machine's share of the budget.
+pub fn trim_logs(layout: &Layout) -> io::Result<()> {
+    let logs: Vec<_> = fs::read_dir(layout.out.join(LOGS))?.collect::<io::Result<_>>()?;
+    let half = LOG_BUDGET / u64::from(layout.place().1) / logs.len().max(1) as u64 / 2;
+    for log in logs {
+        let mut file = File::options().read(true).write(true).open(log.path())?;
+        if file.metadata()?.len() > 2 * half {
+            let mut tail = b"\n[...]\n".to_vec();
+            file.seek(SeekFrom::End(-(half as i64)))?;
+            file.read_to_end(&mut tail)?;
+            file.set_len(half)?;
+            file.seek(SeekFrom::End(0))?;
+            file.write_all(&tail)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,72 @@
+//! `instep drill`: starts a whole cluster of stand-ins, puts it through a workload's faults, and has the run judged.
+//!
+//! `plan` decides what happens to whom, `rig` does it to real processes, and `conductor` keeps the time between them.
+//! The drill never tells the runtime about a fault, and the verdict comes from the workers' histories alone.
+
+mod args;
+mod conductor;
+mod folders;
+mod layout;
+mod plan;
+mod progress;
+mod recorder;
+mod rig;
+mod setup;
+mod watch;
+
+use std::process::ExitCode;
+
+pub use args::Args;
+use conductor::Ending;
+use instep_report::Summary;
+
+const VIOLATION: u8 = 1;
+const BAD_INPUT: u8 = 2;
+const INTERRUPTED: u8 = 130;
+
+/// Exits 1 on a violation, and 2 on bad input or a fault that could not be applied.
+pub fn run(args: Args) -> ExitCode {
+    drill(&args).map(ExitCode::from).unwrap_or_else(|message| {
+        eprintln!("error: {message}");
+        ExitCode::from(BAD_INPUT)
+    })
+}
+
+fn drill(args: &Args) -> Result<u8, String> {
+    let ending = setup::perform(args, args.load_workload()?)?;
+    let code = match ending {
+        Ending::Completed => 0,
+        Ending::Flawed => BAD_INPUT,
+        Ending::Interrupted => INTERRUPTED,
+        Ending::NeverStarted => VIOLATION,
+    };
+    if ending == Ending::NeverStarted {
+        eprintln!("hint: the processes' logs are in {}", args.out.join(layout::LOGS).display());
+    }
+    if args.spread.start_at.is_some() {
+        println!(
+            "This machine's share is in {}. Fetch every machine's, and run `instep check` on them.",
+            args.out.display()
+        );
+        return Ok(code);
+    }
+    let summary =
+        instep_report::write(std::slice::from_ref(&args.out), &args.out).map_err(|error| error.to_string())?;
+    let (code, verdict) = match ending {
+        Ending::Interrupted => (code, "interrupted"),
+        Ending::Flawed if summary.violations.is_empty() => (code, "failed"),
+        _ if ending == Ending::Completed && summary.passed() => (code, "passed"),
+        _ => (VIOLATION, "failed"),
+    };
+    println!("{summary}\n{verdict}: {}", in_one_line(&summary));
+    Ok(code)
+}
+
+/// The last line of the output, for scripts to read.
+fn in_one_line(summary: &Summary) -> String {
+    let (goodput, pace) = summary.scores.as_ref().map_or((None, 0.0), |scores| (scores.goodput, scores.steps_per_s));
+    let goodput = goodput.map(|goodput| format!("goodput {goodput:.3}, ")).unwrap_or_default();
+    let violations = summary.violations.len() + summary.violations_left_out;
+    let page = summary.page.as_ref().map(|page| format!("; see {}", page.display())).unwrap_or_default();
+    format!("{goodput}{pace:.2} steps/s, {violations} violations{page}")
+}

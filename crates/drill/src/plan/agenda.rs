@@ -1,0 +1,313 @@
+//! Turns the schedule into actions as time passes: draws targets, holds faults that must wait, and books undoings.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use instep_workload::{Do, During, Fault, Target, Workload};
+
+use super::leaders::Leaders;
+use super::random::Random;
+use super::schedule::{Due, Schedule};
+use super::world::{Victim, World};
+use super::{Action, Hold, Order, Turn};
+
+/// One `[[fault]]` of the workload, under way.
+struct Rule {
+    fault: Fault,
+    turns: VecDeque<Due>,
+    /// How far holds have pushed its turns back, so that they keep their gaps and don't pile up.
+    lag: f64,
+    /// What its next turn has been found waiting for.
+    waiting_for: Option<String>,
+    /// For `same`.
+    first_victims: Option<Vec<Victim>>,
+}
+
+/// In the order in which things due together happen: an undoing first, since it frees a target.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Undo(Turn),
+    Remember(Turn),
+    Strike(usize),
+}
+
+enum Draw {
+    Ready(Vec<Victim>),
+    Wait(&'static str),
+    Impossible(String),
+}
+
+pub struct Agenda {
+    world: World,
+    rules: Vec<Rule>,
+    chores: Vec<(f64, Chore)>,
+    /// Hosts whose disk was copied for an `old_disk` to come. Other faults spare them if they can.
+    promised: BTreeMap<Turn, Vec<Victim>>,
+    leaders: Leaders,
+    seed: u64,
+    /// Long enough for a `mismatch` to be over.
+    few_steps_s: f64,
+    /// Other machines follow the same plan, so draws must not depend on what this one happens to see, or when.
+    many_machines: bool,
+    /// When the latest chore was due.
+    clock: f64,
+}
+
+impl Rule {
+    fn due(&self) -> Option<f64> {
+        self.turns.front().map(|due| due.at + self.lag)
+    }
+
+    fn hits_control(&self) -> bool {
+        matches!(self.fault.target, Target::Leader | Target::Standby)
+    }
+}
+
+impl Agenda {
+    pub fn new(workload: &Workload, many_machines: bool, label_suffix: &str) -> Result<Self, String> {
+        let schedule = Schedule::of(workload)?;
+        let mut world = World::new(&workload.fleet, schedule.starting_hosts, label_suffix);
+        for seat in 0..world.seats.len() {
+            world.revive(seat, &mut Action::default());
+        }
+        let rule = |(fault, turns): (&Fault, _)| Rule {
+            fault: fault.clone(),
+            turns,
+            lag: 0.0,
+            waiting_for: None,
+            first_victims: None,
+        };
+        let rules: Vec<_> = workload.faults.iter().zip(schedule.turns).map(rule).collect();
+        // A disk from before the first commit is taken to be empty, so it needs no copy.
+        let copies = rules.iter().flat_map(|rule| {
+            rule.turns.iter().filter_map(|due| Some((due.at - rule.fault.age_s?, Chore::Remember(due.turn))))
+        });
+        Ok(Self {
+            world,
+            chores: copies.filter(|&(at, _)| at >= 0.0).collect(),
+            rules,
+            promised: BTreeMap::new(),
+            leaders: Leaders::default(),
+            seed: workload.seed,
+            few_steps_s: (workload.step.compute_ms * 0.004).max(1.0),
+            many_machines,
+            clock: 0.0,
+        })
+    }
+
+    /// Orders that start the fleet as it should be now.
+    pub fn boot(&self) -> Action {
+        self.world.restore()
+    }
+
+    /// Passes over everything due by `now`, for a machine that was down. It can't know who led in that time.
+    pub fn skip_to(&mut self, now: f64) -> Vec<Action> {
+        for rule in self.rules.iter_mut().filter(|rule| rule.hits_control()) {
+            rule.turns.retain(|due| due.at > now);
+        }
+        std::iter::from_fn(|| self.poll(now, &[])).flatten().collect()
+    }
+
+    pub fn saw_leader(&mut self, control: u32, now: f64) {
+        self.leaders.saw(control as usize, now);
+    }
+
+    pub fn healthy_controls(&self) -> Vec<u32> {
+        self.world.healthy(Target::Leader).into_iter().map(|victim| victim.seat as u32).collect()
+    }
+
+    /// How many control machines have their processes, even if those are paused or cut off.
+    pub fn live_controls(&self) -> usize {
+        self.world.places(Target::Leader).iter().filter(|victim| self.world.seats[victim.seat].running).count()
+    }
+
+    /// When something next falls due, leaving out what is already waiting.
+    pub fn next_due(&self, now: f64) -> Option<f64> {
+        let times = self.rules.iter().filter_map(Rule::due).chain(self.chores.iter().map(|&(at, _)| at));
+        times.filter(|&at| at > now).reduce(f64::min)
+    }
+
+    /// Whether a fault will soon need to know who leads.
+    pub fn needs_leader(&self, now: f64) -> bool {
+        self.rules.iter().any(|rule| rule.hits_control() && rule.due().is_some_and(|due| due < now + 1.5))
+    }
+
+    /// The moments that faults are being held for.
+    pub fn awaited(&self, now: f64) -> impl Iterator<Item = During> {
+        let held =
+            self.rules.iter().filter(move |rule| !self.many_machines && rule.due().is_some_and(|due| due <= now));
+        held.map(|rule| rule.fault.during).filter(|&during| during != During::Any)
+    }
+
+    /// Faults that fell due and are still waiting, each with whether its rule has struck before.
+    pub fn overdue(&self) -> impl Iterator<Item = (String, bool)> {
+        self.rules.iter().filter_map(|rule| {
+            let (due, what) = (rule.turns.front()?, rule.waiting_for.as_ref()?);
+            Some((format!("{} was still waiting for {what}", describe(&rule.fault, due)), due.turn.nth > 0))
+        })
+    }
+
+    /// The next thing to do at `now`, when the job is in the given moments. An error is a fault that can't be applied.
+    pub fn poll(&mut self, now: f64, moments: &[During]) -> Option<Result<Action, String>> {
+        let strikes =
+            self.rules.iter().enumerate().filter_map(|(index, rule)| Some((rule.due()?, Chore::Strike(index))));
+        let mut ready: Vec<_> = strikes.chain(self.chores.iter().copied()).filter(|&(at, _)| at <= now).collect();
+        ready.sort_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+        let (at, chore, outcome) = ready.into_iter().find_map(|(at, chore)| {
+            let outcome = match chore {
+                Chore::Undo(turn) => Ok(self.undo(turn)),
+                Chore::Remember(turn) => Ok(self.remember(turn)),
+                Chore::Strike(index) => self.strike(index, at, now, moments)?,
+            };
+            Some((at, chore, outcome))
+        })?;
+        self.chores.retain(|&(_, other)| other != chore);
+        self.clock = self.clock.max(at);
+        Some(outcome)
+    }
+
+    fn undo(&mut self, turn: Turn) -> Action {
+        let fault = &self.rules[turn.rule].fault;
+        let was_held = self.many_machines && fault.during != During::Any;
+        let hold =
+            if was_held { Hold::After(turn, fault.back_after_s.unwrap_or(self.few_steps_s)) } else { Hold::Nothing };
+        Action { hold, ..self.world.undo(turn) }
+    }
+
+    /// Copies the disks that an `old_disk` will hit. Where that can't be known yet, all that it might.
+    fn remember(&mut self, turn: Turn) -> Action {
+        let rule = &self.rules[turn.rule];
+        let fault = rule.fault.clone();
+        let known = match (&rule.first_victims, fault.target) {
+            (Some(victims), _) => Draw::Ready(victims.clone()),
+            (None, Target::Host) => self.pick(turn, &fault, self.world.healthy(Target::Host)),
+            (None, _) => Draw::Wait("a leader"),
+        };
+        let victims = if let Draw::Ready(victims) = known {
+            self.rules[turn.rule].first_victims = fault.same.then(|| victims.clone());
+            self.promised.insert(turn, victims.clone());
+            victims
+        } else {
+            self.world.places(fault.target)
+        };
+        let orders = victims.iter().map(|victim| (self.world.seats[victim.seat].node, Order::Remember(turn)));
+        Action { orders: orders.collect(), ..Action::default() }
+    }
+
+    /// `None` if the rule's next turn must wait.
+    fn strike(&mut self, index: usize, due_at: f64, now: f64, moments: &[During]) -> Option<Result<Action, String>> {
+        let rule = &self.rules[index];
+        let due = rule.turns.front()?.clone();
+        let mut fault = rule.fault.clone();
+        if let Some(change) = due.change {
+            fault.kind = if change < 0 { Do::Vanish } else { Do::Join };
+            (fault.count, fault.same) = (Some(change.unsigned_abs() as u32), false);
+        }
+        let hold = fault.during != During::Any;
+        if hold && !self.many_machines && !moments.contains(&fault.during) {
+            self.rules[index].waiting_for = Some(format!("the next {}", fault.during));
+            return None;
+        }
+        let drawn = match self.draw(due.turn, &fault, due_at, now) {
+            Draw::Ready(victims) => Ok(victims),
+            Draw::Impossible(why) => Err(format!("{} can't be applied: {why}", describe(&fault, &due))),
+            Draw::Wait(what) => {
+                self.rules[index].waiting_for = Some(what.to_owned());
+                return None;
+            }
+        };
+        let rule = &mut self.rules[index];
+        let waited = rule.waiting_for.take().is_some() || hold;
+        let at = if waited && (!self.many_machines || rule.hits_control()) { now } else { due_at.max(self.clock) };
+        rule.lag += at - due_at;
+        rule.turns.pop_front();
+        self.promised.remove(&due.turn);
+        Some(drawn.map(|victims| self.apply(due.turn, &fault, victims, at)))
+    }
+
+    fn apply(&mut self, turn: Turn, fault: &Fault, victims: Vec<Victim>, at: f64) -> Action {
+        if fault.same && fault.kind != Do::Join {
+            self.rules[turn.rule].first_victims = Some(victims.clone());
+        }
+        victims.iter().for_each(|victim| self.leaders.depose(victim.seat));
+        if let Some(after) = fault.back_after_s.or((fault.kind == Do::Mismatch).then_some(self.few_steps_s)) {
+            self.chores.push((at + after, Chore::Undo(turn)));
+        }
+        let mut action = self.world.strike(turn, fault, victims);
+        if fault.kind == Do::OldDisk {
+            let others = self.world.places(fault.target).into_iter().map(|victim| self.world.seats[victim.seat].node);
+            action.orders.extend(others.map(|node| (node, Order::Forget(turn))));
+        }
+        if self.many_machines && fault.during != During::Any {
+            action.hold = Hold::Until(turn, fault.during);
+        }
+        action
+    }
+
+    fn draw(&mut self, turn: Turn, fault: &Fault, due_at: f64, now: f64) -> Draw {
+        let chosen = self.promised.get(&turn).or(self.rules[turn.rule].first_victims.as_ref());
+        if let Some(victims) = chosen.filter(|_| fault.target != Target::All) {
+            let free = victims.iter().all(|&victim| self.world.is_healthy(victim));
+            return if free { Draw::Ready(victims.clone()) } else { Draw::Wait("its target to be back") };
+        }
+        let mut candidates = self.world.healthy(fault.target);
+        let leader = self.leaders.aim(due_at, now, self.many_machines);
+        match fault.target {
+            Target::All => Draw::Ready(self.world.places(Target::All)),
+            Target::Leader => {
+                candidates.retain(|victim| Some(victim.seat) == leader);
+                if candidates.is_empty() { Draw::Wait("a leader") } else { Draw::Ready(candidates) }
+            }
+            // When the leader has just been hit, every control machine that is left is a standby.
+            Target::Standby if leader.is_none() && candidates == self.world.places(Target::Standby) => {
+                Draw::Wait("a leader")
+            }
+            Target::Standby => {
+                candidates.retain(|victim| Some(victim.seat) != leader);
+                self.pick(turn, fault, candidates)
+            }
+            Target::Host | Target::Worker if fault.kind == Do::Join => self.arrivals(turn, fault, candidates.len()),
+            Target::Host | Target::Worker => self.pick(turn, fault, candidates),
+        }
+    }
+
+    fn pick(&self, turn: Turn, fault: &Fault, mut candidates: Vec<Victim>) -> Draw {
+        let ends = if fault.kind == Do::CutLink { 2 } else { 1 };
+        let (wanted, found) = (ends * how_many(fault, candidates.len()), candidates.len());
+        if wanted > found {
+            return Draw::Impossible(format!(
+                "it needs {wanted} that are up and under no other fault, and finds {found}"
+            ));
+        }
+        self.random(turn).shuffle(&mut candidates);
+        candidates.sort_by_key(|victim| self.promised.values().flatten().any(|promised| promised == victim));
+        candidates.truncate(wanted);
+        Draw::Ready(candidates)
+    }
+
+    /// Makes places for those that join. New workers are spread over healthy hosts.
+    fn arrivals(&mut self, turn: Turn, fault: &Fault, present: usize) -> Draw {
+        let count = how_many(fault, present);
+        if fault.target == Target::Host {
+            return Draw::Ready((0..count).map(|_| self.world.add_host()).collect());
+        }
+        let mut hosts = self.world.healthy(Target::Host);
+        if hosts.is_empty() {
+            return Draw::Impossible("there is no healthy host for a worker to join on".to_owned());
+        }
+        self.random(turn).shuffle(&mut hosts);
+        Draw::Ready(hosts.iter().cycle().take(count).map(|host| self.world.add_worker(host.seat)).collect())
+    }
+
+    fn random(&self, turn: Turn) -> Random {
+        Random::new(self.seed, [turn.rule as u64, u64::from(turn.nth)])
+    }
+}
+
+fn how_many(fault: &Fault, candidates: usize) -> usize {
+    let by_share = fault.share.map(|share| ((share * candidates as f64).round() as usize).max(1));
+    by_share.unwrap_or(fault.count.unwrap_or(1) as usize)
+}
+
+fn describe(fault: &Fault, due: &Due) -> String {
+    format!("`fault[{}]` ({} {}, due at {:.1} s)", due.turn.rule, fault.kind, fault.target, due.at)
+}

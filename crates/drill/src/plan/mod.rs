@@ -1,0 +1,118 @@
+//! What happens to whom, and when. Pure: it touches no process, clock or socket, so every machine of a drill can work
+//! out the same plan from the seed.
+
+mod agenda;
+mod backlog;
+mod blows;
+mod leaders;
+mod random;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use std::fmt;
+
+use instep_workload::events::Event;
+use instep_workload::{During, How};
+
+pub use agenda::Agenda;
+pub use backlog::Backlog;
+pub use blows::applied;
+
+/// One machine of the imitated fleet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Control(u32),
+    /// A replacement takes over the `seat` of the host that it replaces, with a `serial` that no other host has had.
+    Host {
+        seat: u32,
+        serial: u32,
+    },
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Control(index) => write!(f, "c{index}"),
+            Self::Host { serial, .. } => write!(f, "h{serial}"),
+        }
+    }
+}
+
+/// One worker by its label, or with `None` every process of the node.
+pub type Whom = Option<String>;
+
+/// The `nth` time that the workload's fault number `rule` falls due.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Turn {
+    pub rule: usize,
+    pub nth: u32,
+}
+
+impl fmt::Display for Turn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.rule, self.nth)
+    }
+}
+
+/// Whom a node can exchange packets with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    Everyone,
+    /// Only the other targets of this cut. With `one_way` it still hears the rest.
+    Island {
+        cut: Turn,
+        one_way: bool,
+    },
+    AllBut(Node),
+}
+
+/// Something to do to one node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Order {
+    /// Start the agent, or the coordinator and its ledger replica, on whatever the disk holds.
+    Boot {
+        workers: usize,
+    },
+    Launch {
+        label: String,
+        factor: f64,
+    },
+    Kill(Whom),
+    Vanish(Whom),
+    Pause(Whom),
+    Resume(Whom),
+    Notice(Whom),
+    PowerOff,
+    /// Keep a copy of the disk, for an `old_disk` that is still to come.
+    Remember(Turn),
+    Rewind(Turn),
+    Forget(Turn),
+    DiskFull(bool),
+    Stall(String, bool),
+    Slow(String, f64),
+    Mismatch(String, How),
+    Reach(Reach),
+}
+
+/// Everything that one fault, or its undoing, does at one moment.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Action {
+    pub orders: Vec<(Node, Order)>,
+    /// To be recorded by the machine that runs the node, when the orders go out.
+    pub events: Vec<(Node, Event)>,
+    /// One line for whoever watches; empty if there is nothing to tell.
+    pub headline: String,
+    pub hold: Hold,
+}
+
+/// What an action must still wait for. Only drills on many machines have actions that do: see [`Backlog`].
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Hold {
+    #[default]
+    Nothing,
+    Until(Turn, During),
+    /// The undoing of a fault that was held comes this many seconds after the fault really struck.
+    After(Turn, f64),
+}

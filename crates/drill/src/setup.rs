@@ -1,0 +1,183 @@
+//! From flags to a running drill. Whatever is wrong with them is found before any process is started.
+
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use instep_net::{Security, TOKEN_ENV};
+use instep_workload::events::{EVENTS_FILE, Event, now_us};
+use instep_workload::{Do, Workload};
+
+use crate::args::{Args, StandIn};
+use crate::conductor::{Clock, Conductor, Ending, State};
+use crate::folders;
+use crate::layout::Layout;
+use crate::plan::Agenda;
+use crate::progress::Progress;
+use crate::recorder::Recorder;
+use crate::rig::{Commands, Janitor, Needs, Rig};
+use crate::watch;
+
+/// Runs this machine's share of the drill. When it returns, nothing of the cluster is left.
+pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
+    let in_out = |error| format!("{}: {error}", args.out.display());
+    let progress = Progress::new(args.quiet);
+    let start_at = args.spread.start_at;
+    let clock = start_at.map(|start_at| Clock::reading(now_us() as f64 / 1e6 - start_at));
+    let late_by = clock.map(Clock::now).filter(|&now| now > 0.0);
+    if clock.is_some_and(|clock| !(-1e6..workload.duration_s).contains(&clock.now())) {
+        return Err(
+            "--start-at is too far off, or the drill is already over\nhint: it is in seconds since 1970".to_owned()
+        );
+    }
+    // A bad trace should be reported before an earlier drill's results are cleared away.
+    Agenda::new(&workload, false, "")?;
+    let layout = Arc::new(lay_out(args, &workload)?);
+    let mut commands = commands(args, &workload, &layout)?;
+    let security = Security::new(Some(&commands.token), args.security.tls).map_err(|error| error.to_string())?;
+
+    let identity = start_at.map(|start_at| format!("started at {start_at}\n"));
+    let text = workload.to_toml().map_err(|error| error.to_string())?;
+    let claim = folders::claim(&layout, identity.as_deref(), &text).map_err(in_out)?;
+    let mut janitor = Janitor::hire(claim.lock).map_err(in_out)?;
+    janitor.remove_later(layout.scratch.path()).map_err(in_out)?;
+    // On many machines a drill that is killed may be started again, and then needs its disks.
+    if !args.keep_data && start_at.is_none() {
+        janitor.remove_later(&layout.data).map_err(in_out)?;
+    }
+    let needs = secure_disks(args, &mut workload, &layout, &progress)?;
+
+    commands.rejoining = claim.resumed || late_by.is_some();
+    let suffix = if commands.rejoining { format!(".r{:x}", now_us() / 100_000 % 0x100_0000) } else { String::new() };
+    let mut agenda = Agenda::new(&workload, start_at.is_some(), &suffix)?;
+    if let Some(now) = late_by {
+        let missed = agenda
+            .skip_to(now)
+            .iter()
+            .filter(|action| action.events.iter().any(|(node, _)| layout.is_here(*node)))
+            .count();
+        progress
+            .warn(Some(now), &format!("rejoining; {missed} of this machine's faults and undoings fell due before now"));
+    }
+
+    let (sender, news) = mpsc::channel();
+    let (recorder, writer) =
+        Recorder::start(&layout.out.join(EVENTS_FILE), start_at.is_some(), sender.clone()).map_err(in_out)?;
+    let rig = Rig::new(layout.clone(), commands, needs, recorder.clone(), &mut janitor)?;
+    let wish = watch::start(security, sender).map_err(|error| error.to_string())?;
+    let (machine, machines) = layout.place();
+    let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+    recorder.record(Event::Launch { machine, machines, cores });
+    start_at.into_iter().for_each(|start_at| recorder.record_at((start_at * 1e6) as u64, Event::Start));
+    progress.tell(None, &introduce(&workload));
+
+    let (workload, state) = (&workload, State::default());
+    let ending =
+        Conductor { workload, layout: layout.clone(), agenda, rig, recorder, news, wish, progress, clock, state }.run();
+    writer.join().map_err(|_| "the recorder panicked")?.map_err(in_out)?;
+    if start_at.is_some() {
+        folders::trim_logs(&layout).map_err(in_out)?;
+        if !args.keep_data && ending != Ending::Interrupted {
+            janitor.remove_later(&layout.data).map_err(in_out)?;
+        }
+    }
+    Ok(ending)
+}
+
+fn lay_out(args: &Args, workload: &Workload) -> Result<Layout, String> {
+    let (out, data) = (&args.out, args.data.as_deref());
+    let layout = match args.spread.start_at {
+        Some(_) => Layout::on_many_machines(out, data, &args.spread, workload.fleet.coordinators),
+        None => Layout::on_one_machine(out, data),
+    };
+    layout.map_err(|error| error.to_string())
+}
+
+fn secure_disks(args: &Args, workload: &mut Workload, layout: &Layout, progress: &Progress) -> Result<Needs, String> {
+    match Needs::of(workload).prepare_disks(layout) {
+        Err(_) if args.kill_for_power_loss && workload.faults.iter().all(|fault| fault.kind != Do::DiskFull) => {
+            progress.warn(
+                None,
+                "no disk can be mounted here, so `power_loss` is applied as `kill`: unsynced writes survive",
+            );
+            workload
+                .faults
+                .iter_mut()
+                .filter(|fault| fault.kind == Do::PowerLoss)
+                .for_each(|fault| fault.kind = Do::Kill);
+        }
+        outcome => outcome?,
+    }
+    Ok(Needs::of(workload))
+}
+
+fn commands(args: &Args, workload: &Workload, layout: &Layout) -> Result<Commands, String> {
+    let program = std::env::current_exe().map_err(|error| format!("can't find this program: {error}"))?;
+    let etcd = (workload.fleet.coordinators > 1).then(instep_storage::etcd_member::binary).transpose();
+    let store = match (workload.fleet.store, &args.store) {
+        (false, None) => None,
+        (false, Some(_)) => return Err("--store is given, but `fleet.store` is false".to_owned()),
+        (true, Some(url)) => Some(url.clone()),
+        (true, None) if layout.place().1 == 1 => Some(format!("file://{}", layout.data.join("store").display())),
+        (true, None) => {
+            let hint = "hint: give --store a URL that every machine can reach, or --set fleet.store=false";
+            return Err(format!("`fleet.store` is true, and no machine's folder outlives every host\n{hint}"));
+        }
+    };
+    let words = |flags: &[String]| {
+        let tls = args.security.tls.then(|| "--tls".to_owned());
+        flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(tls).collect()
+    };
+    Ok(Commands {
+        python: (args.stand_in == StandIn::Python)
+            .then(|| args.python.clone().unwrap_or_else(|| python_beside(&program))),
+        program,
+        etcd: etcd.map_err(|error| error.to_string())?,
+        rejoining: false,
+        coordinators: workload.fleet.coordinators,
+        store,
+        token: token(args)?,
+        coordinator_flags: words(&args.coordinator_flags),
+        agent_flags: words(&args.agent_flags),
+    })
+}
+
+/// The interpreter of the environment that this program is installed in, or was built beside.
+fn python_beside(program: &std::path::Path) -> PathBuf {
+    let built = program.ancestors().map(|folder| folder.join(".venv/bin/python"));
+    let mut candidates = std::iter::once(program.with_file_name("python")).chain(built);
+    candidates.find(|path| path.is_file()).unwrap_or_else(|| "python3".into())
+}
+
+/// One machine alone makes one up, so that other users of the machine can't reach the job.
+fn token(args: &Args) -> Result<String, String> {
+    if let Some(path) = &args.security.token_file {
+        return std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()));
+    }
+    match std::env::var(TOKEN_ENV) {
+        Ok(token) => Ok(token),
+        Err(_) if args.spread.start_at.is_some() => {
+            Err(format!("many machines need the same token\nhint: set {TOKEN_ENV}, or give --token-file"))
+        }
+        Err(_) => {
+            let mut bytes = [0; 16];
+            rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+                .map_err(|error| error.to_string())?;
+            Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
+        }
+    }
+}
+
+fn introduce(workload: &Workload) -> String {
+    let Workload { fleet, duration_s, seed, .. } = workload;
+    let ledger = if fleet.coordinators > 1 {
+        format!("{} coordinators on etcd", fleet.coordinators)
+    } else {
+        "one coordinator".to_owned()
+    };
+    let store = if fleet.store { ", a store" } else { "" };
+    format!(
+        "starting {} workers on {} hosts, {ledger}{store}; {duration_s} s, seed {seed}",
+        fleet.workers(),
+        fleet.hosts
+    )
+}
