@@ -8,13 +8,19 @@ export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 # A test is a cluster of several processes, and a starved one loses members.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build wheel test lint format test-rust test-python tools clean
+.PHONY: build demo wheel test lint format test-rust test-python tools clean
 .NOTPARALLEL:
 
 build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
 	install -C $(RELEASE)/instep $(BIN)/instep
 	install -C $(RELEASE)/libinstep_native.so python/instep/_native.abi3.so
+
+# Two workers a core, on four hosts at least, so that three copies survive the loss of one.
+demo: build tools
+	@cores=$$(nproc); $(BIN)/instep drill workloads/demo.toml --out out/demo --kill-for-power-loss \
+		--set fleet.hosts=$$(( cores < 8 ? 4 : cores > 32 ? 16 : cores / 2 )) \
+		--set fleet.workers_per_host=$$(( cores < 8 ? (cores + 1) / 2 : 4 ))
 
 wheel: .venv/created
 	$(BIN)/pip wheel --no-deps --wheel-dir dist .

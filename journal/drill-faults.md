@@ -1,0 +1,56 @@
+# Making a drill's faults real
+
+**The problem.** A fault that is gentler than the real thing flatters the runtime, and a drill that uses cores takes
+them from the job that it measures. The same faults must also work on many machines that have nothing installed.
+
+## `vanish`: SIGSTOP is not silence
+The first plan was to stop the host's processes for good. A trial with one stopped server showed that its kernel still
+acknowledged data (0 of 1,000 bytes unacknowledged after 100 ms) and still completed new connections. A vanished machine
+does neither, so a runtime that trusts `connect` would pass the drill and hang in the field. Stopped hosts would also
+keep their memory to the end.
+
+| option | outcome |
+| --- | --- |
+| SIGKILL | sends FIN or RST at once: that is `kill` |
+| SIGSTOP for good | as above. Kept as the fallback where `pidfd_getfd` is forbidden |
+| a firewall rule, then SIGKILL | not built: the main workload would need root, and pay for a filter on every packet |
+| duplicate each socket into the drill (`pidfd_getfd`), attach a filter that accepts nothing, kill later | chosen: no privilege, and no cost to anyone else's packets |
+
+The processes are killed and the disk deleted six seconds later, because a stall is measured for five.
+
+## `cut`: a filter on our own cgroups
+| option | outcome |
+| --- | --- |
+| a network namespace a machine, joined by veth | not built: on many machines it needs address translation and `ip` |
+| routes or nftables by address | not built: on loopback every connection comes from 127.0.0.1 unless the program binds, and etcd doesn't |
+| a proxy in front of each port | not built: it copies every tensor, and acknowledges what it then drops |
+| a 17-instruction BPF program on a cgroup, keyed by (cgroup, remote address, direction) | chosen |
+
+The end that accepted a connection can't tell who dialled it when hosts share a machine, but the dialler knows both
+ends, so it drops both directions. The program is detached when the drill's descriptors close. What it costs: root, and
+TCP in the dialler learns that its packet wasn't sent, where a real cut would let it time out. It retries either way.
+
+## `power_loss` and `disk_full`: an ext4 volume a machine
+`EXT4_IOC_SHUTDOWN` without a log flush, then a remount, loses exactly what wasn't synced; a unit test shows both halves.
+Volumes are mounted with `commit=600` and `noauto_da_alloc`, or ext4 would save a forgotten sync within seconds.
+
+A ballast file was the first idea for a full disk, but the runtime deletes old logs and would write into the space that
+it frees. Setting `reserved_clusters` to the whole volume refuses every allocation. That failed with EINVAL in the first
+full drill although its test passed: the test's size was round, and for other sizes mkfs drops a small last block group.
+Sizes are now rounded, and the test's is odd.
+
+## Holding a fault for its moment, on many machines
+One machine draws the target when the moment comes. Many machines see that moment at different times, and would draw
+from different fleets. So they draw when the fault falls due, and hold the orders instead. For `leader` each aims at the
+first leader that it saw around the due time, not the newest: the newest may be the successor of one that a quicker
+machine has already killed.
+
+## What the drill costs
+A thread a machine carries out that machine's orders, so that a remount or sixteen spawns delay no other fault. With
+idle programs in place of the runtime, on 32 cores that other work had loaded to about 100:
+
+| workload | processes | all started after | the drill's CPU from then on |
+| --- | --- | --- | --- |
+| lumenfold | 550 | 0.7 s | 0.004 cores |
+| wide | 1,030 | 3.6 s | 0.029 cores |
+| huge | 2,182 | 3.9 s | 0.013 cores |

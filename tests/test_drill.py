@@ -1,0 +1,243 @@
+"""Short drills that apply every kind of fault to a real cluster, and what the drill itself promises."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import CORES, INSTEP
+from harness.process import wait_until
+
+HOSTS = 4 if CORES < 16 else 6
+WORKERS_PER_HOST = 2 if CORES < 16 else 3
+WAYS = ["shape", "reshape", "dtype", "name", "missing", "extra", "twice", "wait_order"]
+
+ROOT = os.geteuid() == 0
+needs_volumes = pytest.mark.skipif(not (ROOT and Path("/dev/loop-control").exists()), reason="needs loop devices")
+needs_firewall = pytest.mark.skipif(
+    not (ROOT and "cgroup2" in Path("/proc/self/mounts").read_text()), reason="needs root and cgroup v2"
+)
+
+
+def fault(do, target, at_s, back_after_s=None, **more):
+    keys = {"do": do, "target": target, "at_s": at_s, "back_after_s": back_after_s, **more}
+    return {key: value for key, value in keys.items() if value is not None}
+
+
+class Drill:
+    """One workload file, and what running it leaves behind."""
+
+    def __init__(self, folder: Path, duration_s, faults=(), **fleet):
+        self.folder, self.out, self.file, self.faults = folder, folder / "out", folder / "workload.toml", faults
+        tables = [
+            ("", {"seed": 1, "duration_s": duration_s}),
+            ("[fleet]", {"hosts": HOSTS, "workers_per_host": WORKERS_PER_HOST, **fleet}),
+            ("[model]", {"tensors": 40, "bytes": 65536, "dtypes": ["f32", "bf16", "i64"]}),
+            ("[step]", {"compute_ms": 60, "jitter": 0.1, "order": "nearby", "samples_per_worker": 4}),
+            *(("[[fault]]", keys) for keys in faults),
+        ]
+        lines = [[title, *(f"{key} = {json.dumps(value)}" for key, value in keys.items())] for title, keys in tables]
+        self.file.write_text("\n".join(line for table in lines for line in table))
+
+    def start(self, *flags, out=None):
+        command = [INSTEP, "drill", self.file, "--out", out or self.out, *flags]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen(
+            list(map(str, command)), text=True, env=os.environ | {"INSTEP_TOKEN": "t" * 20}, **pipes
+        )
+
+    def run(self, *flags, code=0):
+        drill = self.start(*flags)
+        self.stdout, self.stderr = drill.communicate()
+        assert drill.returncode == code, self.stdout + self.stderr
+        assert not self.leftovers()
+        return self
+
+    def passes(self, *flags):
+        """Every fault was applied, no promise was broken, and nothing fell over by itself."""
+        self.run(*flags)
+        assert self.report["violations"] == []
+        assert re.search(r"goodput \d\.\d{3}", self.stdout.splitlines()[-1])
+        assert self.report["errors"] == []
+        applied = {event["id"].split(".")[0] for event in self.events("fault")}
+        assert applied == {str(index) for index in range(len(self.faults))}
+        return self
+
+    @property
+    def report(self):
+        return json.loads((self.out / "report.json").read_text())
+
+    def events(self, kind, out=None):
+        file = (out or self.out) / "events.jsonl"
+        lines = file.read_text().splitlines(keepends=True) if file.exists() else []
+        return [event for line in lines if line.endswith("}\n") and (event := json.loads(line))["event"] == kind]
+
+    def members(self):
+        """The size of each epoch, by the leader's account."""
+        return [epoch["members"] for status in self.events("status") for epoch in status["epochs"]]
+
+    def leftovers(self):
+        """Processes, mounts, loop devices and disks that mention this drill's folder."""
+        found = list(self.folder.glob("*/instep-disks"))
+        lists = [*Path("/proc").glob("[0-9]*/cmdline"), *Path("/sys/block").glob("loop*/loop/backing_file")]
+        for path in [*lists, Path("/proc/self/mounts")]:
+            with contextlib.suppress(OSError):
+                found += [path] * (f"{self.folder}/".encode() in path.read_bytes())
+        return found
+
+
+EVERYONE = HOSTS * WORKERS_PER_HOST
+
+
+def test_faults_on_workers(tmp_path):
+    faults = [
+        fault("kill", "worker", 0.5, 1),
+        fault("vanish", "worker", 1.5, 1),
+        fault("pause", "worker", 2.5, 2),
+        fault("stall", "worker", 3, 3),
+        fault("slow", "worker", 5, 1, factor=2),
+        fault("notice", "worker", 5.5, 1),
+        fault("join", "worker", 6, 2, count=2),
+    ]
+    members = Drill(tmp_path, 10, faults).passes().members()
+    assert (max(members) > EVERYONE, members[-1]) == (True, EVERYONE)
+
+
+def test_faults_on_hosts(tmp_path):
+    faults = [
+        fault("kill", "host", 0.5, 1),
+        fault("vanish", "host", 2, 1),
+        fault("pause", "host", 4, 1.5),
+        fault("slow", "host", 4, 1, factor=2),
+        fault("notice", "host", 6, 1),
+        fault("old_disk", "host", 7.5, 0.5, age_s=4),
+        fault("join", "host", 8, 2),
+    ]
+    members = Drill(tmp_path, 12, faults).passes().members()
+    assert members[-1] == EVERYONE
+
+
+def test_every_way_of_being_wrong(tmp_path):
+    faults = [fault("mismatch", "worker", 0.5 + 0.7 * index, how=how) for index, how in enumerate(WAYS)]
+    assert Drill(tmp_path, 7, faults).passes().report["checked"]["mismatches"] >= 1
+
+
+@needs_firewall
+def test_cuts(tmp_path):
+    faults = [
+        fault("cut", "host", 0.5, 1.5, count=2),
+        fault("cut", "host", 4, 1.5, one_way=True),
+        fault("cut_link", "host", 7, 2.5),
+    ]
+    drill = Drill(tmp_path, 13, faults).passes()
+    assert {EVERYONE - 2 * WORKERS_PER_HOST, EVERYONE - WORKERS_PER_HOST} <= set(drill.members())
+
+
+@needs_volumes
+def test_power_losses_and_a_full_disk(tmp_path):
+    faults = [
+        fault("power_loss", "host", 0.5, 0.5, count=2),
+        fault("disk_full", "host", 2.5, 4),
+        fault("power_loss", "all", 4, 0.5),
+        fault("power_loss", "leader", 8, 0.5),
+    ]
+    assert Drill(tmp_path, 12, faults).passes().members()[-1] == EVERYONE
+
+
+@needs_volumes
+@needs_firewall
+def test_faults_on_control_machines(tmp_path):
+    faults = [
+        fault("kill", "leader", 0.5, 1),
+        fault("vanish", "standby", 4, 1),
+        fault("pause", "leader", 7, 2),
+        fault("old_disk", "standby", 10, 0.5, age_s=5),
+        fault("cut", "leader", 13, 2),
+        fault("power_loss", "all", 17, 0.5),
+    ]
+    drill = Drill(tmp_path, 23, faults, coordinators=3, store=True).passes()
+    assert len({status["leader"] for status in drill.events("status")}) > 1
+
+
+def test_faults_held_for_their_moment(tmp_path):
+    faults = [
+        fault("kill", "host", 0.5, 0.5, during="round"),
+        fault("kill", "worker", 0.5, 0.5, during="catch_up"),
+        fault("pause", "host", 2.5, 1, during="commit"),
+        fault("kill", "leader", 2.5, 0.5, during="snapshot"),
+        fault("vanish", "host", 4, 0.5),
+    ]
+    Drill(tmp_path, 8, faults).passes("--set", "model.bytes=2097152")
+
+
+def test_a_trace_sizes_the_fleet(tmp_path):
+    (tmp_path / "fleet.csv").write_text("seconds,hosts\n0,20\n60,40\n180,10\n240,30\n")
+    faults = [{"do": "trace", "target": "host", "file": "fleet.csv", "speedup": 60}]
+    members = Drill(tmp_path, 6, faults, hosts=4, workers_per_host=2, store=True).passes().members()
+    assert (max(members), members[-1]) == (8, 6)
+
+
+def test_stand_ins_in_python(tmp_path):
+    faults = [fault("pause", "worker", 0.5, 1), fault("mismatch", "worker", 2.5, how="reshape")]
+    Drill(tmp_path, 4, faults, hosts=2, workers_per_host=2).passes("--stand-in", "python")
+
+
+def test_three_machines_of_which_one_is_killed_and_started_again(tmp_path):
+    drill = Drill(tmp_path, 9, [fault("vanish", "host", 0.5, 1), fault("kill", "leader", 6, 0.5)], hosts=4)
+    machines = ",".join(f"127.9.{os.getpid() % 250}.{index + 1}" for index in range(3))
+    start_at = time.time() + 3
+    outs = [tmp_path / f"out{index}" for index in range(3)]
+
+    def start(index):
+        flags = ["--machines", machines, "--index", index, "--start-at", start_at, "--data", tmp_path / f"data{index}"]
+        return drill.start(*flags, out=outs[index])
+
+    running = [start(index) for index in range(3)]
+    try:
+        time.sleep(start_at + 3 - time.time())
+        running[2].kill()
+        running[2].communicate()
+        running[2] = start(2)
+        for machine in running:
+            output = machine.communicate()
+            assert machine.returncode == 0, output
+    finally:
+        for machine in running:
+            machine.kill()
+    assert not drill.leftovers()
+    assert sorted(event["do"] for out in outs for event in drill.events("fault", out)) == ["kill", "vanish"]
+    assert drill.events("status", outs[0])[-1]["members"] == 4 * WORKERS_PER_HOST
+    check = subprocess.run([INSTEP, "check", *outs], capture_output=True, text=True, cwd=tmp_path)
+    assert check.returncode == 0, check.stdout + check.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL])
+def test_a_drill_that_is_stopped_leaves_nothing(tmp_path, number):
+    privileged = [fault("power_loss", "host", 30), fault("cut", "host", 30)]
+    privileged *= not (needs_volumes.args[0] or needs_firewall.args[0])
+    drill = Drill(tmp_path, 60, [fault("pause", "host", 0.1), fault("vanish", "host", 0.1), *privileged])
+    process = drill.start()
+    try:
+        wait_until(lambda: len(drill.events("fault")) == 2, "the faults")
+        assert len(drill.leftovers()) > EVERYONE
+    finally:
+        process.send_signal(number)
+        process.communicate()
+    assert process.returncode == (130 if number == signal.SIGINT else -number)
+    wait_until(lambda: not drill.leftovers(), "everything to be gone", timeout=10)
+
+
+def test_a_bad_file_names_its_key(tmp_path):
+    drill = Drill(tmp_path, 1, [fault("slow", "host", 0, factor=-1)]).run(code=2)
+    assert "fault[0].factor" in drill.stderr
+
+
+def test_a_fault_that_cannot_be_applied_is_an_error(tmp_path):
+    drill = Drill(tmp_path, 1, [fault("kill", "host", 0.1, count=HOSTS + 1)]).run(code=2)
+    assert "`fault[0]` (kill host" in drill.stderr
