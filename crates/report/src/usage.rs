@@ -8,8 +8,8 @@ use serde::Serialize;
 
 use crate::score::rounded;
 
-/// A process whose last sample is older than this is taken to be gone.
-const FRESH_US: u64 = 3_000_000;
+/// A process whose last sample is older than this is taken to be gone. Agents are sampled every five seconds.
+const FRESH_US: u64 = 6_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Usage {
