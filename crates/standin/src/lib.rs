@@ -1,8 +1,20 @@
 //! The stand-in: a worker that imitates training through the public API, and records what it sent and got back.
 
 mod control;
+mod gradient;
+mod mistake;
+mod pace;
+mod python;
+mod state;
+mod training;
 
 use std::path::PathBuf;
+use std::process::ExitCode;
+
+use instep_check::history::{self, Birth, Writer};
+use instep_check::recipe::Model;
+use instep_workload::events::now_us;
+use instep_workload::{Batch, How, Workload};
 
 pub use control::{Control, Orders};
 
@@ -27,4 +39,40 @@ pub struct Args {
     /// Become the Python stand-in, in this interpreter. The process keeps its id.
     #[arg(long, value_name = "INTERPRETER")]
     pub python: Option<PathBuf>,
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// Trains until the job ends or this worker is told to leave.
+pub fn run(args: Args) -> ExitCode {
+    match start(&args) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("stand-in {}: {error}", args.label);
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn start(args: &Args) -> Result<(), Failure> {
+    let mut workload = Workload::load(&args.workload)?;
+    workload.seed = args.seed.unwrap_or(workload.seed);
+    let batch = match workload.step.batch() {
+        Batch::PerWorker(each) => history::Batch::PerWorker(each),
+        Batch::Global(total) => history::Batch::Global(total),
+    };
+    let job = history::Job { model: Model::of(&workload), compute_us: (workload.step.compute_ms * 1e3) as u64, batch };
+    let birth = Birth { label: args.label.clone(), at_us: now_us(), job };
+    let (writer, path) = Writer::create(&args.history, &birth)?;
+    let control = Control::open(&args.control)?;
+    match &args.python {
+        Some(interpreter) => Err(python::exec(interpreter, &workload, &birth, &path, &args.control).into()),
+        None => training::train(&workload, &birth, writer, control),
+    }
+}
+
+/// A `wait_order` mismatch needs others who wait. No order could reach them all for the same step, so in a workload
+/// that has one, everybody always waits for its last tensor but one before it submits the last.
+fn waits_every_step(workload: &Workload) -> bool {
+    workload.faults.iter().any(|fault| fault.how == Some(How::WaitOrder))
 }

@@ -1,0 +1,53 @@
+//! Becoming the Python stand-in. It gets the workload already worked out, as JSON on its standard input, so that the
+//! sizes and places of tensors have one definition.
+
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Seek, Write};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use instep_check::history::Birth;
+use instep_check::recipe;
+use instep_workload::{Batch, Workload};
+use serde_json::json;
+
+/// Returns only if it fails.
+pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Path, control: &Path) -> io::Error {
+    let (specs, model) = (workload.model.specs(), &birth.job.model);
+    let mut places = model.layout();
+    places.sort_by_key(|(tensor, _)| *tensor);
+    let tensors = places.into_iter().zip(&specs).map(|((tensor, place), spec)| {
+        json!([spec.name, spec.dtype, spec.elements(), recipe::phase(tensor), place.start, place.end])
+    });
+    let batch = match workload.step.batch() {
+        Batch::PerWorker(each) => json!({ "batch": each }),
+        Batch::Global(total) => json!({ "global_batch": total }),
+    };
+    let plan = json!({
+        "label": birth.label,
+        "born_us": birth.at_us,
+        "history": history.to_string_lossy(),
+        "control": control.to_string_lossy(),
+        "seed": workload.seed,
+        "tensors": tensors.collect::<Vec<_>>(),
+        "skip": model.skip,
+        "state_bytes": workload.model.state_bytes(),
+        "batch": batch,
+        "starting_share": workload.starting_share(),
+        "compute_s": workload.step.compute_ms / 1e3,
+        "jitter": workload.step.jitter,
+        "order": workload.step.order,
+        "waits": crate::waits_every_step(workload),
+        "give_way_s": crate::pace::give_way(workload, RandomState::new().hash_one(())).as_secs_f64(),
+    });
+    let input = tempfile::tempfile().and_then(|mut file| {
+        file.write_all(plan.to_string().as_bytes())?;
+        file.rewind().map(|()| file)
+    });
+    // Otherwise NumPy starts a thread for every core, in each of hundreds of processes, and uses none.
+    let mut python = Command::new(interpreter);
+    python.args(["-m", "instep.standin"]).env("OPENBLAS_NUM_THREADS", "1");
+    let error = input.map_or_else(|error| error, |input| python.stdin(input).exec());
+    io::Error::new(error.kind(), format!("can't run {}: {error}", interpreter.display()))
+}

@@ -1,0 +1,218 @@
+//! The training loop: take a step, say what will be sent, send it on time, and record the verdict.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use instep_check::digest::Digest;
+use instep_check::history::{self, Birth, Record, Writer};
+use instep_check::recipe;
+use instep_worker::{Batch, DType, Error, Handle, Job, Mismatch, Offer, Op, Options};
+use instep_workload::{Element, How, TensorSpec, Workload};
+
+use crate::gradient::Gradient;
+use crate::mistake::Mistake;
+use crate::pace::{Clock, Schedule};
+use crate::state::State;
+use crate::{Control, Failure};
+
+pub fn train(workload: &Workload, birth: &Birth, writer: Writer, control: Control) -> Result<(), Failure> {
+    let writer = Rc::new(RefCell::new(writer));
+    let outcome = join_and_train(workload, birth, &writer, &control);
+    let error = outcome.as_ref().err().map(ToString::to_string);
+    writer.borrow_mut().write(Instant::now(), &Record::Ended { error })?;
+    Ok(outcome?.leave()?)
+}
+
+fn join_and_train(
+    workload: &Workload,
+    birth: &Birth,
+    writer: &Rc<RefCell<Writer>>,
+    control: &Control,
+) -> Result<Job<State>, Failure> {
+    let model = &birth.job.model;
+    let batch = match birth.job.batch {
+        history::Batch::PerWorker(each) => Batch::PerWorker(each),
+        history::Batch::Global(total) => Batch::Global(total),
+    };
+    let mut trainer = Trainer {
+        job: Job::join(State::new(workload, model, writer.clone())?, Options::new(batch))?,
+        specs: workload.model.specs(),
+        schedule: Schedule::new(workload, model, &birth.label),
+        gradient: Gradient::new(model),
+        waits: crate::waits_every_step(workload),
+        control,
+        writer,
+        roster: None,
+        mismatches_made: 0,
+        mismatch_in_play: None,
+    };
+    trainer.record(Record::Joined { worker: trainer.job.worker().to_owned() })?;
+    while trainer.next()? {}
+    Ok(trainer.job)
+}
+
+struct Trainer<'a> {
+    job: Job<State>,
+    specs: Vec<TensorSpec>,
+    schedule: Schedule<'a>,
+    gradient: Gradient,
+    waits: bool,
+    control: &'a Control,
+    writer: &'a RefCell<Writer>,
+    /// The last members seen, with their epoch and their hash.
+    roster: Option<(u64, Arc<[String]>, u32)>,
+    /// The count of the last order for a mismatch that is done with. A refused step doesn't settle one.
+    mismatches_made: u16,
+    mismatch_in_play: Option<u16>,
+}
+
+impl Trainer<'_> {
+    /// Tries one step, if there is one.
+    fn next(&mut self) -> Result<bool, Error> {
+        let outcome = match self.job.next_step(None) {
+            Ok(Some(offer)) => self.step(&offer),
+            Ok(None) => return Ok(false),
+            Err(error) => Err(error),
+        };
+        let in_play = self.mismatch_in_play.take();
+        match outcome {
+            Ok(()) => {}
+            Err(Error::Mismatch(error)) => self.record(Record::Mismatch(describe(&error)))?,
+            Err(Error::Refused) => return self.record(Record::Refused).map(|()| true),
+            Err(error) => return Err(error),
+        }
+        self.mismatches_made = in_play.unwrap_or(self.mismatches_made);
+        Ok(true)
+    }
+
+    fn step(&mut self, offer: &Offer) -> Result<(), Error> {
+        let (step, samples) = (offer.number.0, offer.samples.ranges().to_vec());
+        let orders = self.control.read().map_err(ours)?;
+        self.schedule.draw(step, samples.iter().map(|range| range.end - range.start).sum());
+        let state = self.job.state();
+        let mut clock = Clock::start(self.control, orders.factor, self.schedule.compute_s, state.take_last_apply());
+        let (depth, state) = (state.depth(), state.digest());
+        let gradient = recipe::gradient(self.job.worker(), &samples, state);
+        self.record(Record::Offer(history::Offer { step, depth, state, gradient, samples }))?;
+        self.gradient.generate(gradient);
+
+        let mut mistake = None;
+        if orders.mismatches != self.mismatches_made {
+            mistake = self.plan_mistake(step, orders.how)?;
+            self.mismatch_in_play = mistake.is_some().then_some(orders.mismatches);
+        }
+        for (due_s, places) in self.schedule.wakings() {
+            clock.sleep_until(due_s).map_err(ours)?;
+            for place in places {
+                let tensor = self.schedule.tensors[place];
+                let specs = match &mistake {
+                    Some(mistake) if mistake.tensor == tensor => &mistake.instead[..],
+                    _ => &self.specs[tensor..=tensor],
+                };
+                let mut handle = None;
+                for spec in specs {
+                    let bytes = self.gradient.bytes(tensor, spec.elements());
+                    handle = Some(self.job.submit(&spec.name, dtype(spec.dtype), &spec.shape, Op::Mean, bytes)?);
+                }
+                if let Some(handle) = handle.filter(|_| self.waits && place + 2 == self.schedule.tensors.len()) {
+                    self.wait(step, tensor, handle)?;
+                }
+            }
+        }
+        self.commit()
+    }
+
+    fn plan_mistake(&mut self, step: u64, how: How) -> Result<Option<Mistake>, Error> {
+        // Only a worker that is wrong asks for its rank, since asking stops its gradients from being carried.
+        let seen = self.job.membership()?;
+        let (epoch, rank) = (seen.epoch.0, seen.rank.0);
+        let mistake = Mistake::plan(how, step, &mut self.schedule.tensors, &self.specs, seen.members.len());
+        if let Some(Mistake { how, names, .. }) = &mistake {
+            self.record(Record::Roster { epoch, members: seen.members.to_vec() })?;
+            self.record(Record::Wrong(history::Wrong { step, epoch, rank, how: *how, tensors: names.clone() }))?;
+        }
+        Ok(mistake)
+    }
+
+    fn wait(&mut self, step: u64, tensor: usize, handle: Handle) -> Result<(), Error> {
+        // Waiting ties the step anyway, so asking first costs nothing, and the answer holds for the result.
+        let seen = self.job.membership()?;
+        let result = Digest::of(self.job.wait(handle)?.data);
+        let roster = self.note_roster(seen.epoch.0, seen.rank.0, &seen.members)?;
+        self.record(Record::Waited(history::Waited {
+            step,
+            epoch: seen.epoch.0,
+            roster,
+            tensor: tensor as u32,
+            result,
+        }))
+    }
+
+    fn commit(&mut self) -> Result<(), Error> {
+        let ready = Instant::now();
+        let receipt = self.job.commit()?.ok_or(Error::Refused)?;
+        let (epoch, rank) = (receipt.epoch.0, receipt.rank.0);
+        let roster = self.note_roster(epoch, rank, &receipt.members)?;
+        self.record(Record::Receipt(history::Receipt {
+            step: receipt.step.0,
+            epoch,
+            rank,
+            roster,
+            since_ready_us: history::micros(ready.elapsed()),
+            samples: receipt.samples.ranges().to_vec(),
+            next: receipt.cursor.next,
+            owed: receipt.cursor.owed.ranges().to_vec(),
+        }))
+    }
+
+    /// Returns the hash of the members, and puts them in the history if they are new and it is our turn.
+    fn note_roster(&mut self, epoch: u64, rank: u32, members: &Arc<[String]>) -> Result<u32, Error> {
+        match &self.roster {
+            Some((known, list, hash)) if *known == epoch && (Arc::ptr_eq(list, members) || list == members) => {
+                Ok(*hash)
+            }
+            _ => {
+                if history::keeps_roster(rank, members.len()) {
+                    let record = Record::Roster { epoch, members: members.to_vec() };
+                    self.writer.borrow_mut().hold(Instant::now(), &record).map_err(ours)?;
+                }
+                Ok(self.roster.insert((epoch, members.clone(), history::roster_hash(members))).2)
+            }
+        }
+    }
+
+    fn record(&self, record: Record) -> Result<(), Error> {
+        self.writer.borrow_mut().write(Instant::now(), &record).map_err(ours)
+    }
+}
+
+/// A failure of the stand-in's own files.
+fn ours(error: std::io::Error) -> Error {
+    Error::User(error.into())
+}
+
+fn describe(error: &Mismatch) -> history::Mismatch {
+    let sizes = || error.groups.iter().map(|(_, ranks)| ranks.len());
+    let largest = sizes().max();
+    history::Mismatch {
+        step: error.step.0,
+        epoch: error.epoch.0,
+        kind: error.kind.to_string(),
+        tensor: error.tensor.clone(),
+        ranks: error.ranks.iter().map(|rank| rank.0).collect(),
+        tie: sizes().filter(|&size| Some(size) == largest).count() > 1,
+    }
+}
+
+pub fn dtype(element: Element) -> DType {
+    match element {
+        Element::F16 => DType::F16,
+        Element::Bf16 => DType::Bf16,
+        Element::F32 => DType::F32,
+        Element::F64 => DType::F64,
+        Element::I32 => DType::I32,
+        Element::I64 => DType::I64,
+    }
+}

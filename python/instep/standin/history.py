@@ -1,0 +1,77 @@
+"""Appends to a history, in the format of crates/check/src/history.rs."""
+
+import os
+import time
+import zlib
+from collections.abc import Sequence
+from enum import IntEnum
+
+Field = int | str | Sequence[int | str | range]
+
+
+class Record(IntEnum):
+    """In the order of the Rust enum. Each takes the fields that it has there, in their order."""
+
+    JOINED = 0
+    OFFER = 1
+    APPLIED = 2
+    RECEIPT = 3
+    REFUSED = 4
+    ROSTER = 5
+    WRONG = 6
+    WAITED = 7
+    MISMATCH = 8
+    ENDED = 9
+
+
+def _encode(out: bytearray, fields: Sequence[Field]) -> None:
+    """As postcard does: numbers are varints, and strings and lists start with their length."""
+    for field in fields:
+        if isinstance(field, int):
+            while field > 127:
+                out.append(field & 127 | 128)
+                field >>= 7
+            out.append(field)
+        elif isinstance(field, str):
+            text = field.encode()
+            _encode(out, [len(text)])
+            out += text
+        elif isinstance(field, range):
+            _encode(out, [field.start, field.stop])
+        else:
+            _encode(out, [len(field), *field])
+
+
+def ranges(samples: Sequence[int]) -> list[range]:
+    """The runs of consecutive positions."""
+    runs: list[range] = []
+    first = 0
+    for end in range(1, len(samples) + 1):
+        if end == len(samples) or samples[end] != samples[end - 1] + 1:
+            runs.append(range(samples[first], samples[end - 1] + 1))
+            first = end
+    return runs
+
+
+class Writer:
+    """Goes on with a history whose first frame is there already. Times are those of `time.monotonic`."""
+
+    def __init__(self, path: str, born_us: int) -> None:
+        self._file = os.open(path, os.O_WRONLY | os.O_APPEND)
+        self._born = time.monotonic() - (time.time() - born_us / 1e6)
+        self._pending = bytearray()
+
+    def hold(self, at: float, record: Record, *fields: Field) -> None:
+        """Holds a record back for the next `write`."""
+        body = bytearray()
+        _encode(body, (max(0, int((at - self._born) * 1e6)), record, *fields))
+        _encode(self._pending, [len(body)])
+        self._pending += zlib.crc32(body).to_bytes(4, "little") + body
+
+    def write(self, record: Record, *fields: Field) -> None:
+        self.hold(time.monotonic(), record, *fields)
+        self.flush()
+
+    def flush(self) -> None:
+        while self._pending:
+            del self._pending[: os.write(self._file, self._pending)]

@@ -1,0 +1,125 @@
+"""The training loop: take a step, say what will be sent, send it on time, and record the verdict."""
+
+import gc
+import time
+import zlib
+
+import instep
+
+from .history import Record, Writer, ranges
+from .mistake import Mistake, plan_mistake
+from .pace import WAYS, Clock, Control, Schedule
+from .plan import Plan
+from .recipe import Array, Digest, Gradient, gradient
+from .state import State
+
+ROSTER_KEEPERS = 16
+
+
+def train(plan: Plan) -> None:
+    history = Writer(plan.history, plan.born_us)
+    state = State(plan, history)
+    try:
+        with instep.join(state.arrays, state.apply, **plan.batch) as job:
+            history.write(Record.JOINED, job.worker)
+            trainer = Trainer(plan, job.worker, state, history)
+            # What exists now lasts for good, and needn't be searched for cycles again and again.
+            gc.freeze()
+            for step in job.steps():
+                trainer.attempt(step)
+            history.write(Record.ENDED, False)
+    except Exception as error:
+        history.write(Record.ENDED, True, str(error))
+        raise
+
+
+class Trainer:
+    def __init__(self, plan: Plan, worker: str, state: State, history: Writer) -> None:
+        self._plan = plan
+        self._worker = worker
+        self._state = state
+        self._history = history
+        self._control = Control(plan.control)
+        self._schedule = Schedule(plan)
+        self._gradient = Gradient(plan.tensors)
+        self._named = [(tensor.name, view) for tensor, view in zip(plan.tensors, self._gradient.views, strict=True)]
+        self._roster: tuple[int, list[str], int] = (-1, [], 0)
+        self._mismatches_made = 0
+
+    def attempt(self, step: instep.Step) -> None:
+        orders, schedule, state = self._control.read(), self._schedule, self._state
+        schedule.draw(step.number, len(step.samples))
+        clock = Clock(self._control, orders.factor, schedule.compute_s, state.last_apply)
+        state.last_apply = None
+        samples, digest = ranges(step.samples), state.digest()
+        number = gradient(self._worker, samples, digest)
+        self._history.write(Record.OFFER, step.number, state.depth, digest, number, samples)
+        self._gradient.generate(number)
+
+        mistake = None
+        try:
+            if orders.mismatches != self._mismatches_made:
+                mistake = self._plan_mistake(step, orders.how)
+            self._backward(step, clock, mistake)
+            self._commit(step)
+        except instep.Refused:
+            # The order for a mismatch still stands.
+            self._history.write(Record.REFUSED)
+            return
+        except instep.MismatchError as error:
+            sizes = [len(ranks) for ranks in error.groups.values()]
+            tie = sizes.count(max(sizes, default=0)) > 1
+            self._history.write(Record.MISMATCH, error.step, error.epoch, error.kind, error.tensor, error.ranks, tie)
+        if mistake:
+            self._mismatches_made = orders.mismatches
+
+    def _plan_mistake(self, step: instep.Step, how: str) -> Mistake | None:
+        # Only a worker that is wrong asks for its rank, since asking stops its gradients from being carried.
+        seen, order = step.membership, self._schedule.tensors
+        mistake = plan_mistake(how, step.number, order, self._plan.tensors, self._gradient.views, len(seen.members))
+        if mistake:
+            self._history.write(Record.ROSTER, seen.epoch, seen.members)
+            self._history.write(Record.WRONG, step.number, seen.epoch, seen.rank, WAYS.index(how), mistake.names)
+        return mistake
+
+    def _backward(self, step: instep.Step, clock: Clock, mistake: Mistake | None) -> None:
+        order, named, submit = self._schedule.tensors, self._named, step.submit
+        wrong = mistake.tensor if mistake else -1
+        awaited = order[-2] if self._plan.waits and len(order) > 1 else -1
+        done = 0
+        for due_s, count in self._schedule.wakings():
+            clock.sleep_until(due_s)
+            for tensor in order[done:count]:
+                if tensor != wrong and tensor != awaited:
+                    submit(*named[tensor])
+                    continue
+                submissions = mistake.instead if mistake and tensor == wrong else [named[tensor]]
+                handles = [submit(name, array) for name, array in submissions]
+                if handles and tensor == awaited:
+                    self._wait(step, tensor, handles[-1])
+            done = count
+
+    def _wait(self, step: instep.Step, tensor: int, handle: "instep.Handle[Array]") -> None:
+        seen = step.membership
+        result = Digest.of(handle.wait().tobytes())
+        roster = self._note_roster(seen.epoch, seen.rank, seen.members)
+        self._history.write(Record.WAITED, step.number, seen.epoch, roster, tensor, result)
+
+    def _commit(self, step: instep.Step) -> None:
+        ready = time.monotonic()
+        receipt = step.commit()
+        if receipt is None:
+            raise instep.Refused
+        roster = self._note_roster(receipt.epoch, receipt.rank, receipt.members)
+        since_ready_us = int((time.monotonic() - ready) * 1e6)
+        identity = receipt.step, receipt.epoch, receipt.rank, roster
+        samples = ranges(receipt.samples), receipt.cursor.next, receipt.cursor.owed
+        self._history.write(Record.RECEIPT, *identity, since_ready_us, *samples)
+
+    def _note_roster(self, epoch: int, rank: int, members: list[str]) -> int:
+        """Returns the hash of the members, and puts them in the history if they are new and it is our turn."""
+        if self._roster[:2] != (epoch, members):
+            self._roster = epoch, members, zlib.crc32("\n".join(members).encode())
+            if rank % -(-len(members) // ROSTER_KEEPERS) == 0:
+                self._history.hold(time.monotonic(), Record.ROSTER, epoch, members)
+        return self._roster[2]
