@@ -14,6 +14,8 @@ pub struct Status {
     pub members: Vec<String>,
     pub learners: Vec<String>,
     pub leader: Option<String>,
+    /// This is the leader's own answer. A standby knows only what is in the ledger.
+    pub leading: bool,
     pub waiting_for: Option<String>,
     /// Which failures the committed steps survive now.
     pub survives: String,

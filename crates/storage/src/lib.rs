@@ -1,11 +1,12 @@
 //! Where instep keeps bytes: the [`Ledger`] of decisions, and the pieces of the log and of snapshots, on a host's
-//! [`Disk`] and in a [`Store`]. Nothing here knows what the bytes mean.
+//! [`Disk`] and in a [`Store`]. Nothing here decides anything.
 #![forbid(unsafe_code)]
 
 mod disk;
 mod error;
 pub mod etcd_member;
 mod files;
+mod holdings;
 mod latency;
 mod ledger;
 mod record;

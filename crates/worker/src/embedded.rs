@@ -19,6 +19,8 @@ impl Embedded {
         let socket = format!("@{}", dir.path().file_name().unwrap_or_default().display());
         let mut command = Command::new(program);
         command.args(["run", "--workers", "1", "--ephemeral", "--attach", &socket, "--dir"]).arg(dir.path());
+        // It shares a terminal with a program that doesn't know it is there.
+        command.env("INSTEP_LOG", std::env::var_os("INSTEP_LOG").unwrap_or("warn".into()));
         // In a group of its own, so that Ctrl-C reaches only the user's program.
         let agent = command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn().map_err(failed)?;
         drop(dir.keep());

@@ -28,6 +28,7 @@ impl Coordinator {
             members: record.membership.workers().map(|worker| worker.to_string()).collect(),
             learners: learners.map(|(worker, _)| worker.clone()).collect(),
             leader: self.leader_address(),
+            leading: self.is_leader(),
             data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
             waiting_for: holdup.map(|holdup| holdup.reason),
             survives: survives(&self.cx, protection),

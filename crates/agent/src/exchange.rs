@@ -1,0 +1,327 @@
+//! The data plane: runs one attempt's [`Exchange`], with sums from the workers' arenas and chunks over TCP.
+//!
+//! This file and `peers` are the whole transport. What goes in is rounds, and what comes out is finished shards.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_net::{Frame, Security};
+use instep_protocol::host::{Round, Team};
+use instep_protocol::{AttemptId, HostId, encode};
+use instep_reduce::{Action, ChunkHead, Contributor, Done, Exchange, Layout, Tuning, sum_local};
+use instep_worker::shm::Arena;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::mpsc;
+use tokio::time::MissedTickBehavior;
+
+use crate::control::{Desk, Event};
+use crate::peers::{IDLE, Line, ShardHead, ToPeer};
+use crate::shelf::{Part, Parts};
+
+/// Work that reads less than this is quicker done here than handed to another thread.
+const INLINE_BYTES: u64 = 2 << 20;
+/// Stalls are counted in ticks, so that our own pause is not one.
+const TICK: Duration = Duration::from_millis(100);
+const PING_AFTER: u32 = 2;
+/// A peer that is silent this long after a ping is reported, with a tick more for every so many bytes in a shard.
+const REPORT_AFTER: (u32, u64) = (8, 256 << 10);
+/// Bytes kept for attempts that we have not heard of yet, and queued for a listener, which can fetch what it misses.
+const BACKLOG: usize = 512 << 20;
+
+pub enum Input {
+    Begin(AttemptId, Option<(Team, Vec<Arc<Arena>>)>),
+    Round(Round, Arc<Parts>),
+    Peer(HostId, ToPeer, Bytes),
+    LineDown(HostId),
+    Summed { attempt: AttemptId, round: u32, shard: u32, partial: Bytes },
+    Computed(Done),
+    Shelved { attempt: AttemptId, round: u32, shard: u32, part: Option<Part> },
+}
+
+#[derive(Clone)]
+pub struct Inbox {
+    inputs: mpsc::UnboundedSender<Input>,
+    /// The hash of the open attempt, which changes before any worker is told.
+    open: Arc<AtomicU64>,
+}
+
+impl Inbox {
+    pub fn post(&self, input: Input) {
+        if let Input::Begin(attempt, _) = &input {
+            self.open.store(attempt.hash, Ordering::SeqCst);
+        }
+        self.inputs.send(input).ok();
+    }
+
+    /// Whether all that was read from arenas before this call was still the attempt's.
+    fn is_still(&self, attempt: AttemptId) -> bool {
+        std::sync::atomic::fence(Ordering::SeqCst);
+        self.open.load(Ordering::SeqCst) == attempt.hash
+    }
+}
+
+struct Stage {
+    round: Round,
+    layout: Arc<Layout>,
+    parts: Arc<Parts>,
+}
+
+struct Open {
+    team: Team,
+    exchange: Exchange,
+    seats: FxHashMap<HostId, usize>,
+    contributors: Arc<(Vec<Contributor>, Vec<Arc<Arena>>)>,
+    stages: Vec<Arc<Stage>>,
+    sent_to: FxHashSet<HostId>,
+    /// For how many ticks each awaited peer has not been heard.
+    silences: FxHashMap<HostId, u32>,
+}
+
+pub struct Plane {
+    me: HostId,
+    security: Security,
+    desk: Desk,
+    inbox: Inbox,
+    inputs: mpsc::UnboundedReceiver<Input>,
+    attempt: AttemptId,
+    open: Option<Open>,
+    early: Vec<(HostId, ChunkHead, Bytes)>,
+    early_bytes: usize,
+    lines: FxHashMap<HostId, Line>,
+}
+
+impl Plane {
+    pub fn new(me: HostId, security: Security, desk: Desk) -> (Self, Inbox) {
+        let (sender, inputs) = mpsc::unbounded_channel();
+        let inbox = Inbox { inputs: sender, open: Arc::default() };
+        let (attempt, early, lines) = Default::default();
+        (
+            Self {
+                me,
+                security,
+                desk,
+                inbox: inbox.clone(),
+                inputs,
+                attempt,
+                open: None,
+                early,
+                early_bytes: 0,
+                lines,
+            },
+            inbox,
+        )
+    }
+
+    pub async fn run(mut self) {
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut keep_alive = tokio::time::interval(IDLE / 4);
+        loop {
+            tokio::select! {
+                _ = keep_alive.tick() => self.lines.values().for_each(|line| line.outbox.push(Frame::of(&ToPeer::Pong))),
+                Some(input) = self.inputs.recv() => self.handle(input),
+                _ = ticks.tick() => self.watch_peers(),
+            }
+            while let Some(action) = self.open.as_mut().and_then(|open| open.exchange.poll()) {
+                self.perform(action);
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        match (input, &mut self.open) {
+            (Input::Begin(attempt, team), _) => self.begin(attempt, team),
+            (Input::Peer(from, message, payload), _) => self.handle_peer(from, message, payload),
+            (Input::LineDown(peer), open) => {
+                self.lines.remove(&peer);
+                if open.as_ref().is_some_and(|open| open.sent_to.contains(&peer)) {
+                    self.desk.post(Event::PeerTrouble(self.attempt, peer));
+                }
+            }
+            (Input::Round(round, parts), Some(open)) => {
+                let layout = Arc::new(Layout::new(round.signatures.clone()));
+                open.exchange.handle_round(round.index, layout.clone());
+                open.stages.push(Arc::new(Stage { round, layout, parts }));
+            }
+            (Input::Summed { attempt, round, shard, partial }, Some(open))
+                if attempt == self.attempt && self.inbox.is_still(attempt) =>
+            {
+                open.exchange.handle_local(round, shard, partial);
+            }
+            (Input::Computed(done), Some(open)) => open.exchange.handle_done(done),
+            (Input::Shelved { attempt, round, shard, part: Some(part) }, Some(_)) if attempt == self.attempt => {
+                self.desk.post(Event::Shard { attempt, round, shard, hash: part.hash });
+                self.pass_on(round, shard, part.bytes);
+            }
+            _ => {}
+        }
+    }
+
+    fn begin(&mut self, attempt: AttemptId, team: Option<(Team, Vec<Arc<Arena>>)>) {
+        self.attempt = attempt;
+        self.open = team.map(|(team, arenas)| {
+            let crews = &team.membership.crews;
+            let (hosts, members) = (crews.len(), team.membership.len() as u64);
+            let shape = instep_reduce::Team {
+                attempt,
+                hosts,
+                me: team.me,
+                members,
+                total_weight: team.total_samples,
+                tuning: Tuning::default(),
+            };
+            let contributors =
+                team.contributors.iter().map(|&(_, rank, weight)| Contributor { rank, weight }).collect();
+            let seats = crews.iter().enumerate().map(|(seat, crew)| (crew.host.id, seat)).collect();
+            let (stages, sent_to, silences) = Default::default();
+            Open {
+                exchange: Exchange::new(shape),
+                seats,
+                contributors: Arc::new((contributors, arenas)),
+                stages,
+                sent_to,
+                silences,
+                team,
+            }
+        });
+        if let Some(open) = &self.open {
+            // Connections between survivors are kept, and new ones are made while the workers compute.
+            self.lines.retain(|peer, _| {
+                open.seats.contains_key(peer) || open.team.listeners.iter().any(|host| host.id == *peer)
+            });
+            for seat in open.exchange.peers() {
+                self.line(seat);
+            }
+        }
+        self.early_bytes = 0;
+        for (from, head, payload) in std::mem::take(&mut self.early) {
+            self.handle_peer(from, ToPeer::Chunk(head), payload);
+        }
+    }
+
+    fn line(&mut self, seat: usize) -> Option<&Line> {
+        let peer = &self.open.as_ref()?.team.membership.crews.get(seat)?.host;
+        Some(self.lines.entry(peer.id).or_insert_with(|| Line::dial(self.me, peer, &self.security, &self.inbox)))
+    }
+
+    fn handle_peer(&mut self, from: HostId, message: ToPeer, payload: Bytes) {
+        let seated = self.open.as_mut().and_then(|open| {
+            open.silences.remove(&from);
+            Some((*open.seats.get(&from)?, open))
+        });
+        match (message, seated) {
+            (ToPeer::Chunk(head), _) if head.attempt.index > self.attempt.index => {
+                self.early_bytes += payload.len();
+                if self.early_bytes <= BACKLOG {
+                    self.early.push((from, head, payload));
+                } else {
+                    self.desk.post(Event::PeerTrouble(head.attempt, from));
+                }
+            }
+            (ToPeer::Chunk(head), Some((seat, open))) if head.attempt == self.attempt => {
+                if let Err(bad) = open.exchange.handle_chunk(seat, head, payload) {
+                    tracing::warn!("host {from} sent a bad chunk: {bad}");
+                    self.desk.post(Event::PeerTrouble(self.attempt, from));
+                }
+            }
+            (ToPeer::Ping, Some((seat, _))) => {
+                self.line(seat).into_iter().for_each(|line| line.outbox.push(Frame::of(&ToPeer::Pong)))
+            }
+            _ => {}
+        }
+    }
+
+    fn perform(&mut self, action: Action) {
+        let (Some(open), attempt) = (&mut self.open, self.attempt) else { return };
+        match action {
+            Action::Send { to, head, payload } => {
+                open.sent_to.extend(to.iter().map(|seat| open.team.membership.crews[*seat].host.id));
+                let frame = Frame::new(&ToPeer::Chunk(head), payload);
+                to.into_iter()
+                    .for_each(|seat| self.line(seat).into_iter().for_each(|line| line.outbox.push(frame.clone())));
+            }
+            Action::SumLocal { round, shard, range } => {
+                let (stage, contributors) = (open.stages[round as usize].clone(), open.contributors.clone());
+                self.work((range.end - range.start) * contributors.0.len() as u64, move || {
+                    let (contributors, arenas) = &*contributors;
+                    let source = |seat: usize, tensor: usize| {
+                        let (place, bytes) =
+                            (stage.round.places[tensor * arenas.len() + seat], stage.round.signatures[tensor].bytes());
+                        arenas[seat].memory().get(place, bytes).expect("the machine has checked every place")
+                    };
+                    Input::Summed {
+                        attempt,
+                        round,
+                        shard,
+                        partial: sum_local(&stage.layout, range, contributors, source),
+                    }
+                });
+            }
+            Action::Compute(task) => self.work(task.bytes(), move || Input::Computed(task.run())),
+            Action::Finished { round, shard, mut parts } => {
+                let stage = open.stages[round as usize].clone();
+                self.work(parts.iter().map(|part| part.len() as u64).sum(), move || {
+                    if shard + 1 == stage.layout.shards() {
+                        parts.push(stage.round.signatures.iter().flat_map(encode).collect());
+                    }
+                    let part = stage.parts.fill(shard as usize, stage.round.first_shard + shard, &parts);
+                    Input::Shelved { attempt, round, shard, part }
+                });
+            }
+        }
+    }
+
+    fn work(&mut self, bytes: u64, work: impl FnOnce() -> Input + Send + 'static) {
+        if bytes < INLINE_BYTES {
+            return self.handle(work());
+        }
+        let inbox = self.inbox.clone();
+        tokio::task::spawn_blocking(move || inbox.post(work()));
+    }
+
+    fn pass_on(&mut self, round: u32, shard: u32, bytes: Bytes) {
+        let Some(open) = self.open.as_ref().filter(|open| !open.team.listeners.is_empty()) else { return };
+        let Round { plan, first_shard, .. } = &open.stages[round as usize].round;
+        let (step, attempt, index) = (open.team.step, self.attempt, first_shard + shard);
+        let frame = Frame::new(
+            &ToPeer::Shard(ShardHead { step, attempt, round, payload: plan.payload, table: plan.table, shard, index }),
+            bytes,
+        );
+        for listener in &open.team.listeners {
+            let line = self
+                .lines
+                .entry(listener.id)
+                .or_insert_with(|| Line::dial(self.me, listener, &self.security, &self.inbox));
+            if line.outbox.queued_bytes() < BACKLOG {
+                line.outbox.push(frame.clone());
+            }
+        }
+    }
+
+    /// A peer that we wait for may itself be waiting. One that doesn't even answer a ping is behind a bad link.
+    fn watch_peers(&mut self) {
+        let Some(open) = &mut self.open else { return };
+        let largest = open.stages.iter().map(|stage| stage.layout.shard(0).end).max().unwrap_or(0);
+        let limit = PING_AFTER + REPORT_AFTER.0 + (largest / REPORT_AFTER.1) as u32;
+        let crews = &open.team.membership.crews;
+        let counted = |seat: usize| {
+            (seat, crews[seat].host.id, open.silences.get(&crews[seat].host.id).map_or(1, |ticks| ticks + 1))
+        };
+        let awaited: Vec<_> = open.exchange.awaited().into_iter().map(counted).collect();
+        open.silences = awaited.iter().map(|&(_, peer, ticks)| (peer, ticks)).collect();
+        let refused: Vec<_> =
+            std::iter::from_fn(|| open.exchange.poll_refused()).map(|(seat, _)| crews[seat].host.id).collect();
+        refused.into_iter().for_each(|peer| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
+        for (seat, peer, ticks) in awaited {
+            if ticks == limit {
+                // A new connection doesn't have to sit out the old one's backoff.
+                self.lines.remove(&peer);
+                self.desk.post(Event::PeerTrouble(self.attempt, peer));
+            } else if ticks % PING_AFTER == 0 && ticks < limit {
+                self.line(seat).into_iter().for_each(|line| line.outbox.push(Frame::of(&ToPeer::Ping)));
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The shell on each host. It runs the host's machine, and decides nothing itself.
+//!
+//! Three groups of threads keep out of each other's way. The control thread has the machine, the links to the
+//! coordinators and the workers' sockets, and never touches a tensor or a disk, so heartbeats don't queue. The data
+//! threads sum, exchange and fetch. Two more write to the disk.
+
+mod control;
+mod coordinators;
+mod exchange;
+pub mod fetch;
+mod launcher;
+mod locals;
+mod peers;
+mod saver;
+mod shelf;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use instep_net::{Listener, Security};
+use instep_protocol::membership::HostInfo;
+use instep_protocol::message::{Hello, Query};
+use instep_protocol::piece::PieceKind;
+use instep_protocol::{HostId, Step};
+use instep_storage::Disk;
+use tokio::runtime;
+use tokio::sync::mpsc;
+
+use self::control::Control;
+pub use self::launcher::Outcome;
+
+pub struct Options {
+    pub coordinators: Vec<String>,
+    pub security: Security,
+    /// Where the host keeps its pieces.
+    pub dir: PathBuf,
+    /// `HOST:PORT` to listen on for peers, and the host by which they reach that.
+    pub listen: String,
+    pub advertise: String,
+    pub name: Option<String>,
+    pub workers: u32,
+    pub source: Source,
+}
+
+/// Where workers come from.
+pub enum Source {
+    /// The agent starts them, and restarts each that fails up to this many times.
+    Launch { command: Vec<OsString>, restarts: u32 },
+    /// Others start them, pointed at this socket. `ephemeral`: the agent ends with its standard input.
+    Attach { socket: String, ephemeral: bool },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Storage(#[from] instep_storage::Error),
+    #[error(transparent)]
+    Net(#[from] instep_net::Error),
+    #[error("can't {0}: {1}")]
+    System(String, std::io::Error),
+    #[error("the job turned this host away: {0}")]
+    TurnedAway(String),
+}
+
+fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
+    |error| Error::System(what.into(), error)
+}
+
+/// Runs a host until its workers are done and the job can do without it.
+pub fn run(options: Options) -> Result<Outcome, Error> {
+    let disk = Arc::new(Disk::open(&options.dir)?);
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut data = runtime::Builder::new_multi_thread();
+    let data = data.worker_threads(cores.div_ceil(4).min(2)).thread_name("instep-data").enable_all().build();
+    let data = data.map_err(failed_to("start threads"))?;
+    let listener = data.block_on(Listener::bind(&options.listen, &options.security))?;
+    let hello = introduce(&options, &disk, listener.local_addr().port());
+    tracing::debug!("host {} is {} at {}", hello.host.id, hello.host.name, hello.host.address);
+
+    let socket = match &options.source {
+        Source::Attach { socket, .. } => socket.clone(),
+        Source::Launch { .. } => format!("@instep-{}", hello.host.id),
+    };
+    let door = locals::open_door(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
+    let (tidings, heard) = mpsc::unbounded_channel();
+    let control = Control::new(hello, &options, disk, listener, data.handle().clone(), tidings)?;
+    let desk = control.desk();
+    let (coordinators, security) = (options.coordinators.clone(), options.security.clone());
+    let thread = std::thread::Builder::new().name("instep-control".into());
+    let control_runtime = single_threaded()?;
+    thread
+        .spawn(move || control_runtime.block_on(control.run(door, coordinators, security)))
+        .map_err(failed_to("start threads"))?;
+
+    // Children die with the thread that started them, so that is this one, which lasts.
+    let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &desk, heard));
+    data.shutdown_background();
+    outcome
+}
+
+fn single_threaded() -> Result<runtime::Runtime, Error> {
+    runtime::Builder::new_current_thread().enable_all().build().map_err(failed_to("start threads"))
+}
+
+fn introduce(options: &Options, disk: &Disk, port: u16) -> Hello {
+    let newest_seal = disk.keys().into_iter().filter(|key| key.kind == PieceKind::Seal).map(|key| key.step).max();
+    let held = disk.holdings(Query { from: newest_seal.unwrap_or(Step(u64::MAX)), verify: false });
+    let job = held.manifests.iter().max_by_key(|manifest| manifest.index).map(|manifest| manifest.job);
+    let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host = HostInfo {
+        id: HostId { disk: disk.id(), boot: random() as u32 },
+        address: format!("{}:{port}", options.advertise),
+        name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
+    };
+    Hello {
+        host,
+        job: job.or(held.seals.first().map(|seal| seal.job)),
+        sealed: held.seals.iter().map(|seal| (seal.attempt, seal.step)).max(),
+    }
+}
+
+/// Different in every call of every process.
+pub fn random() -> u64 {
+    std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), std::process::id())
+}
+
+/// Locks state that every holder leaves whole at each point where it could panic.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// A task that ends when this is dropped.
+struct Task(tokio::task::JoinHandle<()>);
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}

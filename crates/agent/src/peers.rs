@@ -1,0 +1,136 @@
+//! Connections between hosts. Each carries chunks one way, or one learner's requests for pieces.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_net::{Frame, Listener, Outbox, Reader, Security, Writer};
+use instep_protocol::local::Buffer;
+use instep_protocol::membership::HostInfo;
+use instep_protocol::piece::PieceKey;
+use instep_protocol::{AttemptId, HostId, Step};
+use instep_reduce::ChunkHead;
+use instep_storage::Disk;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::Task;
+use crate::exchange::{Inbox, Input};
+use crate::shelf::Shelf;
+
+const DIAL: Duration = Duration::from_secs(3);
+/// A connection that has carried nothing for this long is closed, since its other end may have vanished.
+pub const IDLE: Duration = Duration::from_secs(120);
+
+/// The first message on a connection.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// `to` guards against an address that another host has taken over.
+    Exchange { from: HostId, to: HostId },
+    /// Each [`PieceKey`] that follows is answered with whether it is here, and its bytes.
+    Fetch,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToPeer {
+    Chunk(ChunkHead),
+    /// A finished shard, for a host that follows the attempt.
+    Shard(ShardHead),
+    /// Answered on the connection that carries the peer's chunks to us, so that it tests both directions.
+    Ping,
+    Pong,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardHead {
+    pub step: Step,
+    pub attempt: AttemptId,
+    pub round: u32,
+    pub payload: u64,
+    pub table: u64,
+    /// Its number in the round, and in the attempt.
+    pub shard: u32,
+    pub index: u32,
+}
+
+#[derive(Clone)]
+pub struct Server {
+    pub me: HostId,
+    pub inbox: Inbox,
+    pub shelf: Arc<Shelf>,
+    pub disk: Arc<Disk>,
+}
+
+impl Server {
+    pub async fn run(self, mut listener: Listener) {
+        loop {
+            let (mut reader, writer, _) = listener.accept().await;
+            let server = self.clone();
+            tokio::spawn(async move {
+                match timeout(DIAL, reader.recv()).await {
+                    Ok(Ok((Purpose::Exchange { from, to }, _))) if to == server.me => server.listen(from, reader).await,
+                    Ok(Ok((Purpose::Fetch, _))) => server.serve(reader, writer).await,
+                    _ => {}
+                }
+            });
+        }
+    }
+
+    async fn listen(&self, from: HostId, mut reader: Reader) {
+        while let Ok(Ok((message, payload))) = timeout(IDLE, reader.recv()).await {
+            match message {
+                ToPeer::Shard(head) => self.shelve(head, payload),
+                message => self.inbox.post(Input::Peer(from, message, payload)),
+            }
+        }
+    }
+
+    fn shelve(&self, head: ShardHead, bytes: Bytes) {
+        let buffer = Buffer::Round { step: head.step, attempt: head.attempt, round: head.round };
+        let parts = self.shelf.is_wanted(buffer).then(|| self.shelf.round(buffer, head.payload, head.table)).flatten();
+        parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes]));
+    }
+
+    async fn serve(&self, mut reader: Reader, mut writer: Writer) {
+        while let Ok(Ok((key, _))) = timeout(IDLE, reader.recv::<PieceKey>()).await {
+            let disk = self.disk.clone();
+            let answer = tokio::task::spawn_blocking(move || {
+                let piece = disk.read(key).inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
+                Frame::new(&piece.is_some(), piece.unwrap_or_default())
+            });
+            let Ok(answer) = answer.await else { return };
+            if !matches!(timeout(IDLE, writer.send(answer)).await, Ok(Ok(()))) {
+                return;
+            }
+        }
+    }
+}
+
+/// Our connection to one peer. Frames may be pushed at once; they are written when it is up.
+pub struct Line {
+    pub outbox: Outbox,
+    _task: Task,
+}
+
+impl Line {
+    pub fn dial(me: HostId, peer: &HostInfo, security: &Security, inbox: &Inbox) -> Self {
+        let (outbox, queue) = Outbox::channel();
+        outbox.push(Frame::of(&Purpose::Exchange { from: me, to: peer.id }));
+        let (peer, security, inbox) = (peer.clone(), security.clone(), inbox.clone());
+        let task = tokio::spawn(async move {
+            if let Ok(Ok((mut reader, writer))) = timeout(DIAL, instep_net::dial(&peer.address, &security)).await {
+                // Nothing is ever sent back, so reading only tells of the connection's end.
+                tokio::select! {
+                    _ = writer.drain(queue) => {}
+                    _ = reader.recv::<()>() => {}
+                }
+            }
+            inbox.post(Input::LineDown(peer.id));
+        });
+        Self { outbox, _task: Task(task) }
+    }
+}
+
+pub async fn is_reachable(peer: &HostInfo, security: &Security) -> bool {
+    matches!(timeout(DIAL, instep_net::dial(&peer.address, security)).await, Ok(Ok(_)))
+}

@@ -1,0 +1,119 @@
+//! The buffers that the machine knows by name: rounds of results and snapshots, in the heap that workers can read.
+//!
+//! A buffer is filled part by part, by the exchange, by a member that passes shards on, or by a fetch. Whoever comes
+//! first fills a part, and all would bring the same bytes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use instep_protocol::host::Keep;
+use instep_protocol::local::{Buffer, Span};
+use instep_protocol::piece::SHARD_BYTES;
+use instep_protocol::saved::{Manifest, RoundPlan, part_hash};
+use instep_worker::heap::{Blank, Heap, Region};
+
+use crate::lock;
+
+#[derive(Clone)]
+pub struct Part {
+    pub bytes: Bytes,
+    pub hash: u64,
+}
+
+enum Slot {
+    Blank(Blank),
+    Filled(Part),
+    Spoilt,
+}
+
+pub struct Parts {
+    region: Arc<Region>,
+    payload: u64,
+    table: u64,
+    slots: Vec<Mutex<Slot>>,
+}
+
+impl Parts {
+    pub fn get(&self, part: usize) -> Option<Part> {
+        match &*lock(self.slots.get(part)?) {
+            Slot::Filled(part) => Some(part.clone()),
+            Slot::Blank(_) | Slot::Spoilt => None,
+        }
+    }
+
+    /// Fills a part, which is number `index` for its hash. `None` if these bytes are not its length.
+    pub fn fill(&self, part: usize, index: u32, bytes: &[Bytes]) -> Option<Part> {
+        let mut slot = lock(self.slots.get(part)?);
+        *slot = match std::mem::replace(&mut *slot, Slot::Spoilt) {
+            Slot::Blank(blank) => match blank.fill(bytes) {
+                Ok(filled) => Slot::Filled(Part {
+                    hash: part_hash(index.into(), filled.as_ref()),
+                    bytes: Bytes::from_owner(filled),
+                }),
+                Err(blank) => Slot::Blank(blank),
+            },
+            other => other,
+        };
+        drop(slot);
+        self.get(part)
+    }
+}
+
+pub struct Shelf {
+    pub heap: Arc<Heap>,
+    contents: Mutex<(Keep, BTreeMap<Buffer, Arc<Parts>>)>,
+}
+
+impl Shelf {
+    pub fn new(heap: Arc<Heap>) -> Self {
+        Self { heap, contents: Mutex::default() }
+    }
+
+    fn open(&self, buffer: Buffer, payload: u64, table: u64, cuts: impl Iterator<Item = u64>) -> Option<Arc<Parts>> {
+        let buffers = &mut lock(&self.contents).1;
+        if let Some(parts) = buffers.get(&buffer) {
+            return Some(parts.clone()).filter(|parts| (parts.payload, parts.table) == (payload, table));
+        }
+        let (region, blanks) = self.heap.allocate(payload.checked_add(table)?, cuts)?;
+        let slots = blanks.into_iter().map(|blank| Mutex::new(Slot::Blank(blank))).collect();
+        Some(buffers.entry(buffer).or_insert(Arc::new(Parts { region, payload, table, slots })).clone())
+    }
+
+    /// The buffer of a round, made if it isn't there. `None` if it can't fit.
+    pub fn round(&self, buffer: Buffer, payload: u64, table: u64) -> Option<Arc<Parts>> {
+        self.open(buffer, payload, table, (1..RoundPlan::shards_for(payload) as u64).map(|shard| shard * SHARD_BYTES))
+    }
+
+    pub fn snapshot(&self, manifest: &Manifest) -> Option<Arc<Parts>> {
+        self.open(
+            Buffer::Snapshot(manifest.id),
+            manifest.bytes,
+            0,
+            manifest.pieces().skip(1).map(|(_, range, _)| range.start),
+        )
+    }
+
+    pub fn get(&self, buffer: Buffer) -> Option<Arc<Parts>> {
+        lock(&self.contents).1.get(&buffer).cloned()
+    }
+
+    pub fn lend(&self, buffer: Buffer) -> Option<(Arc<Region>, Span)> {
+        let parts = self.get(buffer)?;
+        Some((parts.region.clone(), Span { offset: parts.region.offset(), payload: parts.payload, table: parts.table }))
+    }
+
+    pub fn is_wanted(&self, buffer: Buffer) -> bool {
+        lock(&self.contents).0.covers(buffer)
+    }
+
+    pub fn keep(&self, keep: Keep) {
+        let mut contents = lock(&self.contents);
+        contents.1.retain(|buffer, _| keep.covers(*buffer));
+        contents.0 = keep;
+    }
+
+    pub fn discard(&self, buffer: Buffer) {
+        lock(&self.contents).1.remove(&buffer);
+    }
+}

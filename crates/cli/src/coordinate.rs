@@ -1,0 +1,126 @@
+//! `instep coordinator`, and the coordinator that `instep run` embeds.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use instep_coordinator::Shell;
+use instep_net::{Listener, Security, SecurityArgs};
+use instep_protocol::coordinator::Config;
+use instep_protocol::membership::Limits;
+use instep_storage::{EtcdArgs, Ledger, Store};
+use tokio::signal::unix::{SignalKind, signal};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where hosts and operators reach this coordinator.
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: String,
+    /// The host by which others reach it, if that is not the one in --listen.
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// Holds the ledger, unless that is in etcd.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    job: JobArgs,
+    #[command(flatten)]
+    etcd: EtcdArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+}
+
+/// What is set for a whole job, wherever its coordinator runs.
+#[derive(clap::Args)]
+#[group(id = "job", multiple = true)]
+pub struct JobArgs {
+    /// Durable storage that outlives every host: file://DIR or s3://BUCKET/PREFIX. Every commit waits for it.
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    /// No step runs with fewer workers.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    min_workers: u32,
+    /// Any more workers are hot spares.
+    #[arg(long, value_name = "N")]
+    max_workers: Option<u32>,
+    /// On how many hosts each piece of the log and of a snapshot is saved.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    copies: u32,
+    /// Wait at least this many seconds for a silent or late worker.
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    patience: Option<Duration>,
+    /// If committed steps can't be rebuilt, give them up and go on from the newest that can.
+    #[arg(long)]
+    accept_data_loss: bool,
+}
+
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    let seconds: f64 = text.parse()?;
+    ensure!((0.0..=1e6).contains(&seconds), "must be from 0 to 1000000");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+impl JobArgs {
+    fn shell(&self, address: String, ledger: Ledger, embedded: bool) -> anyhow::Result<Shell> {
+        let limits = Limits { min_workers: self.min_workers, max_workers: self.max_workers.unwrap_or(u32::MAX) };
+        ensure!(limits.min_workers <= limits.max_workers, "--min-workers is more than --max-workers");
+        let config = Config {
+            address,
+            limits,
+            copies: self.copies,
+            patience: self.patience,
+            store: self.store.clone(),
+            shared_ledger: ledger.is_shared(),
+            embedded,
+            accept_data_loss: self.accept_data_loss,
+            seed: instep_agent::random(),
+        };
+        Ok(Shell::new(config, ledger, self.store.as_deref().map(Store::open).transpose()?))
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    crate::runtime()?.block_on(async {
+        let listener = Listener::bind(&args.listen, &args.security.load()?).await?;
+        let bound = listener.local_addr();
+        let host = match args.advertise {
+            Some(host) => host,
+            None if bound.ip().is_unspecified() => rustix::system::uname().nodename().to_string_lossy().into_owned(),
+            None => args.listen.rsplit_once(':').context("--listen needs HOST:PORT")?.0.into(),
+        };
+        let ledger = if args.etcd.etcd.is_empty() {
+            Ledger::embedded(&args.dir.join("ledger"))?
+        } else {
+            Ledger::etcd(&args.etcd).await?
+        };
+        let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, false)?;
+        tracing::info!("listening on {bound}");
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            error = shell.run(listener) => Err(error.into()),
+            _ = terminate.recv() => Ok(ExitCode::SUCCESS),
+        }
+    })
+}
+
+/// The file in which an embedded coordinator leaves its address, for `instep status --dir`.
+pub fn address_file(dir: &Path) -> PathBuf {
+    dir.join("coordinator")
+}
+
+/// Starts a coordinator on a thread of this process, and returns its address.
+pub fn embed(job: &JobArgs, dir: &Path, security: &Security) -> anyhow::Result<String> {
+    let runtime = crate::runtime()?;
+    let ledger = Ledger::embedded(&dir.join("ledger"))?;
+    let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
+    let address = listener.local_addr().to_string();
+    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, true) })?;
+    // Only a convenience, which a full disk must not make fatal.
+    std::fs::write(address_file(dir), &address).ok();
+    std::thread::Builder::new().name("instep-leader".into()).spawn(move || {
+        eprintln!("error: {}", runtime.block_on(shell.run(listener)));
+        std::process::exit(1);
+    })?;
+    Ok(address)
+}

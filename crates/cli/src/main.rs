@@ -1,0 +1,88 @@
+//! The `instep` command: flags in, one of the shells run, an exit code out.
+
+mod coordinate;
+mod operate;
+mod run;
+
+use std::io::IsTerminal;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::Resource;
+use tracing_subscriber::EnvFilter;
+
+/// Averages one training job's gradients across workers that come and go.
+#[derive(Parser)]
+#[command(name = "instep", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run workers on this machine: a whole job, or with --join one host of a larger one.
+    Run(run::Args),
+    /// Run a control machine. Several on one etcd are a leader and standbys.
+    Coordinator(coordinate::Args),
+    /// Show where the job stands, and what it is waiting for.
+    Status(operate::Status),
+    /// Change the least and the most workers that the job runs with.
+    Resize(operate::Resize),
+    /// Make a worker, or all of a host's, leave at the next step boundary.
+    Evict(operate::Evict),
+    /// End the job at the next step boundary, with a final snapshot.
+    Stop(operate::Target),
+    /// Rehearse a bad day: run a workload's fleet and faults, check the promises, and write a report.
+    Drill(instep_drill::Args),
+    /// Check recorded histories, from one machine or many.
+    Check(instep_report::Args),
+    #[command(hide = true)]
+    StandIn(instep_standin::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Cli::parse().command {
+        Command::Run(args) => serving(|| run::run(args)),
+        Command::Coordinator(args) => serving(|| coordinate::run(args)),
+        Command::Status(args) => operate::status(args),
+        Command::Resize(args) => operate::resize(args),
+        Command::Evict(args) => operate::evict(args),
+        Command::Stop(args) => operate::stop(args),
+        Command::Drill(args) => Ok(instep_drill::run(args)),
+        Command::Check(args) => Ok(instep_report::run(args)),
+        Command::StandIn(args) => Ok(instep_standin::run(args)),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error}");
+        ExitCode::FAILURE
+    })
+}
+
+/// Sets the process up to be a server.
+fn serving(serve: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+    let filter = EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let colour = std::io::stderr().is_terminal();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(colour)
+        .with_target(false)
+        .init();
+
+    let mut files = rustix::process::getrlimit(Resource::Nofile);
+    files.current = files.maximum.map(|most| most.min(1 << 16)).max(files.current);
+    rustix::process::setrlimit(Resource::Nofile, files).ok();
+
+    // The job outlives a dead process, but not one that heartbeats while one of its threads is gone.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    serve()
+}
+
+fn runtime() -> anyhow::Result<tokio::runtime::Runtime> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
+}

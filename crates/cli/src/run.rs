@@ -1,0 +1,119 @@
+//! `instep run`.
+
+use std::ffi::OsString;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use instep_agent::{Options, Outcome, Source};
+use instep_net::SecurityArgs;
+
+use crate::coordinate::{self, JobArgs};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many workers to start.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    workers: u32,
+    /// Holds this host's share of what is saved. Run again on it to resume. Without one, nothing outlives the run.
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The job's coordinators. Without this, the job is on this machine alone.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = host_and_port, requires = "dir", conflicts_with = "job")]
+    join: Vec<String>,
+    /// Where other hosts reach this one [default: any port, on the interface that leads to the coordinators].
+    #[arg(long, value_name = "HOST[:PORT]")]
+    listen: Option<String>,
+    /// The host by which others reach it, if that is not the one that it listens on.
+    #[arg(long, value_name = "HOST")]
+    advertise: Option<String>,
+    /// What this host is called in messages.
+    #[arg(long)]
+    name: Option<String>,
+    /// How often a worker that fails is started again.
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    restarts: u32,
+    /// Start no workers, and serve those that others start with INSTEP_AGENT set to this socket, until SIGTERM.
+    #[arg(long, value_name = "SOCKET", conflicts_with = "command")]
+    attach: Option<String>,
+    /// Remove the directory and exit when standard input ends.
+    #[arg(long, hide = true, requires = "attach")]
+    ephemeral: bool,
+    #[command(flatten)]
+    job: JobArgs,
+    #[command(flatten)]
+    security: SecurityArgs,
+    /// The training program.
+    #[arg(last = true, required_unless_present = "attach")]
+    command: Vec<OsString>,
+}
+
+pub fn host_and_port(text: &str) -> Result<String, &'static str> {
+    let sound = text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    if sound { Ok(text.into()) } else { Err("expected HOST:PORT") }
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let security = args.security.load()?;
+    let temporary = args.dir.is_none().then(|| tempfile::Builder::new().prefix("instep-").tempdir()).transpose()?;
+    let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
+    let coordinators =
+        if args.join.is_empty() { vec![coordinate::embed(&args.job, &dir, &security)?] } else { args.join };
+
+    let (host, port) = match args.listen.as_deref() {
+        Some(listen) if host_and_port(listen).is_ok() => {
+            listen.rsplit_once(':').map_or((None, "0"), |(host, port)| (Some(host), port))
+        }
+        listen => (listen, "0"),
+    };
+    let specific = host.filter(|host| !matches!(*host, "0.0.0.0" | "[::]"));
+    let advertise = args.advertise.clone().or(specific.map(String::from)).unwrap_or_else(|| route_to(&coordinators));
+    // An advertised address need not be one of this machine's own.
+    let is_loopback = advertise == "localhost" || advertise.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
+    let default = if args.advertise.is_some() && !is_loopback { "0.0.0.0" } else { &advertise };
+    let listen = format!("{}:{port}", host.unwrap_or(default));
+
+    let source = match args.attach {
+        Some(socket) => Source::Attach { socket, ephemeral: args.ephemeral },
+        None => Source::Launch { command: args.command, restarts: args.restarts },
+    };
+    let (workers, name) = (args.workers, args.name);
+    let outcome = instep_agent::run(Options {
+        coordinators,
+        security,
+        dir: dir.join("pieces"),
+        listen,
+        advertise,
+        name,
+        workers,
+        source,
+    });
+    if args.ephemeral {
+        std::fs::remove_dir_all(&dir).ok();
+    }
+    Ok(match outcome? {
+        Outcome::Succeeded => ExitCode::SUCCESS,
+        Outcome::Failed => ExitCode::FAILURE,
+        Outcome::Interrupted => ExitCode::from(130),
+    })
+}
+
+/// This machine's address on the way to the coordinators. Connecting a UDP socket finds it and sends nothing.
+fn route_to(coordinators: &[String]) -> String {
+    let local = |to: SocketAddr| {
+        let socket = UdpSocket::bind(if to.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+        socket.connect(to).ok().and(socket.local_addr().ok())
+    };
+    loop {
+        let mut addresses: Vec<_> =
+            coordinators.iter().filter_map(|address| address.to_socket_addrs().ok()).flatten().collect();
+        addresses.sort_by_key(|address| (address.ip().is_loopback(), address.is_ipv6()));
+        match addresses.into_iter().find_map(local).map(|address| address.ip()) {
+            Some(IpAddr::V4(ip)) => return ip.to_string(),
+            Some(IpAddr::V6(ip)) => return format!("[{ip}]"),
+            None => tracing::warn!("can't find a way to any of {}, and will keep trying", coordinators.join(", ")),
+        }
+        std::thread::sleep(Duration::from_secs(2));
+    }
+}

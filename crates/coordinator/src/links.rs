@@ -1,0 +1,58 @@
+//! Connections from hosts and operators, turned into events.
+
+use std::time::Duration;
+
+use instep_net::{Frame, Listener, Outbox, Reader, Writer};
+use instep_protocol::message::Greeting;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::shell::{Desk, Event};
+
+const GREETING: Duration = Duration::from_secs(10);
+
+/// The shell's end of a host's connection. Dropping it closes the connection, once all that was pushed is written.
+pub struct Link {
+    /// Tells this connection's events from those of the host's earlier ones.
+    pub number: u64,
+    pub outbox: Outbox,
+    _open: oneshot::Sender<()>,
+}
+
+pub async fn accept(mut listener: Listener, desk: Desk) {
+    for number in 0.. {
+        let (reader, writer, _) = listener.accept().await;
+        tokio::spawn(serve(number, reader, writer, desk.clone()));
+    }
+}
+
+async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) {
+    let hello = match timeout(GREETING, reader.recv()).await {
+        Ok(Ok((Greeting::Host(hello), _))) => hello,
+        Ok(Ok((Greeting::Operator(command), _))) => {
+            if let Some(answer) = desk.ask(command).await {
+                timeout(GREETING, writer.send(Frame::of(&answer))).await.ok();
+            }
+            return;
+        }
+        Ok(Err(_)) | Err(_) => return,
+    };
+    let (host, (outbox, queue), (open, dropped)) = (hello.host.id, Outbox::channel(), oneshot::channel());
+    desk.post(Event::Hello(hello, Link { number, outbox, _open: open }));
+    let read = async {
+        while let Ok((message, _)) = reader.recv().await {
+            desk.post(Event::Message(host, number, message));
+        }
+    };
+    // A vanished host never takes our last words, so they are not waited for long.
+    let give_up = async {
+        dropped.await.ok();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
+    tokio::select! {
+        _ = writer.drain(queue) => {}
+        () = read => {}
+        () = give_up => {}
+    }
+    desk.post(Event::Closed(host, number));
+}

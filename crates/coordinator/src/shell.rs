@@ -1,0 +1,220 @@
+//! The loop that feeds the machine events and carries out its actions.
+
+use std::time::{Duration, Instant};
+
+use instep_net::{Frame, Listener};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
+use instep_protocol::message::{Answer, Command, Hello, Holdings, Query, ToLeader};
+use instep_protocol::{HostId, decode, encode};
+use instep_storage::{Appended, Ledger, Store};
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio::time::MissedTickBehavior;
+
+use crate::Error;
+use crate::links::{self, Link};
+
+pub(crate) enum Event {
+    Hello(Hello, Link),
+    Message(HostId, u64, ToLeader),
+    Closed(HostId, u64),
+    Command(Command, oneshot::Sender<Answer>),
+    Page(instep_storage::Page),
+    Appended(bool),
+    StoreHoldings(Query, Box<Holdings>),
+    ManifestStored(u64),
+}
+
+/// Where other tasks hand things to the shell.
+#[derive(Clone)]
+pub struct Desk(mpsc::UnboundedSender<Event>);
+
+impl Desk {
+    pub(crate) fn post(&self, event: Event) {
+        // If the shell has ended, so is the process about to.
+        self.0.send(event).ok();
+    }
+
+    pub async fn ask(&self, command: Command) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        self.post(Event::Command(command, reply));
+        answer.await.ok()
+    }
+}
+
+pub struct Shell {
+    machine: Coordinator,
+    ledger: Ledger,
+    store: Option<Store>,
+    links: FxHashMap<HostId, Link>,
+    desk: Desk,
+    events: mpsc::UnboundedReceiver<Event>,
+    /// Work that is skipped while the last of its kind still runs.
+    pulsing: Option<JoinHandle<()>>,
+    trimming: Option<JoinHandle<()>>,
+    origin: Instant,
+}
+
+impl Shell {
+    pub fn new(config: Config, ledger: Ledger, store: Option<Store>) -> Self {
+        let (desk, events) = mpsc::unbounded_channel();
+        let (machine, links) = (Coordinator::new(config), FxHashMap::default());
+        Self {
+            machine,
+            ledger,
+            store,
+            links,
+            desk: Desk(desk),
+            events,
+            pulsing: None,
+            trimming: None,
+            origin: Instant::now(),
+        }
+    }
+
+    pub fn desk(&self) -> Desk {
+        self.desk.clone()
+    }
+
+    /// Serves until something is wrong that no retry can mend.
+    pub async fn run(mut self, listener: Listener) -> Error {
+        tokio::spawn(links::accept(listener, self.desk()));
+        let mut ticks = tokio::time::interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            while let Some(action) = self.machine.poll() {
+                self.perform(action);
+            }
+            let outcome = tokio::select! {
+                Some(event) = self.events.recv() => self.handle(event),
+                _ = ticks.tick() => self.tick(),
+            };
+            if let Err(error) = outcome {
+                return error;
+            }
+        }
+    }
+
+    /// What has arrived is heard first, so that a backlog of ours is not taken for anyone's silence.
+    fn tick(&mut self) -> Result<(), Error> {
+        while let Ok(event) = self.events.try_recv() {
+            self.handle(event)?;
+        }
+        self.machine.handle_tick(self.origin.elapsed());
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Error> {
+        let now = self.origin.elapsed();
+        let is_current = |host, number| self.links.get(&host).is_some_and(|link| link.number == number);
+        match event {
+            Event::Hello(hello, link) => {
+                tracing::debug!("{} connected from {}", hello.host.name, hello.host.address);
+                // What was meant for the old link must not go to the new one.
+                while let Some(action) = self.machine.poll() {
+                    self.perform(action);
+                }
+                self.links.insert(hello.host.id, link);
+                self.machine.handle_hello(now, hello);
+            }
+            Event::Message(host, number, message) if is_current(host, number) => {
+                self.machine.handle_message(now, host, message)
+            }
+            Event::Closed(host, number) if is_current(host, number) => {
+                self.links.remove(&host);
+                self.machine.handle_closed(now, host);
+            }
+            Event::Message(..) | Event::Closed(..) => {}
+            Event::Command(command, reply) => drop(reply.send(self.machine.handle_command(now, command))),
+            Event::Page(page) => {
+                let items = page
+                    .entries
+                    .iter()
+                    .zip(page.first..)
+                    .map(|(bytes, at)| decode(bytes).map_err(|_| Error::Unreadable(at)));
+                self.machine.handle_page(
+                    now,
+                    Page { first: page.first, items: items.collect::<Result<_, _>>()?, pulse: page.pulse },
+                );
+            }
+            Event::Appended(landed) => self.machine.handle_appended(now, landed),
+            Event::StoreHoldings(query, holdings) => self.machine.handle_store_holdings(query, *holdings),
+            Event::ManifestStored(snapshot) => self.machine.handle_manifest_stored(snapshot),
+        }
+        Ok(())
+    }
+
+    fn perform(&mut self, action: Action) {
+        let (ledger, desk) = (self.ledger.clone(), self.desk.clone());
+        match (action, self.store.clone()) {
+            (Action::Send(hosts, message), _) => {
+                let frame = Frame::of(&message);
+                hosts.iter().filter_map(|host| self.links.get(host)).for_each(|link| link.outbox.push(frame.clone()));
+            }
+            (Action::Disconnect(host), _) => drop(self.links.remove(&host)),
+            (Action::Note(note), _) => tracing::info!("{note}"),
+            (Action::Append { position, item }, _) => spawn(async move {
+                let bytes = encode(&item);
+                let outcome = persist("append to the ledger", || ledger.append(position, &bytes)).await;
+                desk.post(Event::Appended(outcome == Appended::Yes));
+            }),
+            (Action::Read { from }, _) => {
+                spawn(async move { desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await)) })
+            }
+            (Action::Pulse, _) => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
+            (Action::Compact { before }, _) => {
+                spawn(async move { or_later("compact the ledger", ledger.compact(before).await) })
+            }
+            (Action::SurveyStore(query), Some(store)) => spawn(async move {
+                desk.post(Event::StoreHoldings(
+                    query,
+                    Box::new(persist("list the store", || store.holdings(query)).await),
+                ));
+            }),
+            (Action::StoreManifest(manifest), Some(store)) => spawn(async move {
+                persist("write to the store", || store.put(manifest.key(), encode(&manifest).into())).await;
+                desk.post(Event::ManifestStored(manifest.id));
+            }),
+            (Action::TrimStore { before }, Some(store)) => {
+                spawn_unless_busy(
+                    &mut self.trimming,
+                    async move { or_later("trim the store", store.trim(before).await) },
+                );
+            }
+            (Action::SurveyStore(_) | Action::StoreManifest(_) | Action::TrimStore { .. }, None) => {}
+        }
+    }
+}
+
+fn spawn(work: impl Future<Output = ()> + Send + 'static) {
+    tokio::spawn(work);
+}
+
+fn spawn_unless_busy(slot: &mut Option<JoinHandle<()>>, work: impl Future<Output = ()> + Send + 'static) {
+    if slot.as_ref().is_none_or(JoinHandle::is_finished) {
+        *slot = Some(tokio::spawn(work));
+    }
+}
+
+/// Tidying that fails is made up for by the next.
+fn or_later(what: &str, outcome: instep_storage::Result<()>) {
+    if let Err(error) = outcome {
+        tracing::warn!("can't {what} just now: {error}");
+    }
+}
+
+async fn persist<T, F: Future<Output = instep_storage::Result<T>>>(what: &str, attempt: impl Fn() -> F) -> T {
+    let mut warned: Option<Instant> = None;
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(error) if warned.is_none_or(|at| at.elapsed() > Duration::from_secs(5)) => {
+                tracing::warn!("can't {what}, and will keep trying: {error}");
+                warned = Some(Instant::now());
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
