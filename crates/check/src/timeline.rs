@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::history::Record;
 use crate::rules::cursor::Contributions;
-use crate::run::{Run, Step};
+use crate::run::{Run, Step, by};
 
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
@@ -35,12 +35,14 @@ pub struct Commit {
     pub phases: Option<Phases>,
 }
 
-/// The time from one commit to the next, in four parts.
+/// The time from one commit to the next, in parts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Phases {
     /// Until the median worker had heard of the last commit.
     pub delivery_ms: f64,
-    /// Until the median worker had submitted everything.
+    /// From the median receipt to the median offer that was to be committed: refused tries, and times with no job.
+    pub restart_ms: f64,
+    /// The rest of the time until the median worker had submitted everything.
     pub compute_ms: f64,
     /// Until the last one had.
     pub stragglers_ms: f64,
@@ -85,6 +87,9 @@ fn phases(before: &Step, step: &Step) -> Option<Phases> {
     };
     let heard = sorted(before.applied.iter().filter(|it| !it.replayed).map(|it| it.at_us).collect());
     let ready = sorted(step.receipts.iter().map(|it| it.at_us.saturating_sub(it.since_ready_us)).collect());
+    let free = sorted(before.receipts.iter().map(|it| it.at_us).collect());
+    let begun = sorted(step.receipts.iter().filter_map(|it| Some(by(&step.offers, it.by).last()?.at_us)).collect());
+    let median = |times: &[u64]| times.get(times.len() / 2).copied();
     let (mut from_us, end_us) = (before.commit()?.at_us, step.commit()?.at_us);
     // Clocks on different machines disagree a little, so the marks are forced into order.
     let mut until = |mark_us: u64| {
@@ -92,9 +97,12 @@ fn phases(before: &Step, step: &Step) -> Option<Phases> {
         from_us += spent_us;
         spent_us as f64 / 1e3
     };
+    let (delivery_ms, busy_ms) = (until(median(&heard)?), until(median(&ready)?));
+    let restart_ms = busy_ms.min(median(&begun)?.saturating_sub(median(&free)?) as f64 / 1e3);
     Some(Phases {
-        delivery_ms: until(*heard.get(heard.len() / 2)?),
-        compute_ms: until(*ready.get(ready.len() / 2)?),
+        delivery_ms,
+        restart_ms,
+        compute_ms: busy_ms - restart_ms,
         stragglers_ms: until(*ready.last()?),
         commit_ms: until(end_us),
     })

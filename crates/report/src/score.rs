@@ -185,6 +185,7 @@ pub fn mean_phases(commits: &[Commit]) -> Phases {
     let mean = |part: fn(&Phases) -> f64| rounded(all.iter().map(part).sum::<f64>() / all.len().max(1) as f64);
     Phases {
         delivery_ms: mean(|phases| phases.delivery_ms),
+        restart_ms: mean(|phases| phases.restart_ms),
         compute_ms: mean(|phases| phases.compute_ms),
         stragglers_ms: mean(|phases| phases.stragglers_ms),
         commit_ms: mean(|phases| phases.commit_ms),

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::PathBuf;
 
-use instep_check::{Coverage, Timeline, Verdict, Violation};
+use instep_check::{Coverage, Phases, Timeline, Verdict, Violation};
 use instep_workload::{Do, Workload};
 use serde::Serialize;
 
@@ -112,11 +112,12 @@ impl fmt::Display for Scores {
             f,
             "steps     {steps} in {duration_s:.1} s: {steps_per_s:.2} a second, {reports_per_s} reports a second"
         )?;
-        let phases = self.step_phases;
+        let Phases { delivery_ms, restart_ms, compute_ms, stragglers_ms, commit_ms } = self.step_phases;
+        writeln!(f, "step      p50 {:.1} ms, p99 {:.1} ms", step_ms.p50, step_ms.p99)?;
         writeln!(
             f,
-            "step      p50 {:.1} ms, p99 {:.1} ms; mean: {:.1} delivery + {:.1} compute + {:.1} stragglers + {:.1} commit",
-            step_ms.p50, step_ms.p99, phases.delivery_ms, phases.compute_ms, phases.stragglers_ms, phases.commit_ms
+            "mean ms   {compute_ms:.1} compute + {stragglers_ms:.1} stragglers + {commit_ms:.1} commit + \
+             {delivery_ms:.1} delivery + {restart_ms:.1} restarts"
         )?;
         write!(f, "members   {epochs} epochs, {healthy_removed} healthy workers removed")?;
         if admit_s.count > 0 {

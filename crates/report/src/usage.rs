@@ -44,9 +44,9 @@ impl Usage {
 
 impl Cost {
     fn of(events: &[Record], window: &Range<u64>, wanted: Option<Role>) -> Self {
-        let mut last: HashMap<(&str, u32), (u64, f64, u64)> = HashMap::new();
+        let mut last: HashMap<(&str, bool), (u64, u32, f64, u64)> = HashMap::new();
         let (mut used_s, mut peak, mut largest, mut summed_us) = (0.0, 0, 0, 0);
-        let mut resident = |last: &HashMap<_, (u64, f64, u64)>, now_us: u64| {
+        let mut resident = |last: &HashMap<_, (u64, u32, f64, u64)>, now_us: u64| {
             let fresh = last.values().filter(|(then_us, ..)| then_us + FRESH_US > now_us);
             peak = peak.max(fresh.map(|(.., bytes)| bytes).sum::<u64>());
         };
@@ -60,7 +60,9 @@ impl Cost {
             let counts = wanted.is_none_or(|wanted| wanted == *role);
             let bytes = if counts { *rss_bytes } else { 0 };
             largest = largest.max(bytes);
-            if let Some((then_us, then_s, _)) = last.insert((name, *pid), (*t_us, *cpu_s, bytes)).filter(|_| counts) {
+            // A process that was started again takes the place of the one before.
+            let before = last.insert((name, *role == Role::Etcd), (*t_us, *pid, *cpu_s, bytes));
+            if let Some((then_us, _, then_s, _)) = before.filter(|(_, then_pid, ..)| counts && then_pid == pid) {
                 let within_us = window.end.min(*t_us).saturating_sub(window.start.max(then_us));
                 used_s += (cpu_s - then_s) * within_us as f64 / (t_us - then_us).max(1) as f64;
             }

@@ -7,9 +7,10 @@ const FAULT_COLORS = {
 };
 const PHASES = [
   ["compute", "Compute", "the median worker"],
-  ["delivery", "Delivery", "until it hears of a commit"],
   ["stragglers", "Stragglers", "until the last one is ready"],
   ["commit", "Commit", "last round, saving, resizes"],
+  ["delivery", "Delivery", "until workers hear of it"],
+  ["restart", "Restarts", "refused tries, blackouts"],
 ];
 const PROMISES = {
   one_of_each: "Promise 1", saved: "Promise 2", same_state: "Promise 3", mismatch: "Promise 4", one_epoch: "Promise 5",
