@@ -44,7 +44,7 @@ pub enum Event {
     PeerReached(HostId),
     Saved(PieceKey, Sink, bool),
     DiskProbed(bool),
-    Fetched(Wanted, Result<(), String>),
+    Fetched(tokio::task::Id, Wanted, Result<(), String>),
     Starting(u32),
     Notice,
     Departing,
@@ -213,7 +213,13 @@ impl Control {
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
             Event::Saved(key, to, saved) => self.machine.handle_saved(key, to, saved),
             Event::DiskProbed(works) => self.machine.handle_disk_probed(works),
-            Event::Fetched(what, outcome) => self.machine.handle_fetched(now, &what, outcome),
+            Event::Fetched(id, what, outcome) => {
+                // A fetch that was called off says nothing of the buffer that has taken the place of its own.
+                if let Some(index) = self.fetches.iter().position(|(_, task)| task.0.id() == id) {
+                    self.fetches.swap_remove(index);
+                    self.machine.handle_fetched(now, &what, outcome);
+                }
+            }
             Event::Starting(count) => self.machine.handle_starting(count),
             Event::Notice => self.machine.handle_notice(),
             Event::Departing => self.machine.handle_departing(),
@@ -329,13 +335,13 @@ impl Control {
                 (Wanted::Step(commit), Some(rounds)) => fetcher.step(commit, rounds, &shelf).await,
                 (_, None) => Err("room for it in this host's memory".into()),
             };
-            desk.post(Event::Fetched(what, outcome));
+            desk.post(Event::Fetched(tokio::task::id(), what, outcome));
         });
         self.fetches.push((buffer, Task(task)));
     }
 
     fn keep(&mut self, keep: Keep) {
-        self.fetches.retain(|(buffer, task)| keep.covers(*buffer) && !task.0.is_finished());
+        self.fetches.retain(|(buffer, _)| keep.covers(*buffer));
         if keep.attempts.is_empty() && keep.snapshot.is_none() {
             self.fetcher.hang_up();
         }

@@ -1,6 +1,6 @@
 //! What learners catch up from: a snapshot and steps of the log, fetched once for the whole host.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{Action, Context, Keep, Wanted};
@@ -30,8 +30,8 @@ pub struct Supply {
     /// Each with whether it has arrived.
     steps: BTreeMap<Step, (Arc<Commit>, bool)>,
     image: Option<(Arc<Manifest>, bool)>,
-    /// What was asked for in this pass over the workers: the oldest state, and whether any needs the image.
-    oldest: Option<Step>,
+    /// What was asked for in this pass over the workers: the states to go on from, and whether any needs the image.
+    asked: BTreeSet<Step>,
     image_needed: bool,
     prefetched: bool,
     /// A step that could not be fetched, which a snapshot may get a worker past.
@@ -58,7 +58,7 @@ impl Supply {
             cx.record.replays_from(state) && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
-        self.oldest = Some(self.oldest.map_or(from, |oldest| oldest.min(from)));
+        self.asked.insert(from);
         for step in (from.0 + 1..=from.0 + depth(&cx.record)).map(Step) {
             let Some(commit) = cx.record.commit_of(step).cloned() else { break };
             if !self.steps.contains_key(&step) && cx.now >= self.retry_at {
@@ -111,14 +111,15 @@ impl Supply {
         if !std::mem::take(&mut self.image_needed) {
             self.image = None;
         }
-        let oldest = self.oldest.take();
+        let asked = std::mem::take(&mut self.asked);
+        let oldest = asked.first().copied();
         self.lease =
             oldest.filter(|oldest| *oldest < cx.record.committed || self.image.as_ref().is_some_and(|(_, here)| !here));
         let reach = 2 * depth(&cx.record);
+        // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         self.steps.retain(|step, _| {
-            oldest.is_some_and(|oldest| {
-                *step > oldest && (step.0 <= oldest.0 + reach || step.0 + reach > cx.record.committed.0)
-            })
+            let nearest = asked.range(..*step).next_back();
+            nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.record.committed.0)
         });
         let keep = Keep {
             attempts: self.steps.values().map(|(commit, _)| commit.attempt).collect(),
@@ -171,5 +172,28 @@ impl Supply {
         if hosts != self.directory {
             (self.directory, self.retry_at) = (hosts, now);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::host::Host;
+    use crate::message::Hello;
+
+    #[test]
+    fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
+        let mut cx = Host::new(Hello { host: HostInfo::default(), job: None, sealed: None }).cx;
+        cx.record.snapshot = Some(Arc::default());
+        cx.record.log = (1..=100).map(|step| Arc::new(Commit { step: Step(step), ..Commit::default() })).collect();
+        cx.record.committed = Step(100);
+        let mut supply = Supply::default();
+        for _ in 0..3 {
+            supply.next(&mut cx, Some(Step(1)));
+            supply.next(&mut cx, Some(Step(50)));
+            supply.end_pass(&mut cx, false);
+        }
+        let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
+        assert_eq!(fetches as u64, 2 * depth(&cx.record));
     }
 }
