@@ -33,7 +33,7 @@ type Pool = Mutex<HashMap<String, Vec<(Reader, Writer)>>>;
 #[derive(Clone, Default)]
 pub struct Fetcher {
     security: Security,
-    disk: Option<Arc<Disk>>,
+    disks: Arc<[Arc<Disk>]>,
     pub store: Option<Store>,
     /// Hosts that may be asked; the first on each disk is.
     pub peers: Arc<Vec<HostInfo>>,
@@ -41,8 +41,8 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(security: Security, disk: Option<Arc<Disk>>) -> Self {
-        Self { security, disk, ..Self::default() }
+    pub fn new(security: Security, disks: impl IntoIterator<Item = Arc<Disk>>) -> Self {
+        Self { security, disks: disks.into_iter().collect(), ..Self::default() }
     }
 
     pub(crate) fn hang_up(&self) {
@@ -104,7 +104,7 @@ impl Fetcher {
     async fn piece(&self, key: PieceKey, len: u64, keepers: &Keepers, hash: Option<u64>) -> Option<Bytes> {
         let patience = HEDGE.0 + Duration::from_millis(len / HEDGE.1);
         let mut sources: Vec<BoxFuture<'_, Option<Bytes>>> = Vec::new();
-        if let Some(disk) = self.disk.clone() {
+        for disk in self.disks.iter().cloned() {
             sources.push(async move { tokio::task::spawn_blocking(move || disk.read(key).ok()?).await.ok()? }.boxed());
         }
         // A keeper that has restarted has another id and perhaps another address, but the same disk.

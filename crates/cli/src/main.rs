@@ -1,6 +1,7 @@
 //! The `instep` command: flags in, one of the shells run, an exit code out.
 
 mod coordinate;
+mod export;
 mod operate;
 mod run;
 
@@ -33,6 +34,8 @@ enum Command {
     Evict(operate::Evict),
     /// End the job at the next step boundary, with a final snapshot.
     Stop(operate::Target),
+    /// Write the newest snapshot of the state as safetensors, with its step and cursor.
+    Export(export::Args),
     /// Rehearse a bad day: run a workload's fleet and faults, check the promises, and write a report.
     Drill(instep_drill::Args),
     /// Check recorded histories, from one machine or many.
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         Command::Resize(args) => operate::resize(args),
         Command::Evict(args) => operate::evict(args),
         Command::Stop(args) => operate::stop(args),
+        Command::Export(args) => export::run(args),
         Command::Drill(args) => Ok(instep_drill::run(args)),
         Command::Check(args) => Ok(instep_report::run(args)),
         Command::StandIn(args) => Ok(instep_standin::run(args)),

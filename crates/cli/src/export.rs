@@ -1,0 +1,171 @@
+//! `instep export`: the newest snapshot as a safetensors file.
+//!
+//! Steps after a snapshot are saved as gradients, and only the user's `apply` can turn those into a state. So the
+//! file is of the last step once a job has ended, and of an earlier one otherwise, which the command then says.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use instep_agent::fetch::Fetcher;
+use instep_net::{Security, SecurityArgs};
+use instep_protocol::Step;
+use instep_protocol::message::{Answer, Command, Holdings, Query};
+use instep_protocol::saved::Manifest;
+use instep_storage::{Disk, Store};
+use instep_worker::Image;
+use safetensors::tensor::TensorView;
+
+/// A running job may replace its snapshot, and let the old one go, while it is being read.
+const TRIES: usize = 5;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").args(["join", "dir", "store"]).required(true).multiple(true))]
+pub struct Args {
+    /// The safetensors file to write. Its metadata has `step`, `cursor` and `meta`, the state's nesting and scalars.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The coordinators of a running job.
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::run::host_and_port, conflicts_with = "dir")]
+    join: Vec<String>,
+    /// A host's directory, whether or not it is running. Give as many as it takes to hold a copy of every slice.
+    #[arg(long)]
+    dir: Vec<PathBuf>,
+    /// The job's store.
+    #[arg(long, value_name = "URL")]
+    store: Option<String>,
+    #[command(flatten)]
+    security: SecurityArgs,
+}
+
+/// Where snapshots are, and how far the job is known to have got.
+struct Found {
+    /// Newest first.
+    manifests: Vec<Arc<Manifest>>,
+    fetcher: Fetcher,
+    committed: Step,
+    /// A step that was voted for, whose verdict only the ledger has.
+    sealed: Step,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (manifest, state, found) = crate::runtime()?.block_on(newest(&args))?;
+    write(&args.out, &manifest, &state).map_err(|error| anyhow!("can't write {}: {error}", args.out.display()))?;
+    eprintln!("exported step {} to {}", manifest.step, args.out.display());
+    if found.committed > manifest.step {
+        eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
+    } else if found.sealed > manifest.step {
+        eprintln!("warning: step {} may be committed, but only as a log, so the file lacks it", found.sealed);
+    } else {
+        return Ok(ExitCode::SUCCESS);
+    }
+    eprintln!("hint: a job that ends, or is ended by `instep stop`, saves a snapshot of its last step");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The newest snapshot that can be read whole.
+async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> {
+    let store = args.store.as_deref().map(Store::open).transpose()?;
+    let security = args.security.load()?;
+    let (mut tried, mut first_missing) = (Vec::new(), None);
+    for _ in 0..TRIES {
+        let found = if args.join.is_empty() {
+            look_at(&args.dir, store.clone()).await?
+        } else {
+            ask_leader(&args.join, &security, store.clone()).await?
+        };
+        let Some(manifest) = found.manifests.iter().find(|manifest| !tried.contains(&manifest.id)).cloned() else {
+            break;
+        };
+        match read(&found.fetcher, &manifest).await {
+            Ok(state) => return Ok((manifest, state, found)),
+            Err(missing) => {
+                eprintln!("warning: found no sound copy of {missing}");
+                first_missing.get_or_insert(missing);
+            }
+        }
+        tried.push(manifest.id);
+    }
+    let missing = first_missing.map_or("no snapshot was found".into(), |missing| format!("{missing} is missing"));
+    bail!("{missing}\nhint: give the --dir of every host that the job last ran on, or its --store")
+}
+
+async fn ask_leader(coordinators: &[String], security: &Security, store: Option<Store>) -> anyhow::Result<Found> {
+    match instep_coordinator::ask(coordinators, security, &Command::Snapshot).await? {
+        Answer::Snapshot { manifest, committed, hosts, store: url } => {
+            let mut fetcher = Fetcher::new(security.clone(), []);
+            fetcher.peers = Arc::new(hosts);
+            // The hosts may well be enough on a machine that can't open the job's store.
+            fetcher.store = store.or_else(|| Store::open(&url?).ok());
+            Ok(Found { manifests: vec![manifest], fetcher, committed, sealed: committed })
+        }
+        Answer::Refused(why) => bail!(why),
+        _ => bail!("the leader's answer makes no sense"),
+    }
+}
+
+async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found> {
+    let open = |dir: &PathBuf| {
+        ensure!(dir.join("pieces").is_dir(), "no host has run in {}", dir.display());
+        Ok(Arc::new(Disk::open_read_only(&dir.join("pieces"))?))
+    };
+    let disks = dirs.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
+    let query = Query { from: Step(0), verify: false };
+    let mut held: Vec<Holdings> = disks.iter().map(|disk| disk.holdings(query)).collect();
+    if let Some(store) = &store {
+        held.push(store.holdings(query).await?);
+    }
+
+    let manifests = held.iter().flat_map(|held| &held.manifests);
+    let by_age: BTreeMap<_, _> = manifests.map(|manifest| ((manifest.index, manifest.id), manifest.clone())).collect();
+    let manifests: Vec<_> = by_age.into_values().rev().collect();
+    let job = manifests.first().map(|manifest| manifest.job);
+    ensure!(manifests.iter().all(|manifest| Some(manifest.job) == job), "these hold snapshots of different jobs");
+
+    // A seal proves that the step before it was committed, and a snapshot that its own step was.
+    let seals = held.iter().flat_map(|held| &held.seals).filter(|seal| Some(seal.job) == job);
+    let sealed = seals.max_by_key(|seal| seal.attempt).map_or(Step(0), |seal| seal.step);
+    let saved = manifests.first().map_or(Step(0), |manifest| manifest.step);
+    let mut fetcher = Fetcher::new(Security::default(), disks);
+    fetcher.store = store;
+    Ok(Found { manifests, fetcher, committed: saved.max(Step(sealed.0.saturating_sub(1))), sealed })
+}
+
+/// The error says which slice is missing.
+async fn read(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u8>, String> {
+    let ranges: Vec<_> = manifest.pieces().map(|(_, range, _)| range.start as usize..range.end as usize).collect();
+    let state = RefCell::new(vec![0; manifest.bytes as usize]);
+    let place = |index: u32, slice: &[u8]| state.borrow_mut()[ranges[index as usize].clone()].copy_from_slice(slice);
+    fetcher.slices(manifest, async |index, slice| place(index, &slice)).await?;
+    Ok(state.into_inner())
+}
+
+/// Replaces `out` only with a file that is whole and synced.
+fn write(out: &Path, manifest: &Manifest, state: &[u8]) -> anyhow::Result<()> {
+    let image = Image::parse(state).context("the snapshot is in a form that this version doesn't know")?;
+    let mut tensors = BTreeMap::new();
+    for array in &image.arrays {
+        let dtype = serde_json::from_value(array.dtype.into())
+            .map_err(|_| anyhow!("{:?} has a type that safetensors lacks, {}", array.name, array.dtype))?;
+        let shape = array.shape.iter().map(|&extent| extent as usize).collect();
+        let earlier = tensors.insert(array.name, TensorView::new(dtype, shape, array.data)?);
+        ensure!(earlier.is_none(), "the state has two arrays named {:?}", array.name);
+    }
+    let owed: Vec<_> = manifest.cursor.owed.ranges().iter().map(|range| [range.start, range.end]).collect();
+    let metadata = HashMap::from([
+        ("step".into(), manifest.step.to_string()),
+        ("cursor".into(), serde_json::json!({ "next": manifest.cursor.next, "owed": owed }).to_string()),
+        ("meta".into(), image.meta.into()),
+    ]);
+
+    let folder = out.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let scratch = tempfile::Builder::new().prefix(".instep-export-").tempdir_in(folder)?;
+    let draft = scratch.path().join("draft");
+    safetensors::serialize_to_file(tensors, Some(metadata), &draft)?;
+    std::fs::File::open(&draft)?.sync_all()?;
+    std::fs::rename(&draft, out)?;
+    Ok(std::fs::File::open(folder)?.sync_all()?)
+}

@@ -1,0 +1,89 @@
+"""`instep export`: from a running job, from hosts' directories, and from a store."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+from safetensors import safe_open
+
+import chronicle
+from chronicle import kill, start, state_after, stop_and_check, train
+
+BALLAST = 3 << 20
+
+
+def export(cluster, *source) -> tuple[int, dict, str]:
+    """Checks that the file holds the state after the step that it names. Returns that step, the cursor and stderr."""
+    result = cluster.command("export", "--out", cluster.dir / "state.safetensors", *source)
+    assert (result.returncode, result.stdout) == (0, ""), result.stderr
+    with safe_open(cluster.dir / "state.safetensors", "np") as file:
+        metadata, arrays = file.metadata(), {name: file.get_tensor(name) for name in file.keys()}
+    step = int(metadata["step"])
+    state = state_after(cluster, step, BALLAST)
+    moments = {f"optimizer/moments/{name}": moment for name, moment in state["optimizer"]["moments"].items()}
+    np.testing.assert_equal(arrays, {f"model/{name}": array for name, array in state["model"].items()} | moments)
+    assert ["seed", state["seed"]] in json.loads(metadata["meta"])["dict"]
+    return step, json.loads(metadata["cursor"]), result.stderr
+
+
+def dirs(*hosts) -> list:
+    return [word for host in hosts for word in ("--dir", host.dir)]
+
+
+def test_a_job_on_one_machine_exports_its_last_step(cluster):
+    cluster.finish(cluster.host(train, 2, {"until": 12, "ballast": BALLAST, "global_batch": 5}))
+    step, cursor, said = export(cluster, *dirs(*cluster.hosts))
+    assert (step, cursor) == (12, {"next": 60, "owed": []})
+    assert "warning" not in said
+
+
+def test_a_running_job_exports_its_newest_snapshot(cluster):
+    start(cluster, args={"ballast": BALLAST}, copies=2)
+    cluster.wait_status(lambda status: status["snapshot"], "a snapshot of a later step than 0", timeout=120)
+    assert export(cluster, "--join", cluster.addresses())[0] > 0
+    assert export(cluster, *dirs(*cluster.hosts))[0] > 0
+    stop_and_check(cluster)
+
+
+def test_a_killed_job_says_that_its_snapshot_lacks_committed_steps(cluster):
+    start(cluster, args={"ballast": BALLAST})
+    cluster.wait_status(lambda status: status["committed"] > status["snapshot"] + 3, "a log past the snapshot")
+    kill(*cluster.coordinators, *cluster.hosts)
+    step, _, said = export(cluster, *dirs(*cluster.hosts))
+    assert step < chronicle.newest_receipt(cluster) and "but only as a log" in said
+
+
+def test_slices_are_gathered_from_many_disks_and_a_missing_one_is_named(cluster):
+    start(cluster, args={"ballast": BALLAST}, copies=1, min_workers=6, patience=60)
+    stop_and_check(cluster)
+    assert export(cluster, *dirs(*cluster.hosts))[0] == chronicle.newest_receipt(cluster)
+
+    whole = (cluster.dir / "state.safetensors").read_bytes()
+    result = cluster.command("export", "--out", cluster.dir / "state.safetensors", *dirs(cluster.hosts[0]))
+    # The founder's snapshot 0 may be whole on that one disk, and must then not pass for the last.
+    assert "no sound copy of slice" in result.stderr
+    if result.returncode == 0:
+        assert "but only as a log" in result.stderr
+    else:
+        assert (cluster.dir / "state.safetensors").read_bytes() == whole
+
+
+def test_a_store_is_enough(cluster):
+    start(cluster, args={"ballast": BALLAST}, store=cluster.store())
+    stop_and_check(cluster)
+    kill(*cluster.coordinators)
+    for process in cluster.coordinators + cluster.hosts:
+        shutil.rmtree(process.dir)
+    step, cursor, said = export(cluster, "--store", cluster.store())
+    last = max(cluster.events("receipt"), key=lambda receipt: receipt.step)
+    assert (step, [cursor["next"], cursor["owed"]]) == (last.step, last.cursor)
+    assert "warning" not in said
+
+
+@pytest.mark.parametrize(("source", "why"), [("--dir", "no host has run in"), ("--store", "no snapshot was found")])
+def test_nothing_to_export_is_an_error_and_writes_no_file(cluster, source, why):
+    place = cluster.store() if source == "--store" else cluster.dir
+    result = cluster.command("export", "--out", cluster.dir / "state.safetensors", source, place)
+    assert result.returncode == 1 and why in result.stderr
+    assert not (cluster.dir / "state.safetensors").exists()
