@@ -62,12 +62,16 @@ impl Security {
         self.key.is_some()
     }
 
-    /// Whether this is the job's token, in a time that doesn't depend on ours. With no token, anything is admitted.
-    pub fn admits(&self, presented_token: &str) -> bool {
-        const LABEL: &[u8] = b"instep page";
-        self.key.as_ref().is_none_or(|key| {
-            hmac::verify(key, LABEL, hmac::sign(&key_of(presented_token.trim()), LABEL).as_ref()).is_ok()
-        })
+    /// What a browser shows instead of the token. It travels in clear, so it opens only what is read-only.
+    pub fn viewer_key(&self) -> Option<String> {
+        let tag = hmac::sign(self.key.as_ref()?, b"instep viewer key");
+        Some(tag.as_ref()[..16].iter().map(|byte| format!("{byte:02x}")).collect())
+    }
+
+    /// Whether this is the viewer key, in a time that doesn't depend on it. With no token, anything is admitted.
+    pub fn admits_viewer(&self, presented: &str) -> bool {
+        self.viewer_key()
+            .is_none_or(|ours| hmac::verify(&key_of(&ours), b"", hmac::sign(&key_of(presented), b"").as_ref()).is_ok())
     }
 
     /// Whether this address may be served, dialled or listened on.

@@ -170,6 +170,9 @@ fn a_token_file_loses_its_newline_and_may_not_be_empty() {
     assert!(matches!(args.load(), Err(Error::BadToken)));
     std::fs::write(file.path(), "secret\n").unwrap();
     let security = args.load().unwrap();
-    assert!(security.admits("secret"));
-    assert!(!security.admits("secre") && !security.admits("secret\0") && !security.admits(""));
+    let key = security.viewer_key().unwrap();
+    assert!(security.admits_viewer(&key));
+    assert_eq!(Security::new(Some("secret"), false).unwrap().viewer_key().unwrap(), key);
+    assert_ne!(Security::new(Some("secret\0"), false).unwrap().viewer_key().unwrap(), key);
+    assert!(["secret", "", &key[1..], &format!("{key}\0")].iter().all(|wrong| !security.admits_viewer(wrong)));
 }

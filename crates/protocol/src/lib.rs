@@ -18,6 +18,7 @@ pub mod record;
 pub mod saved;
 pub mod status;
 pub mod tensor;
+pub mod trace;
 
 pub use ids::*;
 

@@ -45,6 +45,8 @@ pub enum Command {
     /// A worker, or a host by name or id.
     Evict(String),
     Stop,
+    /// The traces of some steps from this one on.
+    Timeline(Step),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +62,7 @@ pub enum Answer {
     Refused(String),
     /// Ask the leader, if there is one.
     NotLeader(Option<String>),
+    Timeline(crate::trace::Timeline),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

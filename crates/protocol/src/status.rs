@@ -16,6 +16,10 @@ pub struct Status {
     pub leader: Option<String>,
     /// This is the leader's own answer. A standby knows only what is in the ledger.
     pub leading: bool,
+    /// Where the coordinator that answers serves its live page.
+    pub page: Option<String>,
+    /// Since the last commit, or since the leader took office.
+    pub since_commit_ms: u64,
     pub waiting_for: Option<String>,
     /// Which failures the committed steps survive now.
     pub survives: String,
@@ -72,6 +76,8 @@ pub struct StepTimes {
     pub step: Step,
     pub samples: u64,
     pub members: u32,
+    /// Its members, and the learners that could have been.
+    pub able: u32,
     pub rounds: u32,
     /// When it was committed, on the leader's clock.
     pub at_ms: f64,

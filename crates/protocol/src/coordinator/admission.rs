@@ -58,7 +58,9 @@ impl Admission {
                 self.stop = true;
                 "the job ends at the next step boundary".into()
             }
-            Command::Status | Command::Snapshot => return Answer::Refused("not a proposal".into()),
+            Command::Status | Command::Snapshot | Command::Timeline(_) => {
+                return Answer::Refused("not a proposal".into());
+            }
         };
         self.asked.get_or_insert(cx.now);
         Answer::Accepted(accepted)

@@ -29,6 +29,8 @@ impl Coordinator {
             learners: learners.map(|(worker, _)| worker.clone()).collect(),
             leader: self.leader_address(),
             leading: self.is_leader(),
+            page: None,
+            since_commit_ms: leader.map_or(0, |leader| self.cx.since(leader.last_commit).as_millis() as u64),
             data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
             waiting_for: holdup.map(|holdup| holdup.reason),
             survives: survives(&self.cx, protection),
@@ -121,6 +123,14 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         Some(format!("{what} {}", some_of(at.map(|(crew, _)| &*crew.host.name))?))
     });
     Some(held.unwrap_or_else(|| "members to agree on their tensors".into()))
+}
+
+/// The workers that were in a position to work, spares beyond the limit aside.
+pub(super) fn able(cx: &Context) -> u32 {
+    let awake = cx.fleet.awake(cx.now);
+    let able =
+        awake.map(|(peer, roster)| roster.alive.len().saturating_sub(roster.resting.len() + peer.beat.silent.len()));
+    (able.sum::<usize>() as u32).min(cx.record.limits.max_workers)
 }
 
 fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {

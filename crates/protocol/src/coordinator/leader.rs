@@ -19,6 +19,7 @@ use crate::mismatch::Mismatch;
 use crate::record::{Body, Cause, Entry};
 use crate::saved::Commit;
 use crate::status::StepTimes;
+use crate::trace::{Trace, Traces};
 use crate::{HostId, Time, WorkerId};
 
 /// Steps whose times are kept for `instep status`.
@@ -44,6 +45,7 @@ pub struct Leader {
     pub last_commit: Time,
     last_chores: Time,
     pub steps: VecDeque<StepTimes>,
+    pub traces: Traces,
 }
 
 impl Leader {
@@ -61,6 +63,7 @@ impl Leader {
             last_commit: cx.now,
             last_chores: Time::ZERO,
             steps: VecDeque::new(),
+            traces: Traces::default(),
         }
     }
 
@@ -324,16 +327,19 @@ impl Leader {
 
     fn time_step(&mut self, cx: &Context, commit: &Commit) {
         let before = std::mem::replace(&mut self.last_commit, cx.now);
-        let Some(Negotiation { times, samples, members, .. }) = self.negotiation else { return };
-        let (Some(first), Some((last, straggler)), Some(voted)) = (times.first_closed, times.last_closed, times.voted)
+        let Some(Negotiation { trace, samples, membership, .. }) = &mut self.negotiation else { return };
+        let times = Trace { step: commit.step, began: before, committed: cx.now, ..std::mem::take(trace) };
+        let (Some(&(_, first)), Some(&(straggler, last)), Some(&(_, voted))) =
+            (times.closed.first(), times.closed.last(), times.voted.last())
         else {
             return;
         };
         let between = |from: Time, to: Time| to.saturating_sub(from).as_secs_f64() * 1e3;
         self.steps.push_back(StepTimes {
             step: commit.step,
-            samples,
-            members,
+            samples: *samples,
+            members: membership.len() as u32,
+            able: super::explain::able(cx).max(membership.len() as u32),
             rounds: commit.rounds.len() as u32,
             at_ms: between(Time::ZERO, cx.now),
             void_ms: between(before, times.opened),
@@ -344,6 +350,7 @@ impl Leader {
             straggler: cx.fleet.name(straggler),
         });
         self.steps.drain(..self.steps.len().saturating_sub(RECENT_STEPS));
+        self.traces.push(times, membership.clone());
     }
 }
 

@@ -255,6 +255,7 @@ impl Coordinator {
                 }
                 None => Answer::Refused("the job has no state yet".into()),
             },
+            (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.traces.page(from)),
             (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
             (Role::Surveying(_), _) => Answer::Refused("the leader is still asking the hosts what they hold".into()),
             (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.leader_address()),

@@ -9,10 +9,12 @@ use super::Context;
 use super::placement::Ring;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
+use crate::membership::Membership;
 use crate::message::{Cadence, Progress, ToHost};
 use crate::piece::SHARD_BYTES;
 use crate::saved::{Commit, RoundPlan};
 use crate::tensor::Key;
+use crate::trace::{RoundTrace, Trace};
 use crate::{HostId, Time, WorkerId};
 
 /// A round that nobody waits for is not worth its messages below this size.
@@ -22,15 +24,6 @@ const SMALLEST_ROUND: u64 = 128 << 10;
 struct Seat {
     closed: bool,
     vote: Option<u64>,
-}
-
-/// When things happened, for [`crate::status::StepTimes`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Milestones {
-    pub opened: Time,
-    pub first_closed: Option<Time>,
-    pub last_closed: Option<(Time, HostId)>,
-    pub voted: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +37,7 @@ pub struct Negotiation {
     partial: FxHashMap<Key, usize>,
     /// Ready everywhere, and in no round yet.
     uncut: Vec<Key>,
+    uncut_since: Time,
     wanted: FxHashSet<Key>,
     last_cut: Time,
     rounds: Vec<RoundPlan>,
@@ -54,8 +48,8 @@ pub struct Negotiation {
     /// The audit's outcome, once every host has closed.
     pub finding: Option<Finding>,
     pub leaving: BTreeSet<WorkerId>,
-    pub times: Milestones,
-    pub members: u32,
+    pub trace: Trace,
+    pub membership: Arc<Membership>,
     pub samples: u64,
 }
 
@@ -72,6 +66,7 @@ impl Negotiation {
             excused: hosts().map(|host| host.id).filter(|host| !none_can && !can_keep(*host)).collect(),
             partial: FxHashMap::default(),
             uncut: Vec::new(),
+            uncut_since: cx.now,
             wanted: FxHashSet::default(),
             last_cut: Time::ZERO,
             rounds: Vec::new(),
@@ -81,8 +76,8 @@ impl Negotiation {
             audit: Audit::default(),
             finding: None,
             leaving: BTreeSet::new(),
-            times: Milestones { opened: cx.now, ..Milestones::default() },
-            members: cx.record.deal.hands.len() as u32,
+            trace: Trace { epoch: cx.record.epoch(), opened: cx.now, ..Trace::default() },
+            membership: cx.record.membership.clone(),
             samples: cx.record.deal.total(),
         }
     }
@@ -91,6 +86,9 @@ impl Negotiation {
         let hosts = self.seats.len();
         let Some(seat) = self.seats.get_mut(&host).filter(|seat| !seat.closed) else { return };
         let (mut unknown, uncut) = (Vec::new(), self.uncut.len());
+        if uncut == 0 {
+            self.uncut_since = cx.now;
+        }
         for key in progress.ready {
             let count = self.partial.entry(key).or_default();
             if *count == 0 && catalogue.touch(key).is_none() {
@@ -112,9 +110,8 @@ impl Negotiation {
             self.closed += 1;
             self.audit.merge(closing.audit);
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
-            self.times.first_closed.get_or_insert(cx.now);
+            self.trace.closed.push((host, cx.now));
             if self.closed == hosts {
-                self.times.last_closed = Some((cx.now, host));
                 self.finding = Some(self.audit.judge(&cx.record));
             }
         }
@@ -138,7 +135,7 @@ impl Negotiation {
             }
         }
         if last && !self.sealed {
-            self.sealed = true;
+            (self.sealed, self.trace.sealed) = (true, cx.now);
             let storer = self.ring.place(1)[0];
             cx.send_to_members(ToHost::Seal { attempt: cx.record.attempt, excused: self.excused.clone(), storer });
         }
@@ -150,6 +147,8 @@ impl Negotiation {
         let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
         self.rounds.push(plan.clone());
         self.last_cut = cx.now;
+        let (ready, tensors) = (self.uncut_since, self.uncut.len() as u32);
+        self.trace.rounds.push(RoundTrace { ready, announced: cx.now, tensors, bytes: payload });
         cx.send_to_members(ToHost::Round { attempt, index, keys: std::mem::take(&mut self.uncut), plan });
     }
 
@@ -157,9 +156,7 @@ impl Negotiation {
         let Some(seat) = self.seats.get_mut(&host).filter(|seat| self.sealed && seat.vote.is_none()) else { return };
         seat.vote = Some(digest);
         self.votes += 1;
-        if self.is_voted() {
-            self.times.voted = Some(now);
-        }
+        self.trace.voted.push((host, now));
     }
 
     pub fn is_voted(&self) -> bool {
