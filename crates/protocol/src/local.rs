@@ -27,7 +27,7 @@ pub struct Introduction {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToAgent {
-    /// It is in its loop, with the state after this step. Sent after each load or replay, and after a rest.
+    /// It is in its loop, with the state after this step. Sent after a load, a replay, a rest, `Void` or `Forgotten`.
     Reached(Step),
     Wait(AttemptId, Key),
     /// It has called `commit`. `last`: it wants to leave after this step.

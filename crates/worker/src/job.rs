@@ -50,7 +50,7 @@ pub struct Job<R> {
     pub(crate) ending: Option<Rest>,
     resting: Option<Rest>,
     /// The agent knows that it is in its loop.
-    present: bool,
+    pub(crate) present: bool,
     pub(crate) notice: Notice,
     _embedded: Option<Embedded>,
 }
@@ -271,6 +271,7 @@ impl<R: Replica> Job<R> {
     }
 
     fn handle_between_steps(&mut self, message: Message) -> Result<(), Error> {
+        self.present &= !matches!(message, ToWorker::Void { .. } | ToWorker::Forgotten(_));
         match message {
             ToWorker::Load { step, model, image, healing } => self.load(step, model, image, healing)?,
             ToWorker::Apply { step, epoch, window, rounds, .. } if self.standing != Standing::Wrong => {

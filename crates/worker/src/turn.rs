@@ -83,6 +83,7 @@ impl<R: Replica> Job<R> {
         while let Some(turn) = self.turn.as_mut().filter(|turn| turn.fate.is_none()) {
             let Some((before, message)) = self.link.inbox.pop_front() else { break };
             let ours = turn.opening.attempt;
+            self.present &= !matches!(message, ToWorker::Void { .. } | ToWorker::Forgotten(_));
             match message {
                 ToWorker::Open(next) if next.attempt == ours => {}
                 ToWorker::Open(next) if turn.opening.carries_into(&next, turn.tied) => self.carry(next)?,

@@ -12,7 +12,7 @@ use crate::membership::Member;
 use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
 use crate::record::{Cause, Verdict};
 use crate::saved::Commit;
-use crate::{AttemptId, Epoch, Serial, Step, Time};
+use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
 
 /// A worker beats far more often than this.
 const SILENT: Duration = ms(180);
@@ -231,6 +231,9 @@ impl Host {
                 _ if goes_on && mismatch.is_none() && worker.sent.is_some() => {}
                 _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
             }
+            // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
+            worker.present &=
+                verdict == Verdict::Committed || cx.record.membership.contains(WorkerId { host: cx.id(), serial });
             worker.opened = None;
         }
     }
