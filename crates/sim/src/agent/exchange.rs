@@ -1,0 +1,148 @@
+//! The agent's data plane: the real exchange, fed from workers' arenas and the modelled network.
+//!
+//! Tensors here are far smaller than a shard, so every round has exactly one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_protocol::host::{Round, Team};
+use instep_protocol::local::Buffer;
+use instep_protocol::saved::part_hash;
+use instep_protocol::{AttemptId, HostId, encode};
+use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, sum_local};
+
+use super::{Agent, Input};
+use crate::Promise;
+use crate::oracle::broken;
+use crate::world::{Event, Pid, World, ms};
+
+/// How long an exchange stands still before the peers that can't be reached are complained of.
+const STALL: Duration = ms(800);
+
+pub struct Chunk {
+    from: HostId,
+    head: ChunkHead,
+    payload: Bytes,
+    /// Of its path, when it was sent.
+    resets: u32,
+}
+
+pub struct Exchanging {
+    team: Team,
+    exchange: Exchange,
+    rounds: Vec<(Round, Arc<Layout>)>,
+    still: Duration,
+}
+
+impl Exchanging {
+    fn host(&self, place: usize) -> HostId {
+        self.team.membership.crews[place].host.id
+    }
+}
+
+impl Agent {
+    pub(super) fn begin(&mut self, world: &mut World, attempt: AttemptId, team: Option<Team>) {
+        self.begun = attempt;
+        self.workers.values_mut().for_each(|worker| worker.read = 0);
+        self.exchanging = team.map(|team| {
+            let exchange = Exchange::new(instep_reduce::Team {
+                attempt,
+                hosts: team.membership.crews.len(),
+                me: team.me,
+                members: team.membership.len() as u64,
+                total_weight: team.total_samples,
+                tuning: world.scenario.tuning,
+            });
+            Exchanging { team, exchange, rounds: Vec::new(), still: Duration::ZERO }
+        });
+        std::mem::take(&mut self.early).into_iter().for_each(|chunk| self.deliver(world, chunk));
+    }
+
+    pub(super) fn reduce(&mut self, world: &mut World, round: Round) {
+        let Some(exchanging) = &mut self.exchanging else {
+            return world.check(broken(Promise::Contract, "a round comes outside an attempt".into()));
+        };
+        let layout = Arc::new(Layout::new(round.signatures.clone()));
+        exchanging.exchange.handle_round(round.index, layout.clone());
+        exchanging.rounds.push((round, layout));
+        exchanging.still = Duration::ZERO;
+    }
+
+    pub(super) fn receive_chunk(&mut self, world: &mut World, chunk: Chunk) {
+        let sender = chunk.from.boot as Pid;
+        if world.net.resets(world.homes[sender], self.machine) == chunk.resets {
+            return self.deliver(world, chunk);
+        }
+        world.count("chunks lost");
+        world.within(ms(50), Event::Agent(sender, Input::PeerTrouble(chunk.head.attempt, self.id)));
+        self.host.handle_peer_trouble(chunk.head.attempt, chunk.from);
+    }
+
+    fn deliver(&mut self, world: &mut World, chunk: Chunk) {
+        let Chunk { from, head, .. } = chunk;
+        match &mut self.exchanging {
+            Some(exchanging) if head.attempt == self.begun => {
+                exchanging.still = Duration::ZERO;
+                let place = exchanging.team.membership.crews.iter().position(|crew| crew.host.id == from);
+                let taken = place.map(|place| exchanging.exchange.handle_chunk(place, head, chunk.payload));
+                if taken != Some(Ok(())) {
+                    world.check(broken(Promise::Contract, format!("an honest chunk is refused: {taken:?}")));
+                }
+            }
+            _ if head.attempt.index >= self.begun.index => self.early.push(chunk),
+            _ => {}
+        }
+    }
+
+    pub(super) fn watch_exchange(&mut self, world: &World, period: Duration) {
+        let Some(exchanging) = &mut self.exchanging else { return };
+        exchanging.still += period;
+        if exchanging.still < STALL {
+            return;
+        }
+        exchanging.still = Duration::ZERO;
+        for peer in exchanging.exchange.awaited().into_iter().map(|place| exchanging.host(place)) {
+            if !world.machine_of(peer).is_some_and(|machine| world.answers(self.machine, machine)) {
+                self.host.handle_peer_trouble(self.begun, peer);
+            }
+        }
+    }
+
+    /// Carries out one of the exchange's actions, if it has any.
+    pub(super) fn exchange_once(&mut self, world: &mut World) -> bool {
+        let Some(exchanging) = &mut self.exchanging else { return false };
+        let Some(action) = exchanging.exchange.poll() else { return false };
+        match action {
+            Action::SumLocal { round, shard, range } => {
+                let ((Round { places, .. }, layout), seats) =
+                    (&exchanging.rounds[round as usize], &exchanging.team.contributors);
+                let contributors: Vec<_> =
+                    seats.iter().map(|&(_, rank, weight)| Contributor { rank, weight }).collect();
+                let partial = sum_local(layout, range, &contributors, |who, tensor| {
+                    world.arenas[self.workers[&seats[who].0].pid].tensor_at(places[tensor * seats.len() + who])
+                });
+                exchanging.exchange.handle_local(round, shard, partial);
+            }
+            Action::Compute(task) => exchanging.exchange.handle_done(task.run()),
+            Action::Send { to, head, payload } => {
+                for peer in to.into_iter().map(|place| exchanging.host(place).boot as Pid) {
+                    let (payload, resets) = (payload.clone(), world.net.resets(self.machine, world.homes[peer]));
+                    let chunk = Chunk { from: self.id, head, payload, resets };
+                    world.send(self.machine, world.homes[peer], Event::Agent(peer, Input::Chunk(chunk)));
+                }
+            }
+            Action::Finished { round, shard, parts } => {
+                let (Round { signatures, first_shard, plan, .. }, _) = &exchanging.rounds[round as usize];
+                let mut bytes = parts.concat();
+                signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
+                bytes.extend(plan.payload.to_le_bytes());
+                let hash = part_hash((first_shard + shard).into(), &bytes);
+                let buffer = Buffer::Round { step: exchanging.team.step, attempt: self.begun, round };
+                self.buffers.insert(buffer, bytes.into());
+                self.host.handle_shard(self.begun, round, shard, hash);
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,109 @@
+//! Links between nodes, as TCP has them: ordered, held up by a cut, and lossy only when a connection is reset.
+
+use instep_protocol::message::ToHost;
+use instep_protocol::{HostId, Time};
+
+use crate::world::{Event, Pid, World, ms};
+use crate::{agent, control};
+
+/// A host's link to a coordinator.
+#[derive(Clone, Copy)]
+pub struct Connection {
+    pub host: HostId,
+    pub agent: Pid,
+    pub control: Pid,
+    pub seat: usize,
+    /// What was in flight is lost.
+    pub reset: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Path {
+    cut_until: Time,
+    last_arrival: Time,
+    resets: u32,
+}
+
+/// Nodes are the machines, then the seats, then the ledger.
+pub struct Net {
+    machines: usize,
+    nodes: usize,
+    paths: Vec<Path>,
+    pub connections: Vec<Connection>,
+}
+
+impl Net {
+    pub fn new(machines: usize, seats: usize) -> Self {
+        let nodes = machines + seats + 1;
+        Self { machines, nodes, paths: vec![Path::default(); nodes * nodes], connections: Vec::new() }
+    }
+
+    pub fn seat(&self, seat: usize) -> usize {
+        self.machines + seat
+    }
+
+    pub fn ledger(&self) -> usize {
+        self.nodes - 1
+    }
+
+    pub fn cut_until(&self, a: usize, b: usize) -> Time {
+        self.paths[a * self.nodes + b].cut_until.max(self.paths[b * self.nodes + a].cut_until)
+    }
+
+    /// Holds up what `from` sends to `to`.
+    pub fn cut(&mut self, from: usize, to: usize, until: Time) {
+        let path = &mut self.paths[from * self.nodes + to];
+        path.cut_until = path.cut_until.max(until);
+    }
+
+    /// A chunk is lost if this changes while it is on its way.
+    pub fn resets(&self, from: usize, to: usize) -> u32 {
+        self.paths[from * self.nodes + to].resets
+    }
+
+    pub fn reset_peers(&mut self, from: usize, to: usize) {
+        self.paths[from * self.nodes + to].resets += 1;
+    }
+}
+
+impl World {
+    pub fn send(&mut self, from: usize, to: usize, event: Event) {
+        let latency = self.about(self.scenario.latency);
+        let path = &mut self.net.paths[from * self.net.nodes + to];
+        path.last_arrival = path.last_arrival.max(self.now.max(path.cut_until) + latency);
+        let arrival = path.last_arrival;
+        self.at(arrival, event);
+    }
+
+    pub fn send_up(&mut self, connection: usize, packet: control::Packet) {
+        let Connection { agent, control, seat, .. } = self.net.connections[connection];
+        let event = Event::Control(control, control::Input::Link(connection, packet));
+        self.send(self.homes[agent], self.net.seat(seat), event);
+    }
+
+    /// `None` closes the connection.
+    pub fn send_down(&mut self, connection: usize, message: Option<ToHost>) {
+        let Connection { agent, seat, .. } = self.net.connections[connection];
+        self.send(self.net.seat(seat), self.homes[agent], Event::Agent(agent, agent::Input::Link(connection, message)));
+    }
+
+    /// Each end learns of it in its own time, so the host may be back before the coordinator has missed it.
+    pub fn reset(&mut self, connection: usize) {
+        self.net.connections[connection].reset = true;
+        let Connection { agent, control, .. } = self.net.connections[connection];
+        self.within(ms(50), Event::Agent(agent, agent::Input::Link(connection, None)));
+        self.within(ms(300), Event::Control(control, control::Input::Link(connection, control::Packet::Closed)));
+    }
+
+    /// Whether a new connection from this machine to that one would be answered.
+    pub fn answers(&self, from: usize, machine: usize) -> bool {
+        let node = self.machines[machine];
+        node.process.is_some() && node.paused_until.max(self.net.cut_until(from, machine)) < self.now
+    }
+
+    /// The machine of a host, if that very agent still runs.
+    pub fn machine_of(&self, host: HostId) -> Option<usize> {
+        let agent = host.boot as Pid;
+        Some(self.homes[agent]).filter(|machine| self.machines[*machine].process == Some(agent))
+    }
+}

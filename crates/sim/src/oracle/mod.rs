@@ -1,0 +1,167 @@
+//! The judge of the five promises. It is told what workers do and get, and never what the machines think.
+//!
+//! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
+
+mod blame;
+mod saved;
+mod sums;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use instep_protocol::cursor::{Cursor, Pace, Samples};
+use instep_protocol::local::Opening;
+use instep_protocol::mismatch::Mismatch;
+use instep_protocol::saved::Manifest;
+use instep_protocol::tensor::Key;
+use instep_protocol::{AttemptId, Epoch, Step, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub use self::saved::{Application, Applied};
+use crate::scenario::Scenario;
+use crate::worker::{State, name};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// 1: one contribution from each member, and the same bits for all.
+    Sums,
+    /// 2: a reported step is saved, and no step or sample is applied twice or skipped.
+    Saved,
+    /// 3: a joiner has the survivors' state.
+    Joiner,
+    /// 4: a mismatch is an explicit error in bounded time.
+    Blame,
+    /// 5: nothing is mixed across epochs.
+    Epochs,
+    /// The job goes on once faults end.
+    Progress,
+    /// Nothing grows with the job's age.
+    Bounded,
+    /// A machine asked the impossible of its shell, or panicked.
+    Contract,
+}
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    pub what: String,
+}
+
+pub fn broken(promise: Promise, what: String) -> Result<(), Violation> {
+    Err(Violation { promise, what })
+}
+
+macro_rules! demand {
+    ($holds:expr, $promise:ident, $($text:tt)*) => {
+        if !$holds {
+            return Err($crate::Violation { promise: $crate::Promise::$promise, what: format!($($text)*) });
+        }
+    };
+}
+pub(crate) use demand;
+
+/// One worker's part in one attempt.
+#[derive(Clone)]
+pub struct Entrant {
+    pub id: WorkerId,
+    pub samples: Samples,
+    /// `None` if a fault has changed it.
+    pub state: Option<State>,
+    pub tensors: Vec<(Key, Bytes)>,
+    pub mistaken: bool,
+}
+
+/// An attempt, as its workers saw it.
+struct Seen {
+    step: Step,
+    epoch: Epoch,
+    members: Arc<[WorkerId]>,
+    after: Cursor,
+    /// By rank.
+    entrants: Vec<Option<Entrant>>,
+    results: FxHashMap<Key, Bytes>,
+    refused: bool,
+    mismatch: Option<Box<Mismatch>>,
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    pace: Pace,
+    attempts: FxHashMap<AttemptId, Seen>,
+    epochs: BTreeMap<Epoch, Arc<[WorkerId]>>,
+    /// Every step that any worker has applied, from step 1.
+    log: Vec<Applied>,
+    /// The state after each of them, from step 0 once step 1 has shown which that is.
+    states: Vec<State>,
+    consumed: FxHashSet<u64>,
+    pub initial_states: Vec<State>,
+    /// Every snapshot that the ledger has named.
+    pub manifests: Vec<Arc<Manifest>>,
+}
+
+impl Oracle {
+    pub fn new(scenario: &Scenario) -> Self {
+        Self { pace: scenario.pace, ..Self::default() }
+    }
+
+    /// A worker begins an attempt, or is carried into it.
+    pub fn enters(&mut self, opening: &Opening, members: &Arc<[WorkerId]>, entrant: Entrant) -> Result<(), Violation> {
+        let Opening { attempt, step, epoch, rank, .. } = *opening;
+        if let Some(state) = &entrant.state {
+            self.holds(entrant.id, Step(step.0 - 1), state)?;
+        }
+        let seen = self.attempts.entry(attempt).or_insert_with(|| Seen {
+            step,
+            epoch,
+            members: members.clone(),
+            after: opening.after.clone(),
+            entrants: vec![None; members.len()],
+            results: FxHashMap::default(),
+            refused: false,
+            mismatch: None,
+        });
+        let (who, rank) = (entrant.id, rank.0 as usize);
+        let same = (seen.step, seen.epoch, &seen.members, &seen.after) == (step, epoch, members, &opening.after);
+        demand!(same, Epochs, "{} sees attempt #{} unlike the others", name(&who), attempt.index);
+        demand!(members.get(rank) == Some(&who), Epochs, "{} doesn't have rank {rank} of epoch {epoch}", name(&who));
+        demand!(
+            self.epochs.entry(epoch).or_insert(members.clone()) == members,
+            Epochs,
+            "epoch {epoch} has two memberships"
+        );
+        demand!(
+            seen.entrants[rank].replace(entrant).is_none(),
+            Sums,
+            "{} computes #{} twice",
+            name(&who),
+            attempt.index
+        );
+        Ok(())
+    }
+
+    pub fn submits(&mut self, opening: &Opening, key: Key, data: Bytes) {
+        let seen = self.attempts.get_mut(&opening.attempt);
+        if let Some(entrant) = seen.and_then(|seen| seen.entrants.get_mut(opening.rank.0 as usize)?.as_mut()) {
+            entrant.tensors.push((key, data));
+        }
+    }
+
+    /// A worker has this as its state after `step`.
+    pub fn holds(&self, worker: WorkerId, step: Step, state: &State) -> Result<(), Violation> {
+        let right = match self.states.get(step.0 as usize) {
+            // A job that an empty ledger replaced before its first step had another founder.
+            _ if step == Step(0) => self.initial_states.contains(state),
+            known => known == Some(state),
+        };
+        demand!(right, Joiner, "{} has a state that is not the job's after step {step}", name(&worker));
+        Ok(())
+    }
+
+    /// What only the ledger knew may be decided anew: epochs in which nothing was applied, and attempts' refusals.
+    pub fn ledger_goes_back(&mut self) {
+        let last = self.log.last().map_or(Epoch(0), |applied| applied.epoch);
+        self.epochs.retain(|epoch, _| *epoch <= last);
+        self.attempts.values_mut().for_each(|seen| seen.refused = false);
+    }
+}

@@ -1,0 +1,130 @@
+//! Promise 2: a step that any worker has applied stays that step, can be rebuilt, and used each sample once.
+
+use bytes::Bytes;
+use instep_protocol::piece::PieceKey;
+use instep_protocol::saved::Commit;
+use instep_protocol::tensor::Signature;
+use instep_protocol::{AttemptId, Epoch, JobId, Step, Time};
+
+use super::{Entrant, Oracle, Promise, Violation, broken, demand};
+use crate::shelf::Shelves;
+
+/// A worker applies a step, on its receipt or in a replay.
+#[derive(Clone, Copy)]
+pub struct Application<'a> {
+    pub attempt: AttemptId,
+    pub step: Step,
+    pub epoch: Epoch,
+    pub rounds: u32,
+    pub tensors: &'a [(Signature, Bytes)],
+    pub update: u64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Applied {
+    pub attempt: AttemptId,
+    pub step: Step,
+    pub epoch: Epoch,
+    pub members: usize,
+    pub at: Time,
+    rounds: u32,
+    update: u64,
+}
+
+impl Applied {
+    fn shards(&self) -> impl Iterator<Item = PieceKey> {
+        (0..self.rounds).map(|index| Commit::shard_key(self.step, self.attempt, index))
+    }
+}
+
+/// With a store, disks count for nothing, since all of them may go at once.
+fn is_kept(shelves: &Shelves, key: &PieceKey) -> bool {
+    match shelves.store {
+        Some(_) => shelves.is_stored(key),
+        None => shelves.copies(key) > 0 || shelves.destroyed.contains(key),
+    }
+}
+
+impl Oracle {
+    pub fn applied(&self) -> Step {
+        Step(self.log.len() as u64)
+    }
+
+    pub fn log(&self) -> &[Applied] {
+        &self.log
+    }
+
+    pub fn samples(&self) -> u64 {
+        self.consumed.len() as u64
+    }
+
+    /// Whether this is the job whose steps have been applied.
+    pub fn is_the_job(&self, job: Option<JobId>) -> bool {
+        let first = self.log.first().map_or(0, |applied| applied.attempt.index);
+        self.manifests.iter().rfind(|manifest| manifest.index < first).is_some_and(|manifest| Some(manifest.job) == job)
+    }
+
+    pub fn applies(&mut self, now: Time, application: &Application, shelves: &Shelves) -> Result<(), Violation> {
+        let Application { attempt, step, epoch, rounds, update, .. } = *application;
+        self.receives(attempt, application.tensors)?;
+        let Some(first) = self.log.get(step.0 as usize - 1) else {
+            let members = self.admit(application)?;
+            let applied = Applied { attempt, step, epoch, members, at: now, rounds, update };
+            self.log.push(applied);
+            demand!(applied.shards().all(|key| is_kept(shelves, &key)), Saved, "step {step} is reported unsaved");
+            return Ok(());
+        };
+        let (one, other) = (first.attempt.index, attempt.index);
+        demand!(first.attempt == attempt, Saved, "step {step} is committed by #{one} and again by #{other}");
+        demand!((first.epoch, first.update) == (epoch, update), Saved, "step {step} is applied in two ways");
+        Ok(())
+    }
+
+    /// Judges a step that is applied for the first time, and returns how many members it had.
+    fn admit(&mut self, application: &Application) -> Result<usize, Violation> {
+        let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
+        demand!(step == self.applied().next() && step == seen.step, Saved, "step {step} is applied out of turn");
+        demand!(!seen.refused, Saved, "step {step} is committed by an attempt that a member was refused");
+        let onward = self.log.last().is_none_or(|last| last.epoch <= epoch);
+        demand!(epoch == seen.epoch && onward, Epochs, "step {step} is applied in epoch {epoch}");
+        let entrants: Vec<&Entrant> = seen.entrants.iter().flatten().collect();
+        demand!(entrants.len() == seen.members.len(), Sums, "step {step} is committed without a member");
+        let whole = entrants.iter().all(|entrant| entrant.tensors.len() == application.tensors.len());
+        demand!(whole, Blame, "step {step} is committed although its members' tensors differ");
+
+        let mut states = entrants.iter().filter_map(|entrant| entrant.state.as_ref());
+        let Some(mut state) = self.states.last().or(states.clone().next()).cloned() else {
+            return broken(Promise::Joiner, format!("no member of step {step} is sound")).map(|()| 0);
+        };
+        demand!(states.all(|held| *held == state), Joiner, "the members of step {step} have different states");
+        if self.states.is_empty() {
+            self.states.push(state.clone());
+        }
+        state.apply(application.update);
+        self.states.push(state);
+
+        let before = self.consumed.len() as u64;
+        for sample in entrants.iter().flat_map(|entrant| entrant.samples.iter()) {
+            let fresh =
+                self.consumed.insert(sample) && sample < seen.after.next.min(self.pace.limit.unwrap_or(u64::MAX));
+            demand!(fresh, Saved, "step {step} consumes sample {sample}, which is not to be had");
+        }
+        let (after, cursor) = (self.consumed.len() as u64, &seen.after);
+        let exact =
+            after == cursor.next - cursor.owed.len() && !cursor.owed.iter().any(|owed| self.consumed.contains(&owed));
+        demand!(exact, Saved, "the cursor after step {step} is not what was consumed");
+        let due = self.pace.global_batch.map(|batch| batch.min(self.pace.limit.unwrap_or(u64::MAX) - before));
+        demand!(due.is_none_or(|due| due == after - before), Saved, "step {step} is not of the global batch");
+        Ok(entrants.len())
+    }
+
+    /// Pieces were let go, and what is left must still give the newest step.
+    pub fn trimmed(&self, shelves: &Shelves) -> Result<(), Violation> {
+        let rebuilds = self.manifests.iter().rev().any(|manifest| {
+            let log = self.log.iter().skip(manifest.step.0 as usize).flat_map(Applied::shards);
+            manifest.pieces().map(|(key, ..)| key).chain(log).all(|key| is_kept(shelves, &key))
+        });
+        demand!(rebuilds || self.log.is_empty(), Saved, "pieces are let go that step {} needs", self.applied());
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! Promise 1: a result has one contribution from each member, and the same bits for everyone.
+
+use bytes::Bytes;
+use instep_protocol::AttemptId;
+use instep_protocol::tensor::{DType, Op, Signature};
+
+use super::{Oracle, Promise, Violation, broken, demand};
+
+impl Oracle {
+    /// A worker is handed results, whether or not their step will commit.
+    pub fn receives(&mut self, attempt: AttemptId, tensors: &[(Signature, Bytes)]) -> Result<(), Violation> {
+        let Some(seen) = self.attempts.get_mut(&attempt) else {
+            return broken(Promise::Sums, format!("#{} has results although nobody computed it", attempt.index));
+        };
+        for (signature, result) in tensors {
+            let (key, name, step) = (signature.key(), &signature.name, seen.step);
+            if let Some(first) = seen.results.get(&key) {
+                demand!(first == result, Sums, "members get different bits for {name:?} in step {step}");
+                continue;
+            }
+            let parts = seen.entrants.iter().map(|entrant| {
+                let entrant = entrant.as_ref()?;
+                let (_, data) = entrant.tensors.iter().find(|(submitted, _)| *submitted == key)?;
+                Some((&data[..], entrant.samples.len()))
+            });
+            let Some(parts) = parts.collect::<Option<Vec<_>>>() else {
+                return broken(
+                    Promise::Sums,
+                    format!("{name:?} has a result in step {step}, but not all submitted it"),
+                );
+            };
+            demand!(is_combined(signature, &parts, result), Sums, "{name:?} is not the members' sum in step {step}");
+            seen.results.insert(key, result.clone());
+        }
+        Ok(())
+    }
+}
+
+/// Each part comes with its number of samples. Integers are exact; the order of a float's sum is not ours to know.
+fn is_combined(signature: &Signature, parts: &[(&[u8], u64)], result: &[u8]) -> bool {
+    if signature.dtype == DType::F32 {
+        let at = |bytes: &[u8], index: usize| f64::from(f32::from_le_bytes(bytes.as_chunks().0[index]));
+        let divisor = if signature.op == Op::Mean { parts.len() as f64 } else { 1.0 };
+        let expected = |index| parts.iter().map(|(part, _)| at(part, index)).sum::<f64>() / divisor;
+        return (0..result.len() / 4).all(|index| (expected(index) - at(result, index)).abs() < 1e-5);
+    }
+    let at = |bytes: &[u8], index: usize| i64::from_le_bytes(bytes.as_chunks().0[index]);
+    let samples: i64 = parts.iter().map(|(_, samples)| *samples as i64).sum();
+    (0..result.len() / 8).all(|index| {
+        let values = parts.iter().map(|(part, _)| at(part, index));
+        let expected = match signature.op {
+            Op::Max => values.max().unwrap_or(0),
+            Op::SampleMean => {
+                values.zip(parts).map(|(value, (_, weight))| value * *weight as i64).sum::<i64>().div_euclid(samples)
+            }
+            _ => values.sum(),
+        };
+        expected == at(result, index)
+    })
+}

@@ -1,0 +1,117 @@
+//! What is demanded of a job that is left alone: errors in time, bounded records, and everyone back at work.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use instep_protocol::{Time, encode};
+
+use crate::Violation;
+use crate::cluster::Cluster;
+use crate::oracle::demand;
+use crate::worker::name;
+use crate::world::{Event, World, ms, trace};
+
+/// From the last fault to the next commit.
+const RESUME_WITHIN: Duration = ms(20_000);
+/// A host that kept flapping is barred for up to 64 s, and may be the one that the job needs.
+const GATHER_WITHIN: Duration = ms(100_000);
+/// The 5 s of the promise, and the slowest compute.
+const BLAME_WITHIN: Duration = ms(5_000 + 3_500);
+/// Steps in one epoch that show the job to be steady.
+const STEADY: usize = 4;
+/// How long a job that has lost data must keep saying so.
+const MOURNING: Duration = ms(4_000);
+/// Of the record's encoding, and of the ledger in entries.
+const RECORD_BYTES: usize = 512 << 10;
+const LEDGER_ENTRIES: usize = 1_024;
+const LOG_STEPS: usize = 2_048;
+
+#[derive(Default)]
+pub struct Progress {
+    pub is_done: bool,
+    /// Machines whose agents have seen the job's end, and exited.
+    finished: BTreeSet<usize>,
+    lost_since: Option<Time>,
+    inspections: u64,
+}
+
+impl Progress {
+    pub fn has_exited(&mut self, machine: usize, world: &World) {
+        if world.is_over() && world.now > world.scenario.storm {
+            self.finished.insert(machine);
+        }
+    }
+}
+
+impl Cluster {
+    pub fn inspect(&mut self) {
+        self.progress.inspections += 1;
+        let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_recovery());
+        self.world.check(judged);
+        self.world.after(ms(100), Event::Inspect);
+    }
+
+    fn check_workers(&self) -> Result<(), Violation> {
+        let World { now, oracle, scenario, .. } = &self.world;
+        for worker in self.workers.iter().flatten() {
+            if let Some((attempt, since)) = worker.awaits() {
+                let overdue = *now > since.max(self.nemesis.troubled_until) + BLAME_WITHIN;
+                demand!(!overdue || !oracle.has_culprit(attempt), Blame, "{} gets no error", name(&worker.id));
+            }
+            let unnoticed = worker.drifted.is_some_and(|at| worker.applied.0 > at.0 + scenario.words);
+            demand!(!unnoticed, Joiner, "the drift of {} has passed its window", name(&worker.id));
+        }
+        Ok(())
+    }
+
+    fn check_sizes(&self) -> Result<(), Violation> {
+        let Some(leader) = self.leader().filter(|_| self.progress.inspections.is_multiple_of(10)) else {
+            return Ok(());
+        };
+        let (record, entries) = (leader.machine.record(), self.world.ledger.stored());
+        let (bytes, steps) = (encode(record).len(), record.log_since_snapshot().count());
+        demand!(bytes <= RECORD_BYTES, Bounded, "the record has {bytes} bytes");
+        if self.world.now > self.nemesis.troubled_until + ms(3_000) {
+            demand!(entries <= LEDGER_ENTRIES, Bounded, "the ledger has {entries} entries");
+            demand!(steps <= LOG_STEPS, Bounded, "the snapshot is {steps} steps old");
+        }
+        Ok(())
+    }
+
+    fn check_recovery(&mut self) -> Result<(), Violation> {
+        let World { now, oracle, scenario, .. } = &self.world;
+        let (now, calm) = (*now, self.nemesis.troubled_until.max(scenario.storm));
+        if now < calm {
+            return Ok(());
+        }
+        let limits = self.leader().map_or(scenario.limits, |leader| leader.machine.record().limits);
+        let staff = self.workers.iter().flatten().count().min(limits.max_workers as usize);
+        let recent = oracle.log().last_chunk::<STEADY>();
+        let steady = recent
+            .is_some_and(|[first, .., last]| first.at > calm && first.epoch == last.epoch && last.members == staff);
+        let drifting = self.workers.iter().flatten().any(|worker| worker.drifts || worker.drifted.is_some());
+        self.progress.is_done = match scenario.ends() {
+            true => self.progress.finished.len() == scenario.crews.len(),
+            false => steady && !drifting,
+        };
+
+        let moved = oracle.log().last().map_or(calm, |last| last.at.max(calm));
+        if now < moved + ms(2_000) && now < calm + GATHER_WITHIN {
+            return Ok(());
+        }
+        let status = self.leader().map(|leader| leader.machine.status());
+        let lost = self.nemesis.went_too_far && status.as_ref().is_some_and(|status| status.data_lost);
+        self.progress.lost_since = lost.then(|| self.progress.lost_since.unwrap_or(now));
+        if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) {
+            trace!(self.world, Story, "the job waits for data that is gone");
+            self.progress.is_done = true;
+            self.world.count("runs that ended in DataLost");
+            return Ok(());
+        }
+        let why = status.map_or("a leader".into(), |status| status.waiting_for.unwrap_or("nothing".into()));
+        let patience = if why.starts_with("workers") { GATHER_WITHIN } else { RESUME_WITHIN };
+        demand!(now < moved + patience, Progress, "stuck after step {}, waiting for {why}", oracle.applied());
+        demand!(now < calm + GATHER_WITHIN || scenario.ends(), Progress, "never steady with all {staff} workers");
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! The shape of one run, drawn from its seed.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use instep_protocol::Step;
+use instep_protocol::cursor::Pace;
+use instep_protocol::membership::Limits;
+use instep_reduce::Tuning;
+
+use crate::nemesis::Fault;
+use crate::world::ms;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// How many workers each machine runs.
+    pub crews: Vec<u32>,
+    pub coordinators: usize,
+    pub shared_ledger: bool,
+    /// One machine, whose agent has the coordinator in its own process.
+    pub embedded: bool,
+    pub store: bool,
+    pub copies: u32,
+    pub limits: Limits,
+    pub pace: Pace,
+    pub until: Option<Step>,
+
+    pub compute: Duration,
+    pub latency: Duration,
+    pub tuning: Tuning,
+    pub tensors: u32,
+    /// One tensor has another name in every step.
+    pub renames: bool,
+    /// One tensor is large enough to be worth a round of its own.
+    pub ballast: bool,
+    /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
+    /// the log outgrow the state.
+    pub words: u64,
+    pub word_bytes: u64,
+
+    /// Each run has only some kinds of fault, so that no kind is always drowned out by the others.
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    pub storm: Duration,
+    /// Disks may be lost beyond what is survived.
+    pub reckless: bool,
+}
+
+impl Scenario {
+    pub fn draw(rng: &mut Rng) -> Self {
+        let mut one_in = |n: u32| rng.u32(..n) == 0;
+        let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(3), one_in(2));
+        let (renames, ballast, reckless, sliced) = (one_in(3), one_in(60), one_in(8), one_in(2));
+        let machines = if embedded { 1 } else { pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]) };
+        let crews: Vec<u32> = (0..machines).map(|_| pick(rng, &[1, 1, 2, 2, 3])).collect();
+        let workers: u32 = crews.iter().sum();
+        let min_workers = if rng.u32(..4) == 0 { rng.u32(1..=workers) } else { 1 };
+        let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
+        let compute = if marathon { ms(1) } else { ms(pick(rng, &[15, 40, 40, 100, 100, 300])) };
+        let storm = ms(if marathon { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
+        let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
+        let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
+        let ending = rng.u32(..8);
+        let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
+        let share = pick(rng, &[2, 2, 3, 5]);
+        let shared_ledger = shared && !embedded;
+        Self {
+            coordinators: if shared_ledger { rng.usize(1..=3) } else { 1 },
+            crews,
+            shared_ledger,
+            embedded,
+            store,
+            copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
+            limits: Limits { min_workers, max_workers },
+            pace: Pace { global_batch, limit },
+            until: (ending == 1).then_some(Step(steps)),
+            compute,
+            latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
+            tuning: Tuning {
+                direct_up_to: pick(rng, &[3, 48]),
+                min_chunk: pick(rng, &[16, 1024]),
+                window: rng.usize(1..4),
+            },
+            tensors: rng.u32(1..=4),
+            renames,
+            ballast: ballast && !marathon,
+            words: rng.u64(1..=5),
+            word_bytes: if sliced { 512 << 10 } else { 8 },
+            faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
+            fault_gap: ms(pick(rng, &[100, 300, 300, 1_000])),
+            storm,
+            reckless,
+        }
+    }
+
+    pub fn workers(&self) -> u32 {
+        self.crews.iter().sum()
+    }
+
+    pub fn ends(&self) -> bool {
+        self.until.is_some() || self.pace.limit.is_some()
+    }
+}
+
+pub fn pick<T: Copy>(rng: &mut Rng, among: &[T]) -> T {
+    among[rng.usize(..among.len())]
+}

@@ -1,0 +1,101 @@
+//! What the user's loop does in one step, rightly or wrongly.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_protocol::Step;
+use instep_protocol::saved::part_hash;
+use instep_protocol::tensor::{DType, Key, Op, Signature};
+
+use crate::world::World;
+
+/// Elements that make a tensor worth a round of its own.
+const BALLAST: u64 = 16 << 10;
+
+pub enum Move {
+    Compute(Duration),
+    /// Read the membership.
+    Tie,
+    Submit(Signature),
+    Wait(Key),
+    Commit,
+    /// Go on with the loop without `commit`.
+    Abandon,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    Shape,
+    DType,
+    Op,
+    Name,
+    Missing,
+    Extra,
+    Twice,
+    Cycle,
+}
+
+impl Mistake {
+    pub const ALL: [Self; 8] =
+        [Self::Shape, Self::DType, Self::Op, Self::Name, Self::Missing, Self::Extra, Self::Twice, Self::Cycle];
+}
+
+fn signature(name: String, dtype: DType, op: Op, shape: &[u64]) -> Signature {
+    Signature { name, dtype, op, shape: shape.into() }
+}
+
+/// All members have the same tensors, and in some steps all wait for the first before they submit the rest.
+pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDeque<Move> {
+    let (scenario, dice) = (&world.scenario, part_hash(step.0, b"script"));
+    let kinds = [(DType::I64, Op::Sum), (DType::F32, Op::Mean), (DType::I64, Op::SampleMean), (DType::I64, Op::Max)];
+    let tensor = |(index, (dtype, op))| signature(format!("t{index}"), dtype, op, &[2, 3]);
+    let mut tensors: Vec<Signature> = (0..scenario.tensors).zip(kinds).map(tensor).collect();
+    if scenario.renames {
+        tensors.push(signature(format!("only in {step}"), DType::I64, Op::Sum, &[dice % 3]));
+    }
+    if scenario.ballast && dice % 4 == 0 {
+        tensors.push(signature("ballast".into(), DType::I64, Op::Sum, &[BALLAST]));
+    }
+    let mut pivot = (dice % 3 == 0).then_some(0);
+    match mistake {
+        Some(Mistake::Shape) => tensors[0].shape.reverse(),
+        Some(Mistake::DType) => tensors[0].dtype = DType::F32,
+        Some(Mistake::Op) => tensors[0].op = Op::Max,
+        Some(Mistake::Name) => tensors[0].name.push('x'),
+        Some(Mistake::Missing) => drop(tensors.remove(0)),
+        Some(Mistake::Extra) => tensors.push(signature("extra".into(), DType::I64, Op::Sum, &[])),
+        Some(Mistake::Twice) => tensors.push(tensors[0].clone()),
+        Some(Mistake::Cycle) => pivot = Some(tensors.len() - 1),
+        None => {}
+    }
+
+    let compute = world.about(world.scenario.compute);
+    let mut script = VecDeque::from([Move::Compute(compute / 2)]);
+    if world.one_in(6) {
+        script.push_back(Move::Tie);
+    }
+    if let Some(first) = pivot.filter(|_| !tensors.is_empty()).map(|pivot| tensors.remove(pivot)) {
+        let key = first.key();
+        script.extend([Move::Submit(first), Move::Wait(key)]);
+    }
+    world.rng.shuffle(&mut tensors);
+    let last_look = tensors.first().filter(|_| world.one_in(8)).map(|tensor| Move::Wait(tensor.key()));
+    let late = tensors.split_off(tensors.len() / 2);
+    script.extend(tensors.into_iter().map(Move::Submit));
+    script.push_back(Move::Compute(compute / 2));
+    script.extend(late.into_iter().map(Move::Submit).chain(last_look).chain([Move::Commit]));
+    script
+}
+
+/// Fresh numbers every time, so that a contribution from any other turn shows in the sum.
+pub fn gradient(world: &mut World, signature: &Signature) -> Bytes {
+    let mut bytes = Vec::with_capacity(signature.bytes() as usize);
+    while bytes.len() < signature.bytes() as usize {
+        match signature.dtype {
+            DType::F32 => bytes.extend(world.rng.f32().to_le_bytes()),
+            _ => bytes.extend(world.rng.i64(-(1 << 40)..1 << 40).to_le_bytes()),
+        }
+    }
+    bytes.into()
+}

@@ -1,0 +1,179 @@
+//! What all processes share: the clock and its events, chance, the machines, and the oracle that watches them.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use instep_protocol::Time;
+
+use crate::ledger::{Call, Ledger};
+use crate::net::Net;
+use crate::oracle::Oracle;
+use crate::scenario::Scenario;
+use crate::shelf::{Disk, Shelves};
+use crate::worker::Arena;
+use crate::{Tally, Violation, agent, control, worker};
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verbosity {
+    Silent,
+    /// Faults, the leader's notes, the ledger's entries, and what happens to workers.
+    Story,
+    Messages,
+}
+
+macro_rules! trace {
+    ($world:expr, $level:ident, $($text:tt)*) => {
+        if $world.verbosity >= $crate::Verbosity::$level {
+            println!("{:9.4} {}", $world.now.as_secs_f64(), format_args!($($text)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+/// Processes are numbered as they start, each kind by itself, and no number is used again.
+pub type Pid = usize;
+
+pub enum Event {
+    Agent(Pid, agent::Input),
+    Worker(Pid, worker::Input),
+    Control(Pid, control::Input),
+    Ledger(Call),
+    /// Start an agent on this machine, a coordinator in this seat, or a worker of this agent.
+    Boot(usize),
+    Seat(usize),
+    Launch(Pid),
+    Nemesis,
+    Inspect,
+}
+
+/// A machine, or a coordinator's seat.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Node {
+    pub process: Option<Pid>,
+    pub paused_until: Time,
+}
+
+pub struct World {
+    pub now: Time,
+    pub rng: Rng,
+    pub verbosity: Verbosity,
+    pub scenario: Scenario,
+    queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<usize>,
+    scheduled: u64,
+
+    pub machines: Vec<Node>,
+    pub seats: Vec<Node>,
+    /// Each agent's machine.
+    pub homes: Vec<usize>,
+    /// Each worker's shared memory.
+    pub arenas: Vec<Arena>,
+    pub net: Net,
+    pub ledger: Ledger,
+    pub shelves: Shelves,
+
+    pub oracle: Oracle,
+    pub violation: Option<Violation>,
+    pub tally: Tally,
+}
+
+impl World {
+    pub fn new(seed: u64, verbosity: Verbosity) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let scenario = Scenario::draw(&mut rng);
+        let (machines, seats) = (scenario.crews.len(), scenario.coordinators);
+        Self {
+            now: Time::ZERO,
+            rng,
+            verbosity,
+            queue: BinaryHeap::new(),
+            events: Vec::new(),
+            vacant: Vec::new(),
+            scheduled: 0,
+            machines: vec![Node::default(); machines],
+            seats: vec![Node::default(); seats],
+            homes: Vec::new(),
+            arenas: Vec::new(),
+            net: Net::new(machines, seats),
+            ledger: Ledger::default(),
+            shelves: Shelves::new((1..=machines as u32).map(Disk::new).collect(), scenario.store),
+            oracle: Oracle::new(&scenario),
+            violation: None,
+            tally: Tally::default(),
+            scenario,
+        }
+    }
+
+    /// Events of the same moment happen in the order in which they were scheduled.
+    pub fn at(&mut self, time: Time, event: Event) {
+        self.enqueue(Time::from_micros((time.as_nanos() as u64).div_ceil(1_000)), event);
+    }
+
+    pub fn after(&mut self, delay: Duration, event: Event) {
+        self.at(self.now + delay, event);
+    }
+
+    pub fn within(&mut self, longest: Duration, event: Event) {
+        let delay = self.up_to(longest);
+        self.after(delay, event);
+    }
+
+    /// Keeps an event for a paused process. On waking, it reads each source in order but the sources in any order,
+    /// within the microsecond that no other event can fall in.
+    pub fn hold(&mut self, until: Time, source: usize, event: Event) {
+        let skew = Rng::with_seed(until.as_micros() as u64 + source as u64).u64(1..1_000);
+        self.enqueue(until + Duration::from_nanos(skew), event);
+    }
+
+    fn enqueue(&mut self, time: Time, event: Event) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[place] = Some(event);
+        self.scheduled += 1;
+        self.queue.push(Reverse((time, self.scheduled, place)));
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        let Reverse((time, _, place)) = self.queue.pop()?;
+        self.now = time;
+        self.vacant.push(place);
+        self.events[place].take()
+    }
+
+    pub fn up_to(&mut self, longest: Duration) -> Duration {
+        Duration::from_micros(self.rng.u64(..=longest.as_micros() as u64))
+    }
+
+    /// Usually near `typical`, and now and then far more, so that races go both ways.
+    pub fn about(&mut self, typical: Duration) -> Duration {
+        let tail = if self.one_in(50) { typical * 10 } else { typical };
+        typical / 2 + self.up_to(tail)
+    }
+
+    pub fn one_in(&mut self, n: u32) -> bool {
+        self.rng.u32(..n) == 0
+    }
+
+    /// The job's last step has been applied.
+    pub fn is_over(&self) -> bool {
+        self.scenario.until == Some(self.oracle.applied()) || self.scenario.pace.limit == Some(self.oracle.samples())
+    }
+
+    pub fn count(&mut self, what: &'static str) {
+        self.tally.add(what, 1);
+    }
+
+    /// The first violation ends the run.
+    pub fn check(&mut self, judged: Result<(), Violation>) {
+        self.violation = self.violation.take().or(judged.err());
+    }
+}
