@@ -77,7 +77,8 @@ class Fleet:
 
     def inflict(self, fault: Fault) -> Callable[[], None] | None:
         """Returns what undoes the fault, or None if it has no target just now."""
-        host = self.random.choice(self.healthy)
+        # A newcomer that is still starting would take the fault at no cost, and reward slow admission.
+        host = self.random.choice([host for host in self.healthy if host < self.workload.hosts] or self.healthy)
         pids = self.processes_of(host) if fault.target == "host" else self.workers_of(host)[-1:]
         if not pids:
             return None

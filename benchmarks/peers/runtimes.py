@@ -82,13 +82,19 @@ RUNTIMES = {
         _torch,
         TORCHRUN | {"submit": "fused"},
     ),
+    "gloo-two-level": Runtime(
+        "PyTorch on Gloo, torchrun, two levels by hand (elastic)",
+        launchers.Torchrun,
+        _torch,
+        TORCHRUN | {"submit": "two-level"},
+    ),
     "torchft": Runtime("torchft on Gloo, fused (elastic)", launchers.Torchft, _torch, TORCHFT, TORCHFT_FAULTS),
     "horovod-gloo": Runtime(
         "Horovod on Gloo, fused (elastic)",
         launchers.HorovodOnGloo,
         _horovod,
         HOROVOD | {"submit": "fused"},
-        {"timeout_s": 3},
+        {"timeout_s": 5, "cycle_ms": 5},  # even a kill waits out the timeout, but it bounds the rendezvous too
         most_workers=64,  # its Gloo listens on a port for each pair, and 128 workers use up the machine's
     ),
     "horovod-mpi": Runtime(

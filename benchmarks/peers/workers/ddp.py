@@ -111,6 +111,25 @@ def with_fused_buffers(work: Work) -> Any:
     return step
 
 
+def in_two_levels(work: Work) -> Any:
+    """Gloo's all-reduce is one ring, whose messages grow with the square of the fleet. This avoids it by hand."""
+    size, rank, per_host = dist.get_world_size(), dist.get_rank(), work.workload.workers_per_host
+    host, _ = dist.new_subgroups(per_host)
+    leaders: Any = dist.new_group(list(range(0, size, per_host)))
+    leader = rank - rank % per_host
+    flat, groups = torch.from_numpy(work.gradient), work.groups(share=1)
+
+    def step() -> None:
+        for group in work.backward(groups):
+            dist.reduce(flat[group.elements], leader, group=host)
+            if rank == leader:
+                dist.all_reduce(flat[group.elements], group=leaders)
+            dist.broadcast(flat[group.elements], leader, group=host)
+        work.apply(size, 1 / size)
+
+    return step
+
+
 def main() -> None:
     # The handler inherited from the agent can't run while Gloo blocks, which would delay restarts.
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -119,7 +138,7 @@ def main() -> None:
     checkpoint = Checkpoint(work) if work.workload.faults else None
     if checkpoint:
         checkpoint.load()
-    step = with_ddp(work) if work.tuning["submit"] == "ddp" else with_fused_buffers(work)
+    step = {"ddp": with_ddp, "fused": with_fused_buffers, "two-level": in_two_levels}[work.tuning["submit"]](work)
     dist.barrier()
     # Only now: a timeout short enough to notice a silent host would break the start.
     dist.set_timeout(timedelta(seconds=work.tuning["timeout_s"]))
