@@ -18,6 +18,9 @@ use rustc_hash::FxHashMap;
 use crate::Failure;
 use crate::training::dtype;
 
+/// The state is never in cache, and the processor doesn't read far enough ahead by itself. See journal/checker.md.
+const PREFETCH_BYTES: usize = 4096;
+
 pub struct State {
     /// How many updates were applied, and a hash of them in order.
     head: [[u8; 8]; 2],
@@ -115,9 +118,13 @@ impl State {
 fn stir(rows: &mut [Row], update: &Row, depth: u64, digest: &mut Digest) {
     #[inline(always)]
     fn pass(row: &mut Row, source: &Row, columns: &mut [u64], combine: impl Fn(u64, u64) -> u64) {
-        for ((word, source), column) in row.as_chunks_mut().0.iter_mut().zip(source.as_chunks().0).zip(columns) {
-            let new = combine(u64::from_le_bytes(*word), u64::from_le_bytes(*source));
-            (*word, *column) = (new.to_le_bytes(), column.wrapping_add(new));
+        let lines = row.as_chunks_mut::<64>().0.iter_mut().zip(source.as_chunks::<64>().0);
+        for ((line, source), columns) in lines.zip(columns.as_chunks_mut::<8>().0) {
+            prefetch(line.as_ptr().wrapping_add(PREFETCH_BYTES));
+            let word = |line: &[u8; 64], index: usize| u64::from_le_bytes(line.as_chunks().0[index]);
+            let new: [u64; 8] = std::array::from_fn(|index| combine(word(line, index), word(source, index)));
+            *columns = std::array::from_fn(|index| columns[index].wrapping_add(new[index]));
+            line.copy_from_slice(new.map(u64::to_le_bytes).as_flattened());
         }
     }
     let mut source = update;
@@ -128,6 +135,15 @@ fn stir(rows: &mut [Row], update: &Row, depth: u64, digest: &mut Digest) {
             pass(row, source, digest.next_row(), |word, source| word ^ source);
         }
         source = row;
+    }
+}
+
+#[inline(always)]
+fn prefetch(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has the instruction, and it never faults, whatever the address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address.cast());
     }
 }
 

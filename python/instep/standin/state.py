@@ -12,14 +12,9 @@ from .history import Record, Writer
 from .plan import Plan, Tensor
 from .recipe import BLOCK_BYTES, ROW_BYTES, ROW_WORDS, Array, Digest, mix
 
-
-class Piece(NamedTuple):
-    """Part of a block: a tensor, a slice of one, or padding, which has no name."""
-
-    name: str
-    part: slice | None
-    zeros: memoryview
-    """What takes its place if the update doesn't have it."""
+Piece = tuple[str, slice | None, memoryview]
+"""Part of a block: a tensor's name (none for padding), which of its elements (`None` for all), and the zeros that take
+their place if the update lacks it. Plain tuples unpack fastest."""
 
 
 class Block(NamedTuple):
@@ -42,7 +37,7 @@ def _cut(tensors: list[Tensor]) -> list[list[Piece]]:
                 blocks.append([])
             stop = min(end, len(blocks) * BLOCK_BYTES)
             part = None if (at, stop) == (start, end) else slice((at - start) // size, (stop - start) // size)
-            blocks[-1].append(Piece(name, part, zeros[: stop - at]))
+            blocks[-1].append((name, part, zeros[: stop - at]))
             at = stop
 
     end = 0
@@ -68,7 +63,7 @@ class State:
         self._blocks: list[Block] = []
         update_rows, row = -(-max(tensor.end for tensor in plan.tensors) // ROW_BYTES), 0
         for pieces in _cut(plan.tensors):
-            rows = sum(len(piece.zeros) for piece in pieces) // ROW_BYTES
+            rows = sum(len(zeros) for _, _, zeros in pieces) // ROW_BYTES
             share = body[row * len(body) // update_rows : (row + rows) * len(body) // update_rows]
             self._blocks.append(Block(pieces, share, [share[at : at + rows] for at in range(0, len(share), rows)]))
             row += rows
@@ -105,7 +100,8 @@ class State:
 
     def _absorb(self, update: instep.Update) -> int:
         """Returns the digest of the update."""
-        depth, names = self.depth + 1, self._names.intersection(update)
+        depth = self.depth + 1
+        names = self._names if len(update) == len(self._names) else self._names.intersection(update)
         for block, of_update, of_body in zip(self._blocks, self._of_update.columns, self._of_body.columns, strict=True):
             pieces: list[Any] = [
                 zeros if name not in names else update[name] if part is None else update[name][part]
