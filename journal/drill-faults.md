@@ -54,3 +54,9 @@ idle programs in place of the runtime, on 32 cores that other work had loaded to
 | lumenfold | 550 | 0.7 s | 0.004 cores |
 | wide | 1,030 | 3.6 s | 0.029 cores |
 | huge | 2,182 | 3.9 s | 0.013 cores |
+
+## What the first drills found
+The first run of the short drills had two workers replay a wrong result after a blackout, on two agents that each sat at
+a full core and 1.2 GB. Workers of one host had drifted more than twelve steps apart while replaying. The leading one's
+steps were dropped and fetched again in every pass, and a cancelled fetch's late "done" was taken for that of its
+successor, whose buffer was still blank. Each worker now keeps its own window, and a fetch that was called off is ignored.

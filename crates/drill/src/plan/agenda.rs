@@ -274,6 +274,9 @@ impl Agenda {
         let ends = if fault.kind == Do::CutLink { 2 } else { 1 };
         let (wanted, found) = (ends * how_many(fault, candidates.len()), candidates.len());
         if wanted > found {
+            if wanted <= self.world.places(fault.target).len() && self.some_may_return() {
+                return Draw::Wait("enough targets to be back");
+            }
             return Draw::Impossible(format!(
                 "it needs {wanted} that are up and under no other fault, and finds {found}"
             ));
@@ -291,11 +294,18 @@ impl Agenda {
             return Draw::Ready((0..count).map(|_| self.world.add_host()).collect());
         }
         let mut hosts = self.world.healthy(Target::Host);
-        if hosts.is_empty() {
+        if hosts.is_empty() && self.some_may_return() {
+            return Draw::Wait("a host to be back");
+        } else if hosts.is_empty() {
             return Draw::Impossible("there is no healthy host for a worker to join on".to_owned());
         }
         self.random(turn).shuffle(&mut hosts);
         Draw::Ready(hosts.iter().cycle().take(count).map(|host| self.world.add_worker(host.seat)).collect())
+    }
+
+    /// In a blackout, say, a fault finds no target. That is a reason to wait, and not yet a failure.
+    fn some_may_return(&self) -> bool {
+        self.chores.iter().any(|(_, chore)| matches!(chore, Chore::Undo(_)))
     }
 
     fn random(&self, turn: Turn) -> Random {

@@ -66,6 +66,16 @@ fn a_fault_with_too_few_targets_is_an_error() {
 }
 
 #[test]
+fn a_fault_that_falls_due_in_a_blackout_strikes_after_it() {
+    let mut agenda = agenda(&[
+        "do = 'power_loss', target = 'all', at_s = 1, back_after_s = 4",
+        "do = 'pause', target = 'worker', at_s = 2",
+    ]);
+    assert_eq!(drain(&mut agenda, 4.9).len(), 1);
+    assert_eq!(count(&drain(&mut agenda, 5.0), |order| matches!(order, Order::Pause(_))), 1);
+}
+
+#[test]
 fn a_held_fault_blocks_no_other_and_is_undone_counting_from_when_it_struck() {
     let mut agenda = agenda(&[
         "do = 'pause', target = 'host', at_s = 1, back_after_s = 2, during = 'snapshot'",
