@@ -102,7 +102,12 @@ impl Agent {
         let newest = held.seals.iter().max_by_key(|seal| seal.attempt);
         let mut host = Host::new(Hello {
             host: HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") },
-            job: held.manifests.last().map(|manifest| manifest.job).or(newest.map(|seal| seal.job)),
+            job: held
+                .manifests
+                .iter()
+                .max_by_key(|manifest| manifest.index)
+                .map(|manifest| manifest.job)
+                .or(newest.map(|seal| seal.job)),
             sealed: newest.map(|seal| (seal.attempt, seal.step)),
         });
         let starting = world.scenario.crews[machine];

@@ -5,7 +5,7 @@ use instep_protocol::host::{Sink, Source, Wanted};
 use instep_protocol::local::Buffer;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::PieceKey;
-use instep_protocol::saved::part_hash;
+use instep_protocol::saved::{Keepers, part_hash};
 
 use super::{Agent, Input};
 use crate::world::{Event, World, ms, trace};
@@ -73,22 +73,24 @@ impl Agent {
     }
 
     pub(super) fn finish_fetch(&mut self, world: &mut World, what: &Wanted, peers: &[HostInfo]) {
-        let machines = peers.iter().filter_map(|peer| world.machine_of(peer.id));
-        let machines = machines.filter(|machine| world.answers(self.machine, *machine)).chain([self.machine]);
         let store = world.shelves.store.as_ref().filter(|_| world.shelves.store_down_until < world.now);
-        let shelves: Vec<_> = machines.map(|machine| &world.shelves.disks[machine].shelf).chain(store).collect();
-        let find = |key: PieceKey| {
-            let found = shelves.iter().find_map(|shelf| shelf.0.get(&key).cloned());
+        let find = |key: PieceKey, keepers: &Keepers| {
+            let asked = peers.iter().filter(|peer| keepers.iter().any(|keeper| keeper.disk == peer.id.disk));
+            let machines = asked.filter_map(|peer| world.machine_of(peer.id));
+            let machines = machines.filter(|machine| world.answers(self.machine, *machine)).chain([self.machine]);
+            let mut shelves = machines.map(|machine| &world.shelves.disks[machine].shelf).chain(store);
+            let found = shelves.find_map(|shelf| shelf.0.get(&key).cloned());
             found.ok_or_else(|| format!("{:?} {} of step {}", key.kind, key.index, key.step))
         };
         let buffers: Result<Vec<(Buffer, Bytes)>, String> = match what {
             Wanted::Step(commit) => {
                 let buffer =
                     |round: usize| Buffer::Round { step: commit.step, attempt: commit.attempt, round: round as u32 };
-                commit.shards().map(|shard| Ok((buffer(shard.round), find(shard.key)?))).collect()
+                commit.shards().map(|shard| Ok((buffer(shard.round), find(shard.key, shard.keepers)?))).collect()
             }
             Wanted::Snapshot(manifest) => {
-                let slices: Result<Vec<_>, _> = manifest.pieces().map(|(key, ..)| find(key)).collect();
+                let slices: Result<Vec<_>, _> =
+                    manifest.pieces().map(|(key, _, slice)| find(key, &slice.keepers)).collect();
                 slices.map(|slices| vec![(Buffer::Snapshot(manifest.id), slices.concat().into())])
             }
         };
