@@ -132,6 +132,29 @@ impl Survey {
         commit.shards().all(|shard| self.has(shard.key))
     }
 
+    /// The store, unless it is one that has never seen this job.
+    fn store_of(&self, job: JobId) -> Option<&Holdings> {
+        self.store.as_ref().filter(|store| store.manifests.iter().any(|manifest| manifest.job == job))
+    }
+
+    /// Votes wait for the store, so a step that it lacks any part of was never reported, whatever the disks have.
+    fn store_refutes(&self, seal: &Commit) -> bool {
+        self.store_of(seal.job).filter(|_| seal.stored).is_some_and(|store| {
+            !store.seals.iter().any(|held| held.attempt == seal.attempt)
+                || seal.shards().any(|shard| !store.pieces.contains(&shard.key))
+        })
+    }
+
+    /// A seal says who was to keep each shard. Those who are here without it must not count as copies.
+    fn as_found(&self, seal: &Commit) -> Arc<Commit> {
+        let mut commit = seal.clone();
+        let all_keepers = commit.rounds.iter_mut().flat_map(|round| &mut round.keepers);
+        for (keepers, shard) in all_keepers.zip(seal.shards()) {
+            keepers.retain(|keeper| self.answers.get(keeper).is_none_or(|held| held.pieces.contains(&shard.key)));
+        }
+        Arc::new(commit)
+    }
+
     fn settle(&self, cx: &Context) -> Result<Record, Holdup> {
         let waiting = |reason: &str| Err(Holdup { reason: reason.into(), data_lost: false });
         if cx.config.store.is_some() && self.store.is_none() {
@@ -173,9 +196,7 @@ impl Survey {
         let all_found = !known.membership.is_empty()
             && known.membership.crews.iter().all(|crew| found.contains(&crew.host.id.disk));
         let sure = cx.config.embedded || (all_found && record.epoch() == known.epoch());
-        let stored =
-            self.store.as_ref().is_some_and(|store| store.manifests.iter().any(|manifest| manifest.job == job));
-        if !sure && quiet < if stored { GRACE_WITH_STORE } else { GRACE } {
+        if !sure && quiet < if self.store_of(job).is_some() { GRACE_WITH_STORE } else { GRACE } {
             return waiting("more hosts, to say what they hold");
         }
         Ok(record)
@@ -233,12 +254,13 @@ impl Survey {
                 parent.ok_or_else(|| lost(format!("a host that holds the log of step {step}, which was committed")))?,
             );
         }
-        if let Some(last) = chain.first().filter(|last| !self.is_logged(last)) {
+        if chain.first().is_some_and(|last| self.store_refutes(last)) {
+            chain.remove(0);
+        } else if let Some(last) = chain.first().filter(|last| !self.is_logged(last)) {
             // It was never reported if a keeper that is here lacks its shard. If the keepers are all away, only a
             // ledger that shows no sign of having gone back can vouch for that.
             let here = |keeper: &HostId| self.answers.keys().any(|host| host.disk == keeper.disk);
-            let refuted = last.stored && self.store.is_some()
-                || last.shards().any(|shard| !self.has(shard.key) && shard.keepers.iter().any(here));
+            let refuted = last.shards().any(|shard| !self.has(shard.key) && shard.keepers.iter().any(here));
             if !refuted && last.step > ledger_end.next() {
                 return Err(lost(format!(
                     "a host that holds the log of step {}, which may have been committed",
@@ -251,7 +273,7 @@ impl Survey {
             if seal.attempt != members_of {
                 disband(&mut record, seal.epoch);
             }
-            record.advance(seal);
+            record.advance(&self.as_found(seal));
         }
 
         // A disk that knew nothing of the newest step would let an old ledger pass for a whole one.
