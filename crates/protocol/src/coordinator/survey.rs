@@ -280,8 +280,12 @@ impl Survey {
         let witness = self.all().any(|held| {
             let sealed = held.seals.iter().any(|seal| seal.job == job && seal.step >= record.committed);
             let saved = held.manifests.iter().any(|manifest| manifest.job == job && manifest.step >= record.committed);
+            // The ledger may have taken a snapshot's entry that no host has heard of yet.
+            let newest = record.snapshot.iter().filter(|snapshot| snapshot.step == record.committed);
+            let sliced = newest.flat_map(|snapshot| snapshot.pieces()).any(|(key, ..)| held.pieces.contains(&key));
             sealed
                 || saved
+                || sliced
                 || held
                     .record
                     .as_ref()
