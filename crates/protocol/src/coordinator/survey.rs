@@ -171,8 +171,9 @@ impl Survey {
         }
 
         let known = self.newest_record(cx);
-        let Some(job) = known.job.or_else(|| self.manifests(None, known.floor).next().map(|manifest| manifest.job))
-        else {
+        let saved = self.manifests(None, known.floor).next().map(|manifest| manifest.job);
+        let sealed = self.all().flat_map(|held| &held.seals).max_by_key(|seal| seal.attempt).map(|seal| seal.job);
+        let Some(job) = known.job.or(saved).or(sealed) else {
             return Ok(known);
         };
         let restored = self.restore(cx, known.clone(), job);
@@ -215,7 +216,10 @@ impl Survey {
     fn manifests(&self, job: Option<JobId>, floor: u64) -> impl Iterator<Item = &Arc<Manifest>> {
         let all = self.all().flat_map(|held| &held.manifests);
         let ours = all.filter(|manifest| job.is_none_or(|job| manifest.job == job) && manifest.index >= floor);
-        ours.map(|manifest| ((manifest.index, manifest.id), manifest)).collect::<BTreeMap<_, _>>().into_values().rev()
+        ours.map(|manifest| ((manifest.step, manifest.index, manifest.id), manifest))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+            .rev()
     }
 
     fn seals(&self, job: JobId) -> BTreeMap<AttemptId, &Arc<Commit>> {
@@ -232,7 +236,7 @@ impl Survey {
         let (members_of, ledger_end) = (record.attempt, cx.record.committed);
         if let Some(newest) = self.manifests(Some(job), record.floor).next() {
             match &record.snapshot {
-                Some(own) if newest.index <= own.index => {}
+                Some(own) if (newest.step, newest.index) <= (own.step, own.index) => {}
                 Some(_) if newest.step <= record.committed => record.snapshot = Some(newest.clone()),
                 _ => rebase(&mut record, newest),
             }
@@ -240,10 +244,12 @@ impl Survey {
 
         // Any attempt older than the newest seal, or than the record's open one, is either its ancestor or void.
         let seals = self.seals(job);
-        let newest = seals
-            .values()
-            .next_back()
-            .filter(|seal| seal.attempt.index >= record.attempt.index && seal.step > record.committed);
+        // But one of a step beyond the next shows that an earlier survey ended before this host had answered.
+        let counts = |seal: &&&Arc<Commit>| {
+            let since = if seal.step > record.committed.next() { record.floor } else { record.attempt.index };
+            seal.step > record.committed && seal.attempt.index >= since
+        };
+        let newest = seals.values().filter(counts).max_by_key(|seal| (seal.step, seal.attempt));
         let mut chain: Vec<&Arc<Commit>> = newest.into_iter().copied().collect();
         while let Some(child) = chain.last().filter(|child| child.parent != record.last_committed) {
             let parent = seals
@@ -291,7 +297,7 @@ impl Survey {
                     .as_ref()
                     .is_some_and(|known| known.job == Some(job) && known.committed >= record.committed)
         });
-        if !witness && record.snapshot.is_some() {
+        if record.job.is_none() || (!witness && record.snapshot.is_some()) {
             return Err(lost(format!(
                 "a host or a store that holds the snapshot and log up to step {}",
                 record.committed
