@@ -65,7 +65,9 @@ impl Coordinator {
             Role::Surveying(survey) => Some(survey.holdup.clone()),
             Role::Leading(leader) => {
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
-                match missing.filter(|_| cx.record.membership.is_empty()) {
+                // A member that is heard can save its state anew.
+                let mut awake = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id);
+                match missing.filter(|_| !awake.any(|host| cx.record.membership.crew(host).is_some())) {
                     Some((what, _)) => {
                         Some(Holdup { reason: format!("a host or a store that holds {what}"), data_lost: true })
                     }
