@@ -17,7 +17,8 @@ class UnsupportedOperation(Exception):
 
 
 def _stage_command() -> None:
-    build = ["cargo", "build", "--release", "--package", "instep-cli", "--message-format", "json-render-diagnostics"]
+    build = ["cargo", "rustc", "--release", "--package", "instep-cli", "--bin", "instep"]
+    build += ["--message-format", "json-render-diagnostics", "--", "-C", "strip=debuginfo"]
     messages = map(json.loads, subprocess.run(build, check=True, stdout=subprocess.PIPE).stdout.splitlines())
     binary = next(message["executable"] for message in messages if message.get("executable"))
     SCRIPTS.mkdir(parents=True, exist_ok=True)
