@@ -59,7 +59,7 @@ def check_sum(update):
 
 def log_mismatch(error):
     copy = pickle.loads(pickle.dumps(error))
-    log("mismatch", message=str(copy), **{name: value for name, value in vars(copy).items()})
+    log("mismatch", message=str(copy), **vars(copy))
 
 
 def be_wrong_once(plan, culprits):
@@ -189,7 +189,8 @@ def test_a_mismatch_in_the_middle_of_a_resize(cluster, how):
     members = cluster.wait_committed(errors[0].step + 3)["members"]
     assert len({error.message for error in errors}) == 1 and len(members) == 4
     assert max(error.time for error in errors) - killed < 5
-    assert errors[0].kind == how or early
+    assert errors[0].kind == how
+    # On a busy machine the error may come before the kill, and its ranks are then those of the old epoch.
     assert early or [members[rank] for rank in errors[0].ranks] == [cluster.events("culprit")[0].worker]
 
 

@@ -1,14 +1,17 @@
 """The commands that make a job, and tensors that come in any order and change from step to step."""
 
 import random
+import sys
 import time
 
 import numpy as np
+import pytest
 
 import exact_sums
 import instep
-from harness import await_flag, local_rank, log
+from harness import Cluster, await_flag, local_rank, log
 from harness.cluster import ROOT
+from harness.tap import Tap
 
 
 def test_an_embedded_job_needs_nothing_else_and_resumes(cluster):
@@ -22,6 +25,18 @@ def test_the_numpy_example_under_instep_run(cluster):
     host = cluster.host(ROOT / "examples/numpy/train.py", 2)
     cluster.finish()
     assert "step 300, 2 workers: w = [ 2.  -1.   0.5]" in host.output()
+
+
+def end_with(code):
+    with instep.join({}, id, batch=1) as job:
+        next(job.steps()).commit()
+        sys.exit(code)
+
+
+@pytest.mark.parametrize("code", [0, 1])
+def test_only_a_clean_exit_from_with_finishes_the_job(cluster, code):
+    host = cluster.host(end_with, args={"code": code})
+    assert (host.wait() == 0) == ("finished at step 1" in host.output()) == (code == 0)
 
 
 def test_hosts_keep_trying_until_their_coordinator_is_there(cluster):
@@ -78,3 +93,21 @@ def test_a_round_runs_while_other_workers_still_compute(cluster):
     assert [event.value for event in cluster.wait_events("result", 2)] == [4, 4]
     cluster.flag("go on")
     cluster.finish()
+
+
+def submit_400_shuffled():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps(until=100):
+            step.submit_group({f"layer {index}": 1.0 for index in random.sample(range(400), 400)})
+            step.commit()
+
+
+def test_what_a_host_tells_the_leader_does_not_grow_with_its_workers(tmp_path_factory):
+    sent = {}
+    for workers in (1, 8):
+        with Cluster(tmp_path_factory.mktemp("run")) as cluster:
+            cluster.coordinator(min_workers=workers, patience=30)
+            tap = Tap(cluster.free_address(), cluster.leader().address)
+            cluster.finish(cluster.host(submit_400_shuffled, workers, join=tap.address))
+            sent[workers] = len(tap.sent)
+    assert 0 < sent[8] < 2 * sent[1]

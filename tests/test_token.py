@@ -2,21 +2,14 @@
 
 import contextlib
 import os
-import select
 import socket
-import threading
-import time
 
 import pytest
 
 import exact_sums
+from harness.tap import Tap, split
 
 TOKEN = "correct horse battery staple"
-
-
-def split(address):
-    host, _, port = address.rpartition(":")
-    return host, int(port)
 
 
 def test_only_those_with_the_token_join_or_ask(cluster):
@@ -67,29 +60,19 @@ def test_junk_and_silence_on_any_port_disturb_nothing(cluster):
 
 def test_the_token_is_not_on_the_wire_and_a_recording_is_no_proof(cluster):
     cluster.env["INSTEP_TOKEN"] = TOKEN
-    coordinator, tap = split(cluster.coordinator().address), cluster.free_address()
+    coordinator = cluster.coordinator().address
     cluster.leader()
-    sent, answered = bytearray(), bytearray()
-
-    def relay(listener):
-        with listener, listener.accept()[0] as client, socket.create_connection(coordinator) as server:
-            while True:
-                source = select.select([client, server], [], [])[0][0]
-                if not (data := source.recv(65536)):
-                    return
-                (sent if source is client else answered).extend(data)
-                (server if source is client else client).sendall(data)
-
-    thread = threading.Thread(target=relay, args=(socket.create_server(split(tap)),), daemon=True)
-    thread.start()
-    assert cluster.command("status", "--join", tap).returncode == 0
-    thread.join(10)
-    assert TOKEN.encode() not in sent + answered
+    tap = Tap(cluster.free_address(), coordinator)
+    assert cluster.command("status", "--join", tap.address).returncode == 0
+    tap.wait_closed()
+    assert TOKEN.encode() not in tap.sent + tap.answered
 
     replayed = bytearray()
-    with socket.create_connection(coordinator, timeout=30) as connection, contextlib.suppress(ConnectionResetError):
-        connection.sendall(sent)
-        time.sleep(0.5)
+    with (
+        socket.create_connection(split(coordinator), timeout=30) as connection,
+        contextlib.suppress(ConnectionResetError),
+    ):
+        connection.sendall(tap.sent)
         while data := connection.recv(65536):
             replayed.extend(data)
-    assert len(replayed) < len(answered)
+    assert len(replayed) < len(tap.answered)
