@@ -45,6 +45,9 @@ from different fleets. So they draw when the fault falls due, and hold the order
 first leader that it saw around the due time, not the newest: the newest may be the successor of one that a quicker
 machine has already killed.
 
+A fault held for `round` once waited 2.8 s, to the end of a run of 50 ms steps. With a small model a step is often one round, and the leader's phase
+goes from compute straight to commit. Where steps have two rounds or fewer, that phase now counts as a round too.
+
 ## What the drill costs
 A thread a machine carries out that machine's orders, so that a remount or sixteen spawns delay no other fault. With
 idle programs in place of the runtime, on 32 cores that other work had loaded to about 100:

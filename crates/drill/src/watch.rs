@@ -81,8 +81,10 @@ async fn ask(address: &str, security: &Security) -> Option<Box<Status>> {
 
 /// The moments that a fault can be held for, and that the job is in.
 pub fn moments(status: &Status) -> Vec<During> {
+    // The leader's "commit" begins with a step's last round, and a small model has hardly any other.
+    let few_rounds = status.steps.last().is_none_or(|times| times.rounds <= 2);
     let all = [
-        (During::Round, status.phase == Phase::Round),
+        (During::Round, status.phase == Phase::Round || (status.phase == Phase::Commit && few_rounds)),
         (During::Commit, status.phase == Phase::Commit),
         (During::Snapshot, status.snapshotting),
         (During::CatchUp, !status.learners.is_empty()),
@@ -92,5 +94,5 @@ pub fn moments(status: &Status) -> Vec<During> {
 
 /// Often enough not to miss the moment.
 pub fn period(moment: During) -> Duration {
-    Duration::from_millis(if moment == During::Commit { 1 } else { 5 })
+    Duration::from_millis(if matches!(moment, During::Round | During::Commit) { 1 } else { 5 })
 }
