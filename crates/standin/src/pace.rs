@@ -115,10 +115,10 @@ pub struct Clock<'a> {
 }
 
 impl<'a> Clock<'a> {
-    /// Compute runs from the start of the `apply` that led to this step. But if the runtime then held the offer back
-    /// for longer than the forward pass, that was no computing, and it runs from now.
+    /// Compute runs from the start of the `apply` that led to this step. But if the offer came more than a whole
+    /// compute after that, as to a joiner that had to wait, then that was no computing, and it runs from now.
     pub fn start(control: &'a Control, factor: f64, compute_s: f64, apply: Option<Range<Instant>>) -> Self {
-        let prompt = apply.filter(|apply| apply.end.elapsed().as_secs_f64() <= compute_s / 3.0);
+        let prompt = apply.filter(|apply| apply.end.elapsed().as_secs_f64() <= compute_s);
         Self { control, mark: prompt.map_or_else(Instant::now, |apply| apply.start), done_s: 0.0, factor }
     }
 

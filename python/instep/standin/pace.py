@@ -88,7 +88,7 @@ class Clock:
     def __init__(self, control: Control, factor: float, compute_s: float, apply: tuple[float, float] | None) -> None:
         now = time.monotonic()
         self._control = control
-        self._mark = apply[0] if apply and now - apply[1] <= compute_s / 3 else now
+        self._mark = apply[0] if apply and now - apply[1] <= compute_s else now
         self._done_s = 0.0
         self._factor = factor
 
