@@ -41,6 +41,7 @@ pub struct Scenario {
     /// Each run has only some kinds of fault, so that no kind is always drowned out by the others.
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
+    pub longest_fault: Duration,
     pub storm: Duration,
     /// Disks may be lost beyond what is survived.
     pub reckless: bool,
@@ -62,10 +63,10 @@ impl Scenario {
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
         let ending = rng.u32(..8);
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
-        let share = pick(rng, &[2, 2, 3, 5]);
+        let share = pick(rng, &[2, 3, 5, 8]);
         let shared_ledger = shared && !embedded;
         Self {
-            coordinators: if shared_ledger { rng.usize(1..=3) } else { 1 },
+            coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
             crews,
             shared_ledger,
             embedded,
@@ -87,7 +88,8 @@ impl Scenario {
             words: rng.u64(1..=5),
             word_bytes: if sliced { 512 << 10 } else { 8 },
             faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
-            fault_gap: ms(pick(rng, &[100, 300, 300, 1_000])),
+            fault_gap: ms(pick(rng, &[100, 300, 600, 1_000])),
+            longest_fault: ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])),
             storm,
             reckless,
         }

@@ -66,6 +66,13 @@ faults! {
     Evict,
 }
 
+impl Fault {
+    fn is_momentary(self) -> bool {
+        use Fault::*;
+        matches!(self, KillWorker | NoticeWorker | Mistake | Abandon | Drift | ResetLink | ResetPeers | Resize | Evict)
+    }
+}
+
 #[derive(Default)]
 pub struct Nemesis {
     /// When the last fault ends.
@@ -86,6 +93,13 @@ impl Nemesis {
     }
 }
 
+/// A pause is never made longer, since the events that are held for its end would then be overtaken.
+fn pause(end: &mut Time, now: Time, until: Time) {
+    if *end < now {
+        *end = until;
+    }
+}
+
 impl Cluster {
     pub fn strike(&mut self) {
         let world = &mut self.world;
@@ -103,11 +117,12 @@ impl Cluster {
         let world = &mut self.world;
         let fault = pick(&mut world.rng, &world.scenario.faults);
         let longest = ms(pick(&mut world.rng, &[30, 300, 1_000, 1_000, 3_000, 3_000, 12_000]));
-        let time = world.up_to(longest) + ms(1);
+        let time = world.up_to(longest.min(world.scenario.longest_fault)) + ms(1);
         if let Some(whom) = self.inflict(fault, time) {
             trace!(self.world, Story, "FAULT {fault:?} of {whom}, for {time:?}");
             self.world.count(fault.name());
-            self.nemesis.troubled_until = self.nemesis.troubled_until.max(self.world.now + time);
+            let lasts = if fault.is_momentary() { Duration::ZERO } else { time };
+            self.nemesis.troubled_until = self.nemesis.troubled_until.max(self.world.now + lasts);
         }
     }
 
@@ -162,7 +177,7 @@ impl Cluster {
         let name = worker::name(&worker.id);
         match fault {
             Fault::KillWorker => self.end_worker(pid, true),
-            Fault::PauseWorker => world.arenas[pid].paused_until = until.max(world.arenas[pid].paused_until),
+            Fault::PauseWorker => pause(&mut world.arenas[pid].paused_until, world.now, until),
             Fault::NoticeWorker => {
                 worker.noticed = true;
                 world.after(ms(1), Event::Worker(pid, worker::Input::Poke));
@@ -201,7 +216,8 @@ impl Cluster {
             Fault::DiskStuck => disk.stuck_until = disk.stuck_until.max(until),
             Fault::NoticeMachine => world.after(ms(1), Event::Agent(agent, agent::Input::Notice)),
             Fault::PauseMachine => {
-                let pause = |end: &mut Time| *end = until.max(*end);
+                let now = world.now;
+                let pause = |end: &mut Time| pause(end, now, until);
                 pause(&mut world.machines[machine].paused_until);
                 if world.scenario.embedded {
                     pause(&mut world.seats[0].paused_until);
@@ -227,7 +243,7 @@ impl Cluster {
         let seat = leading.filter(|_| !world.one_in(4)).unwrap_or_else(|| world.rng.usize(..world.seats.len()));
         world.seats[seat].process.filter(|_| !world.scenario.embedded)?;
         if fault == Fault::PauseCoordinator {
-            world.seats[seat].paused_until = until.max(world.seats[seat].paused_until);
+            pause(&mut world.seats[seat].paused_until, world.now, until);
         } else {
             let silently = world.one_in(2) && !guarded;
             world.at(until, Event::Seat(seat));
