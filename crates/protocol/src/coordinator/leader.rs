@@ -268,8 +268,7 @@ impl Leader {
         // The log has every step anyway, so a snapshot that keeps failing doesn't keep the workers.
         if !saved && self.snapshots.failures < 3 {
             self.snapshots.order_from_members(cx);
-            let hopeless = !cx.fleet.iter().any(|peer| peer.can_keep(cx.now));
-            if !hopeless {
+            if Snapshots::is_possible(cx) {
                 return None;
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use super::fleet::Peer;
 use super::placement::Ring;
 use super::{Action, Context};
 use crate::clock::ms;
@@ -89,7 +90,27 @@ impl Protection {
     }
 }
 
+/// The members that a snapshot is taken from, by host: veterans on sound disks, or else the next best.
+fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
+    let record = &cx.record;
+    let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
+        let is_able = |peer: &Peer| peer.can_keep(cx.now) || (even_shunned && !peer.beat.disk_failing);
+        let trusted = |worker: &WorkerId| !veterans_only || !record.newcomers.contains(worker);
+        let able = record.membership.crews.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
+        able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
+            .filter(|(_, workers)| !workers.is_empty())
+            .collect()
+    };
+    let choices = [(true, false), (false, false), (false, true)].into_iter();
+    choices.map(|(veterans, shunned)| choose(veterans, shunned)).find(|hosts| !hosts.is_empty()).unwrap_or_default()
+}
+
 impl Snapshots {
+    /// Whether any member's disk could take a snapshot.
+    pub fn is_possible(cx: &Context) -> bool {
+        !sources(cx).is_empty()
+    }
+
     pub fn new(cx: &Context) -> Self {
         Self {
             state_bytes: cx.record.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
@@ -132,18 +153,7 @@ impl Snapshots {
         if self.is_taking() || cx.since(self.ended) < BREATHER * self.failures.min(10) {
             return;
         }
-        let record = &cx.record;
-        let no_veterans = record.newcomers.len() == record.deal.hands.len();
-        let trusted = |worker: &WorkerId| no_veterans || !record.newcomers.contains(worker);
-        let able = record
-            .membership
-            .crews
-            .iter()
-            .filter(|crew| cx.fleet.get(crew.host.id).is_some_and(|peer| peer.can_keep(cx.now)));
-        let sources =
-            able.map(|crew| (crew.host.clone(), crew.workers().filter(trusted).map(|worker| worker.serial).collect()));
-        let sources: Vec<(HostInfo, Vec<Serial>)> = sources.collect();
-        self.order(cx, sources.into_iter().filter(|(_, workers)| !workers.is_empty()).collect());
+        self.order(cx, sources(cx));
     }
 
     /// Initial states differ, so snapshot 0 is one worker's.
