@@ -129,7 +129,8 @@ impl Snapshots {
 
     pub fn needs_repair(&self, cx: &Context) -> bool {
         let protection = Protection::of(cx);
-        protection.copies < protection.wanted
+        // Another snapshot from the same few hosts would be no better than the last.
+        (protection.copies < protection.wanted && (protection.copies as usize) < sources(cx).len())
             || (cx.config.store.is_some() && !protection.stored)
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
     }
