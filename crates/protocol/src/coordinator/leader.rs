@@ -68,7 +68,10 @@ impl Leader {
     }
 
     /// Messages on the host's old link may have been lost, in either direction.
-    pub fn handle_reconnected(&mut self, cx: &Context, host: HostId) {
+    pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
+        if self.snapshots.involves(host) {
+            self.snapshots.give_up(cx, format!("{} connected again", cx.fleet.name(host)));
+        }
         if self.negotiation.is_some() && cx.record.membership.crew(host).is_some() {
             self.troubles.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
         }

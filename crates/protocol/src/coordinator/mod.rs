@@ -426,7 +426,7 @@ impl Coordinator {
             hosts.retain(|id| *id != host.id);
         }
         if reconnected {
-            hosts.iter().for_each(|host| leader.handle_reconnected(&self.cx, *host));
+            hosts.iter().for_each(|host| leader.handle_reconnected(&mut self.cx, *host));
         }
         let welcome = ToHost::Welcome { record: Box::new(self.cx.record.clone()), store: self.cx.config.store.clone() };
         self.cx.out.push_back(Action::Send(hosts, welcome));

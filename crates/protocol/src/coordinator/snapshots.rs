@@ -265,7 +265,7 @@ impl Snapshots {
         }
     }
 
-    fn give_up(&mut self, cx: &mut Context, why: String) {
+    pub fn give_up(&mut self, cx: &mut Context, why: String) {
         if let Some(taking) = self.taking.take() {
             cx.note(format!("gave up the snapshot of step {}: {why}", taking.manifest.step));
             (self.ended, self.failures) = (cx.now, self.failures + 1);
