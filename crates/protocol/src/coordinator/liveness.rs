@@ -258,7 +258,9 @@ fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
         return;
     }
     // After a finish, members that start another loop get the time to do it together.
-    let in_the_way = census.waiting > 0 && !cx.record.finished;
+    let record = &cx.record;
+    let below_minimum = !record.can_step() && !record.is_over() && census.resting < record.membership.len();
+    let in_the_way = (census.waiting > 0 || below_minimum) && !record.finished;
     for (worker, rest) in cx.record.membership.crews.iter().flat_map(|crew| resting(cx, crew)) {
         if (rest == Rest::Aside || in_the_way) && proposal.leave.insert(worker) {
             let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
