@@ -65,9 +65,10 @@ impl Coordinator {
             Role::Surveying(survey) => Some(survey.holdup.clone()),
             Role::Leading(leader) => {
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
-                // A member that is heard can save its state anew.
-                let mut awake = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id);
-                match missing.filter(|_| !awake.any(|host| cx.record.membership.crew(host).is_some())) {
+                // A veteran that is heard can save its state anew. A newcomer may be the very one that lacks the piece.
+                let crews = cx.fleet.awake(cx.now).filter_map(|(peer, _)| cx.record.membership.crew(peer.info().id));
+                let mut heard = crews.flat_map(|crew| crew.workers());
+                match missing.filter(|_| heard.all(|worker| cx.record.newcomers.contains(&worker))) {
                     Some((what, _)) => {
                         Some(Holdup { reason: format!("a host or a store that holds {what}"), data_lost: true })
                     }
