@@ -234,11 +234,16 @@ impl Survey {
     fn restore(&self, cx: &Context, mut record: Record, job: JobId) -> Result<Record, Holdup> {
         let lost = |reason: String| Holdup { reason, data_lost: true };
         let (members_of, ledger_end) = (record.attempt, cx.record.committed);
+        let mut opened = record.attempt.index;
         if let Some(newest) = self.manifests(Some(job), record.floor).next() {
             match &record.snapshot {
                 Some(own) if (newest.step, newest.index) <= (own.step, own.index) => {}
                 Some(_) if newest.step <= record.committed => record.snapshot = Some(newest.clone()),
-                _ => rebase(&mut record, newest),
+                _ => {
+                    rebase(&mut record, newest);
+                    // Its open attempt was of an earlier step, and says nothing about the seals after this snapshot.
+                    opened = record.floor;
+                }
             }
         }
 
@@ -246,7 +251,7 @@ impl Survey {
         let seals = self.seals(job);
         // But one of a step beyond the next shows that an earlier survey ended before this host had answered.
         let counts = |seal: &&&Arc<Commit>| {
-            let since = if seal.step > record.committed.next() { record.floor } else { record.attempt.index };
+            let since = if seal.step > record.committed.next() { record.floor } else { opened };
             seal.step > record.committed && seal.attempt.index >= since
         };
         let newest = seals.values().filter(counts).max_by_key(|seal| (seal.step, seal.attempt));
