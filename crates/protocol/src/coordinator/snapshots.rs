@@ -182,7 +182,9 @@ impl Snapshots {
         let mut ring = Ring::new(sources.iter().map(|(host, _)| host), id);
         let slice_bytes = (self.state_bytes / ring.len() as u64).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
         let count = self.state_bytes.div_ceil(slice_bytes).max(1) as u32;
-        let slices: Vec<_> = (0..count).map(|_| Slice { hash: 0, keepers: ring.place(cx.config.copies) }).collect();
+        // Two copies at least, since comparing them is what keeps a drifted replica out of a snapshot.
+        let copies = cx.config.copies.max(2);
+        let slices: Vec<_> = (0..count).map(|_| Slice { hash: 0, keepers: ring.place(copies) }).collect();
         let stored = cx.config.store.is_some();
         let mut writers: BTreeMap<HostId, Vec<(u32, bool)>> = BTreeMap::new();
         for (slice, index) in slices.iter().zip(0..) {
