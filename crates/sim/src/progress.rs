@@ -11,7 +11,7 @@ use crate::oracle::demand;
 use crate::worker::name;
 use crate::world::{Event, World, ms, trace};
 
-/// From the last fault to the next commit.
+/// From the last fault, or from having enough workers, to the next commit.
 const RESUME_WITHIN: Duration = ms(20_000);
 /// A host that kept flapping is barred for up to 64 s, and may be the one that the job needs.
 const GATHER_WITHIN: Duration = ms(100_000);
@@ -32,6 +32,8 @@ pub struct Progress {
     /// Machines whose agents have seen the job's end, and exited.
     finished: BTreeSet<usize>,
     lost_since: Option<Time>,
+    /// When the job was last seen to be short of workers.
+    understaffed: Time,
     inspections: u64,
 }
 
@@ -109,8 +111,11 @@ impl Cluster {
             return Ok(());
         }
         let why = status.map_or("a leader".into(), |status| status.waiting_for.unwrap_or("nothing".into()));
-        let patience = if why.starts_with("workers") { GATHER_WITHIN } else { RESUME_WITHIN };
-        demand!(now < moved + patience, Progress, "stuck after step {}, waiting for {why}", oracle.applied());
+        if why.starts_with("workers") && now < calm + GATHER_WITHIN {
+            self.progress.understaffed = now;
+        }
+        let in_time = now < moved.max(self.progress.understaffed) + RESUME_WITHIN;
+        demand!(in_time, Progress, "stuck after step {}, waiting for {why}", oracle.applied());
         demand!(now < calm + GATHER_WITHIN || scenario.ends(), Progress, "never steady with all {staff} workers");
         Ok(())
     }

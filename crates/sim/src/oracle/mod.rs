@@ -90,6 +90,8 @@ pub struct Oracle {
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
     epochs: BTreeMap<Epoch, Arc<[WorkerId]>>,
+    /// The ledger has gone back, so an epoch that applied no step may be forgotten by all, and its number used again.
+    rewound: bool,
     /// Every step that any worker has applied, from step 1.
     log: Vec<Applied>,
     /// The state after each of them, from step 0 once step 1 has shown which that is.
@@ -125,11 +127,8 @@ impl Oracle {
         let same = (seen.step, seen.epoch, &seen.members, &seen.after) == (step, epoch, members, &opening.after);
         demand!(same, Epochs, "{} sees attempt #{} unlike the others", name(&who), attempt.index);
         demand!(members.get(rank) == Some(&who), Epochs, "{} doesn't have rank {rank} of epoch {epoch}", name(&who));
-        demand!(
-            self.epochs.entry(epoch).or_insert(members.clone()) == members,
-            Epochs,
-            "epoch {epoch} has two memberships"
-        );
+        let unique = self.epochs.entry(epoch).or_insert(members.clone()) == members;
+        demand!(unique || self.rewound, Epochs, "epoch {epoch} has two memberships");
         demand!(
             seen.entrants[rank].replace(entrant).is_none(),
             Sums,
@@ -160,8 +159,7 @@ impl Oracle {
 
     /// What only the ledger knew may be decided anew: epochs in which nothing was applied, and attempts' refusals.
     pub fn ledger_goes_back(&mut self) {
-        let last = self.log.last().map_or(Epoch(0), |applied| applied.epoch);
-        self.epochs.retain(|epoch, _| *epoch <= last);
+        self.rewound = true;
         self.attempts.values_mut().for_each(|seen| seen.refused = false);
     }
 }

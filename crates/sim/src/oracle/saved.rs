@@ -85,7 +85,9 @@ impl Oracle {
         let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
         demand!(step == self.applied().next() && step == seen.step, Saved, "step {step} is applied out of turn");
         demand!(!seen.refused, Saved, "step {step} is committed by an attempt that a member was refused");
-        let onward = self.log.last().is_none_or(|last| last.epoch <= epoch);
+        let onward = self.log.last().is_none_or(|last| {
+            last.epoch < epoch || (last.epoch == epoch && self.attempts[&last.attempt].members == seen.members)
+        });
         demand!(epoch == seen.epoch && onward, Epochs, "step {step} is applied in epoch {epoch}");
         let entrants: Vec<&Entrant> = seen.entrants.iter().flatten().collect();
         demand!(entrants.len() == seen.members.len(), Sums, "step {step} is committed without a member");

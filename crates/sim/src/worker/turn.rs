@@ -42,7 +42,7 @@ impl Worker {
     }
 
     pub(super) fn begin(&mut self, world: &mut World, opening: Opening) {
-        let whim = self.whim.take();
+        let whim = self.whim.take().filter(|_| world.now <= world.scenario.storm);
         let mistake = if let Some(Whim::Err(mistake, times)) = whim {
             self.whim = (times > 1).then(|| Whim::Err(mistake, times - 1));
             Some(mistake)
