@@ -286,11 +286,7 @@ impl Control {
 
     fn reduce(&mut self, round: Round) {
         let Some((attempt, step)) = self.open else { return };
-        match self.shelf.round(
-            Buffer::Round { step, attempt, round: round.index },
-            round.plan.payload,
-            round.plan.table,
-        ) {
+        match self.shelf.round(Buffer::Round { step, attempt, round: round.index }, round.plan.extent()) {
             Some(parts) => self.plane.post(Input::Round(round, parts)),
             None => self.exit(Some(format!("it has no room for {} bytes of results", round.plan.bytes()))),
         }
@@ -320,11 +316,8 @@ impl Control {
             }
             Wanted::Step(commit) => {
                 let buffer = |round| Buffer::Round { step: commit.step, attempt: commit.attempt, round };
-                let rounds = commit
-                    .rounds
-                    .iter()
-                    .zip(0..)
-                    .map(|(plan, round)| self.shelf.round(buffer(round), plan.payload, plan.table));
+                let rounds =
+                    commit.rounds.iter().zip(0..).map(|(plan, round)| self.shelf.round(buffer(round), plan.extent()));
                 (buffer(0), rounds.collect())
             }
         };

@@ -141,7 +141,8 @@ impl Plane {
                 }
             }
             (Input::Round(round, parts), Some(open)) => {
-                let layout = Arc::new(Layout::new(round.signatures.clone()));
+                let layout =
+                    Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.plan.extent().shard_bytes()));
                 open.exchange.handle_round(round.index, layout.clone());
                 open.stages.push(Arc::new(Stage { round, layout, parts }));
             }
@@ -285,10 +286,8 @@ impl Plane {
         let Some(open) = self.open.as_ref().filter(|open| !open.team.listeners.is_empty()) else { return };
         let Round { plan, first_shard, .. } = &open.stages[round as usize].round;
         let (step, attempt, index) = (open.team.step, self.attempt, first_shard + shard);
-        let frame = Frame::new(
-            &ToPeer::Shard(ShardHead { step, attempt, round, payload: plan.payload, table: plan.table, shard, index }),
-            bytes,
-        );
+        let frame =
+            Frame::new(&ToPeer::Shard(ShardHead { step, attempt, round, extent: plan.extent(), shard, index }), bytes);
         for listener in &open.team.listeners {
             let line = self
                 .lines

@@ -72,14 +72,13 @@ impl Fetcher {
 
     /// Fills the shards of a step that are not on the shelf yet.
     pub(crate) async fn step(&self, commit: &Commit, rounds: Vec<Arc<Parts>>, shelf: &Shelf) -> Result<(), String> {
-        let part = |start: u64| (start / instep_protocol::piece::SHARD_BYTES) as usize;
         let shards = commit.shards().map(|shard| {
             (
                 shard.key,
                 shard.range.end - shard.range.start,
                 shard.keepers.clone(),
                 rounds[shard.round].clone(),
-                part(shard.range.start),
+                shard.part,
             )
         });
         let one = |(key, len, keepers, parts, part): (PieceKey, u64, Keepers, Arc<Parts>, usize)| async move {

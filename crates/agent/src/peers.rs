@@ -8,6 +8,7 @@ use instep_net::{Frame, Listener, Outbox, Reader, Security, Writer};
 use instep_protocol::local::Buffer;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::PieceKey;
+use instep_protocol::saved::Extent;
 use instep_protocol::{AttemptId, HostId, Step};
 use instep_reduce::ChunkHead;
 use instep_storage::Disk;
@@ -46,8 +47,7 @@ pub struct ShardHead {
     pub step: Step,
     pub attempt: AttemptId,
     pub round: u32,
-    pub payload: u64,
-    pub table: u64,
+    pub extent: Extent,
     /// Its number in the round, and in the attempt.
     pub shard: u32,
     pub index: u32,
@@ -87,7 +87,7 @@ impl Server {
 
     fn shelve(&self, head: ShardHead, bytes: Bytes) {
         let buffer = Buffer::Round { step: head.step, attempt: head.attempt, round: head.round };
-        let parts = self.shelf.is_wanted(buffer).then(|| self.shelf.round(buffer, head.payload, head.table)).flatten();
+        let parts = self.shelf.is_wanted(buffer).then(|| self.shelf.round(buffer, head.extent)).flatten();
         parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes]));
     }
 

@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use instep_protocol::host::Keep;
 use instep_protocol::local::{Buffer, Span};
-use instep_protocol::piece::SHARD_BYTES;
-use instep_protocol::saved::{Manifest, RoundPlan, part_hash};
+
+use instep_protocol::saved::{Extent, Manifest, part_hash};
 use instep_worker::heap::{Blank, Heap, Region};
 
 use crate::lock;
@@ -81,8 +81,9 @@ impl Shelf {
     }
 
     /// The buffer of a round, made if it isn't there. `None` if it can't fit.
-    pub fn round(&self, buffer: Buffer, payload: u64, table: u64) -> Option<Arc<Parts>> {
-        self.open(buffer, payload, table, (1..RoundPlan::shards_for(payload) as u64).map(|shard| shard * SHARD_BYTES))
+    pub fn round(&self, buffer: Buffer, extent: Extent) -> Option<Arc<Parts>> {
+        let cuts = (1..extent.shards).map(|shard| extent.shard(shard).start);
+        extent.is_sound().then(|| self.open(buffer, extent.payload, extent.table, cuts))?
     }
 
     pub fn snapshot(&self, manifest: &Manifest) -> Option<Arc<Parts>> {

@@ -10,6 +10,8 @@ use crate::cursor::{Cursor, Pace};
 use crate::piece::{PieceKey, PieceKind, SHARD_BYTES};
 use crate::{AttemptId, Epoch, HostId, JobId, Step};
 
+const PAGE: u64 = 4096;
+
 /// The hosts that hold copies of one piece.
 pub type Keepers = SmallVec<[HostId; 3]>;
 
@@ -30,18 +32,46 @@ pub struct RoundPlan {
 }
 
 impl RoundPlan {
-    pub fn shards_for(payload: u64) -> usize {
-        payload.div_ceil(SHARD_BYTES).max(1) as usize
+    pub fn extent(&self) -> Extent {
+        Extent { payload: self.payload, table: self.table, shards: self.keepers.len() as u32 }
     }
 
     pub fn bytes(&self) -> u64 {
         self.payload + self.table
     }
+}
+
+/// The size of a round's results, and how they are cut into shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub payload: u64,
+    pub table: u64,
+    pub shards: u32,
+}
+
+impl Extent {
+    /// How many shards a round is cut in. They are summed on different threads and saved by different hosts, so more
+    /// are quicker, until the chunks that each is cut in, one a host, are too small to be worth their messages.
+    pub fn shards_for(payload: u64, hosts: usize) -> u32 {
+        let size = (hosts as u64 * (64 << 10)).max(payload / 8).clamp(512 << 10, SHARD_BYTES).next_multiple_of(PAGE);
+        payload.div_ceil(size).max(1) as u32
+    }
+
+    /// The payload of every shard but the last.
+    pub fn shard_bytes(&self) -> u64 {
+        self.payload.div_ceil(self.shards.max(1).into()).max(1).next_multiple_of(PAGE)
+    }
+
+    /// Whether that makes as many shards as it says, none of them too large.
+    pub fn is_sound(&self) -> bool {
+        self.payload <= u64::from(self.shards) * SHARD_BYTES
+            && self.payload.div_ceil(self.shard_bytes()).max(1) == u64::from(self.shards)
+    }
 
     /// The bytes of a shard. The last one takes the table along.
-    pub fn shard(&self, shard: usize) -> Range<u64> {
-        let start = shard as u64 * SHARD_BYTES;
-        start..if shard + 1 == self.keepers.len() { self.bytes() } else { start + SHARD_BYTES }
+    pub fn shard(&self, shard: u32) -> Range<u64> {
+        let start = u64::from(shard) * self.shard_bytes();
+        start..if shard + 1 == self.shards { self.payload + self.table } else { start + self.shard_bytes() }
     }
 }
 
@@ -50,6 +80,8 @@ impl RoundPlan {
 pub struct Shard<'a> {
     pub key: PieceKey,
     pub round: usize,
+    /// Its number in the round.
+    pub part: usize,
     pub range: Range<u64>,
     pub keepers: &'a Keepers,
 }
@@ -84,11 +116,15 @@ impl Commit {
 
     pub fn shards(&self) -> impl Iterator<Item = Shard<'_>> {
         let all = self.rounds.iter().enumerate().flat_map(|(round, plan)| {
-            plan.keepers.iter().enumerate().map(move |(shard, keepers)| (round, plan.shard(shard), keepers))
+            plan.keepers
+                .iter()
+                .enumerate()
+                .map(move |(part, keepers)| (round, part, plan.extent().shard(part as u32), keepers))
         });
-        all.zip(0..).map(|((round, range, keepers), index)| Shard {
+        all.zip(0..).map(|((round, part, range, keepers), index)| Shard {
             key: Self::shard_key(self.step, self.attempt, index),
             round,
+            part,
             range,
             keepers,
         })

@@ -12,7 +12,7 @@ use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::message::{Cadence, Progress, ToHost};
 use crate::piece::SHARD_BYTES;
-use crate::saved::{Commit, RoundPlan};
+use crate::saved::{Commit, Extent, RoundPlan};
 use crate::tensor::Key;
 use crate::trace::{RoundTrace, Trace};
 use crate::{HostId, Time, WorkerId};
@@ -40,6 +40,8 @@ pub struct Negotiation {
     uncut_since: Time,
     wanted: FxHashSet<Key>,
     last_cut: Time,
+    /// The bytes that are still to come, if this step is like the last.
+    expected: u64,
     rounds: Vec<RoundPlan>,
     closed: usize,
     votes: usize,
@@ -69,6 +71,7 @@ impl Negotiation {
             uncut_since: cx.now,
             wanted: FxHashSet::default(),
             last_cut: Time::ZERO,
+            expected: cx.record.log.back().map_or(0, |commit| commit.bytes()),
             rounds: Vec::new(),
             closed: 0,
             votes: 0,
@@ -129,7 +132,10 @@ impl Negotiation {
             });
             // A signature is on its way.
             let Some((payload, table)) = sizes else { return };
-            let ripe = payload >= SMALLEST_ROUND && cx.since(self.last_cut) >= self.cadence.batching;
+            // Only the last round is waited for, and every round costs hosts x hosts messages. So each takes half of
+            // what the last step leads us to expect: that leaves a small last round after few others.
+            let ripe =
+                payload >= SMALLEST_ROUND.max(self.expected / 2) && cx.since(self.last_cut) >= self.cadence.batching;
             if last || ripe || payload >= SHARD_BYTES || self.uncut.iter().any(|key| self.wanted.contains(key)) {
                 self.cut(cx, payload, table);
             }
@@ -142,13 +148,14 @@ impl Negotiation {
     }
 
     fn cut(&mut self, cx: &mut Context, payload: u64, table: u64) {
-        let keepers = (0..RoundPlan::shards_for(payload)).map(|_| self.ring.place(cx.config.copies)).collect();
+        let keepers =
+            (0..Extent::shards_for(payload, self.seats.len())).map(|_| self.ring.place(cx.config.copies)).collect();
         let plan = RoundPlan { payload, table, keepers };
         let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
         self.rounds.push(plan.clone());
-        self.last_cut = cx.now;
         let (ready, tensors) = (self.uncut_since, self.uncut.len() as u32);
         self.trace.rounds.push(RoundTrace { ready, announced: cx.now, tensors, bytes: payload });
+        (self.last_cut, self.expected) = (cx.now, self.expected.saturating_sub(plan.bytes()));
         cx.send_to_members(ToHost::Round { attempt, index, keys: std::mem::take(&mut self.uncut), plan });
     }
 

@@ -233,7 +233,7 @@ impl Attempt {
             keys.iter().map(|key| self.tally.find(*key).filter(|slot| self.tally.is_ready(*slot))).collect();
         let Some(slots) = slots.filter(|_| index as usize == self.rounds.len() && self.seal.is_none()) else { return };
         let payload: u64 = slots.iter().map(|slot| self.tally.slot(*slot).bytes).sum();
-        if payload != plan.payload || plan.keepers.len() != RoundPlan::shards_for(payload) {
+        if payload != plan.payload || !plan.extent().is_sound() {
             return;
         }
         let (mut signatures, mut places) =
