@@ -1,0 +1,32 @@
+# A ledger that may be old or empty
+
+## The problem
+A receipt binds the job, and a ledger that has lost its tail can't know it. After a blackout there may be no process
+left that remembers the last commit. The hosts' disks must then prove it, and the commit reaches them only after the
+receipt could have been given.
+
+## Options
+| option | why not, or why |
+| --- | --- |
+| Sync the commit on hosts before giving receipts | a second sync on the critical path of every step |
+| Put the ledger's head in each shard, and count shards | nobody knows how many rounds a step has until it is over, so a whole step can't be told from a part |
+| A seal on `copies` hosts | the leader must hear from all but `copies - 1` hosts of a membership that an old ledger doesn't know |
+| **A seal on every host, before its vote** | any one disk of the last membership proves where the job stood |
+
+The seal is the commit without its digest. Hosts make it themselves when the leader says that there will be no more
+rounds, and sync it while the last round is on the wire, so it is normally off the critical path. It names the attempt
+that was committed before it, so the newest seal proves every earlier step. Its own step is committed if all its shards
+are found, and dropped if a keeper that is present lacks one.
+
+## Where we left the starting design
+It also asks that every member still to be found had voted for that step. We don't ask. A host that lacks the seal may
+have come back with an old disk, and believing it would drop a step that was reported. Committing is safe without the
+votes: nothing is sealed until every member has called `commit` with the same tensors and state hash, and no shard
+exists unless every member contributed. A live host that had not finished the exchange fetches the step and then gives
+its receipts.
+
+## What can't be decided
+With no store, a leader waits for every member's disk or for 2 s of quiet. If the ledger is old *and* the only hosts
+back in that time are ones that had left the job before its last steps, it goes on from too early a step. When a later
+host shows a newer seal the leader stops and surveys again. No rule can do better without waiting for ever for machines
+that may be gone; a store closes the gap.
