@@ -16,7 +16,11 @@ pytestmark = pytest.mark.filterwarnings("ignore:Detected call of `lr_scheduler.s
 
 @pytest.fixture(scope="module")
 def runs(tmp_path_factory):
-    return functools.cache(lambda name: churn(name, tmp_path_factory.mktemp(name)))
+    # On tensors this small, the reference would spend its time waking threads.
+    threads = torch.get_num_threads()
+    torch.set_num_threads(1)
+    yield functools.cache(lambda name: churn(name, tmp_path_factory.mktemp(name)))
+    torch.set_num_threads(threads)
 
 
 @every_recipe
