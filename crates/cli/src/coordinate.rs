@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use instep_coordinator::Shell;
+use instep_coordinator::{Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::Config;
 use instep_protocol::membership::Limits;
@@ -29,6 +29,8 @@ pub struct Args {
     etcd: EtcdArgs,
     #[command(flatten)]
     security: SecurityArgs,
+    #[command(flatten)]
+    pub log: crate::logs::LogArgs,
 }
 
 /// What is set for a whole job, wherever its coordinator runs.
@@ -53,6 +55,9 @@ pub struct JobArgs {
     /// If committed steps can't be rebuilt, give them up and go on from the newest that can.
     #[arg(long)]
     accept_data_loss: bool,
+    /// Serve a read-only live page, /metrics and /health here. `instep status` prints the link.
+    #[arg(long, value_name = "HOST:PORT", value_parser = crate::run::host_and_port)]
+    http: Option<String>,
 }
 
 fn seconds(text: &str) -> anyhow::Result<Duration> {
@@ -62,11 +67,11 @@ fn seconds(text: &str) -> anyhow::Result<Duration> {
 }
 
 impl JobArgs {
-    fn shell(&self, address: String, ledger: Ledger, embedded: bool) -> anyhow::Result<Shell> {
+    fn shell(&self, address: String, ledger: Ledger, embedded: bool, security: &Security) -> anyhow::Result<Shell> {
         let limits = Limits { min_workers: self.min_workers, max_workers: self.max_workers.unwrap_or(u32::MAX) };
         ensure!(limits.min_workers <= limits.max_workers, "--min-workers is more than --max-workers");
         let config = Config {
-            address,
+            address: address.clone(),
             limits,
             copies: self.copies,
             patience: self.patience,
@@ -76,13 +81,27 @@ impl JobArgs {
             accept_data_loss: self.accept_data_loss,
             seed: instep_agent::random(),
         };
-        Ok(Shell::new(config, ledger, self.store.as_deref().map(Store::open).transpose()?))
+        let mut shell = Shell::new(config, ledger, self.store.as_deref().map(Store::open).transpose()?);
+        if let Some(http) = &self.http {
+            let monitor = Monitor::bind(http, security)?;
+            let bound = monitor.local_addr();
+            let url = match address.rsplit_once(':').filter(|_| bound.ip().is_unspecified()) {
+                Some((host, _)) => format!("http://{host}:{}/", bound.port()),
+                None => format!("http://{bound}/"),
+            };
+            let hint = if security.has_token() { "; `instep status` prints the link with its key" } else { "" };
+            tracing::info!("the live page is at {url}{hint}");
+            monitor.spawn(shell.desk())?;
+            shell.announce_page(url);
+        }
+        Ok(shell)
     }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     crate::runtime()?.block_on(async {
-        let listener = Listener::bind(&args.listen, &args.security.load()?).await?;
+        let security = args.security.load()?;
+        let listener = Listener::bind(&args.listen, &security).await?;
         let bound = listener.local_addr();
         let host = match args.advertise {
             Some(host) => host,
@@ -94,7 +113,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         } else {
             Ledger::etcd(&args.etcd).await?
         };
-        let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, false)?;
+        let shell = args.job.shell(format!("{host}:{}", bound.port()), ledger, false, &security)?;
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
@@ -115,7 +134,7 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security) -> anyhow::Result<S
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
     let address = listener.local_addr().to_string();
-    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, true) })?;
+    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, true, security) })?;
     // Only a convenience, which a full disk must not make fatal.
     std::fs::write(address_file(dir), &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {

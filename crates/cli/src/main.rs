@@ -2,15 +2,15 @@
 
 mod coordinate;
 mod export;
+mod logs;
 mod operate;
 mod run;
+mod status;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use rustix::process::Resource;
-use tracing_subscriber::EnvFilter;
 
 /// Averages one training job's gradients across workers that come and go.
 #[derive(Parser)]
@@ -28,6 +28,8 @@ enum Command {
     Coordinator(coordinate::Args),
     /// Show where the job stands, and what it is waiting for.
     Status(operate::Status),
+    /// Write a timeline of some steps, to be opened in Perfetto.
+    Timeline(operate::Timeline),
     /// Change the least and the most workers that the job runs with.
     Resize(operate::Resize),
     /// Make a worker, or all of a host's, leave at the next step boundary.
@@ -46,9 +48,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Cli::parse().command {
-        Command::Run(args) => serving(|| run::run(args)),
-        Command::Coordinator(args) => serving(|| coordinate::run(args)),
+        Command::Run(args) => serving(args.log, || run::run(args)),
+        Command::Coordinator(args) => serving(args.log, || coordinate::run(args)),
         Command::Status(args) => operate::status(args),
+        Command::Timeline(args) => operate::timeline(args),
         Command::Resize(args) => operate::resize(args),
         Command::Evict(args) => operate::evict(args),
         Command::Stop(args) => operate::stop(args),
@@ -64,15 +67,8 @@ fn main() -> ExitCode {
 }
 
 /// Sets the process up to be a server.
-fn serving(serve: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
-    let filter = EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    let colour = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(colour)
-        .with_target(false)
-        .init();
+fn serving(log: logs::LogArgs, serve: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
+    log.install();
 
     let mut files = rustix::process::getrlimit(Resource::Nofile);
     files.current = files.maximum.map(|most| most.min(1 << 16)).max(files.current);

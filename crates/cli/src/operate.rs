@@ -1,11 +1,15 @@
-//! An operator's commands: `status`, `resize`, `evict` and `stop`.
+//! An operator's commands: `status`, `timeline`, `resize`, `evict` and `stop`.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
+use instep_coordinator::{Figures, timeline};
 use instep_net::SecurityArgs;
+use instep_protocol::Step;
 use instep_protocol::message::{Answer, Command};
+use instep_protocol::trace::KEPT;
 
 /// Which job.
 #[derive(clap::Args)]
@@ -21,18 +25,23 @@ pub struct Target {
 }
 
 impl Target {
+    fn coordinators(&self) -> anyhow::Result<Vec<String>> {
+        let Some(dir) = &self.dir else { return Ok(self.join.clone()) };
+        let address = std::fs::read_to_string(crate::coordinate::address_file(dir));
+        Ok(vec![address.with_context(|| format!("no job has run in {}", dir.display()))?])
+    }
+
     fn ask(&self, command: Command) -> anyhow::Result<Answer> {
-        let coordinators = match &self.dir {
-            Some(dir) => {
-                let address = std::fs::read_to_string(crate::coordinate::address_file(dir));
-                vec![address.with_context(|| format!("no job has run in {}", dir.display()))?]
-            }
-            None => self.join.clone(),
-        };
-        match crate::runtime()?.block_on(instep_coordinator::ask(&coordinators, &self.security.load()?, &command))? {
+        let (coordinators, security) = (self.coordinators()?, self.security.load()?);
+        match crate::runtime()?.block_on(instep_coordinator::ask(&coordinators, &security, &command))? {
             Answer::Refused(why) => bail!(why),
             answer => Ok(answer),
         }
+    }
+
+    fn status(&self) -> anyhow::Result<instep_protocol::status::Status> {
+        let Answer::Status(status) = self.ask(Command::Status)? else { bail!("the leader's answer makes no sense") };
+        Ok(*status)
     }
 
     fn propose(&self, command: Command) -> anyhow::Result<ExitCode> {
@@ -46,8 +55,24 @@ impl Target {
 pub struct Status {
     #[command(flatten)]
     target: Target,
+    /// Print everything, every worker included, as JSON.
     #[arg(long)]
     json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Timeline {
+    #[command(flatten)]
+    target: Target,
+    /// Where to write it, in the Trace Event format.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The first step, which is waited for if it is yet to come [default: so as to end with the newest].
+    #[arg(long, value_name = "STEP")]
+    from: Option<u64>,
+    /// How many steps.
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
+    steps: u64,
 }
 
 #[derive(clap::Args)]
@@ -71,13 +96,38 @@ pub struct Evict {
 }
 
 pub fn status(args: Status) -> anyhow::Result<ExitCode> {
-    let Answer::Status(status) = args.target.ask(Command::Status)? else { bail!("the leader's answer makes no sense") };
-    if args.json {
-        println!("{}", serde_json::to_string(&status)?);
-    } else {
-        println!("step {}, epoch {}, {} members", status.committed, status.epoch, status.members.len());
-        println!("waiting for {}\nsurvives {}", status.waiting_for.as_deref().unwrap_or("nothing"), status.survives);
+    let mut status = args.target.status()?;
+    if let (Some(page), Some(key)) = (&mut status.page, args.target.security.load()?.viewer_key()) {
+        page.extend(["?key=", &key]);
     }
+    let text = if args.json {
+        let mut json = serde_json::to_value(&status)?;
+        json["figures"] = serde_json::to_value(Figures::of(&status))?;
+        format!("{json}\n")
+    } else {
+        crate::status::screen(&status)
+    };
+    match io::stdout().write_all(text.as_bytes()) {
+        // As after `| head`.
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(ExitCode::SUCCESS),
+    }
+}
+
+pub fn timeline(args: Timeline) -> anyhow::Result<ExitCode> {
+    let (coordinators, security) = (args.target.coordinators()?, args.target.security.load()?);
+    let steps = match args.from {
+        Some(from) => Step(from)..=Step(from.saturating_add(args.steps - 1)),
+        None => timeline::newest(args.target.status()?.committed, args.steps),
+    };
+    let ask = async |command| instep_coordinator::ask(&coordinators, &security, &command).await;
+    let found = crate::runtime()?.block_on(timeline::collect(steps, ask))?;
+    let (Some(first), Some(last)) = (found.steps.first(), found.steps.last()) else {
+        bail!("the leader knows none of those steps\nhint: it keeps the last {KEPT} that it has committed itself");
+    };
+    let out = args.out.display();
+    std::fs::write(&args.out, timeline::render(&found)).map_err(|error| anyhow!("can't write {out}: {error}"))?;
+    println!("wrote steps {} to {} to {out}, which Perfetto opens", first.step, last.step);
     Ok(ExitCode::SUCCESS)
 }
 

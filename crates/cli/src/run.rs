@@ -44,6 +44,8 @@ pub struct Args {
     job: JobArgs,
     #[command(flatten)]
     security: SecurityArgs,
+    #[command(flatten)]
+    pub log: crate::logs::LogArgs,
     /// The training program.
     #[arg(last = true, required_unless_present = "attach")]
     command: Vec<OsString>,

@@ -1,10 +1,15 @@
 //! The shell that runs the coordinator's machine: sockets, the ledger, the store and a clock. It decides nothing.
 
 mod client;
+mod figures;
 mod links;
+mod monitor;
 mod shell;
+pub mod timeline;
 
 pub use client::ask;
+pub use figures::Figures;
+pub use monitor::Monitor;
 pub use shell::{Desk, Shell};
 
 #[derive(Debug, thiserror::Error)]
@@ -13,6 +18,8 @@ pub enum Error {
     Unreadable(u64),
     #[error("no leader answered: {0}")]
     NoLeader(String),
+    #[error("can't serve the page on {0}: {1}")]
+    Http(String, std::io::Error),
     #[error(transparent)]
     Net(#[from] instep_net::Error),
 }

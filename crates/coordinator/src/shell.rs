@@ -54,6 +54,7 @@ pub struct Shell {
     pulsing: Option<JoinHandle<()>>,
     trimming: Option<JoinHandle<()>>,
     origin: Instant,
+    page: Option<String>,
 }
 
 impl Shell {
@@ -70,7 +71,13 @@ impl Shell {
             pulsing: None,
             trimming: None,
             origin: Instant::now(),
+            page: None,
         }
+    }
+
+    /// Has every status say where this process serves its page.
+    pub fn announce_page(&mut self, url: String) {
+        self.page = Some(url);
     }
 
     pub fn desk(&self) -> Desk {
@@ -126,7 +133,13 @@ impl Shell {
                 self.machine.handle_closed(now, host);
             }
             Event::Message(..) | Event::Closed(..) => {}
-            Event::Command(command, reply) => drop(reply.send(self.machine.handle_command(now, command))),
+            Event::Command(command, reply) => {
+                let mut answer = self.machine.handle_command(now, command);
+                if let Answer::Status(status) = &mut answer {
+                    status.page.clone_from(&self.page);
+                }
+                reply.send(answer).ok();
+            }
             Event::Page(page) => {
                 let items = page
                     .entries
@@ -153,7 +166,15 @@ impl Shell {
                 hosts.iter().filter_map(|host| self.links.get(host)).for_each(|link| link.outbox.push(frame.clone()));
             }
             (Action::Disconnect(host), _) => drop(self.links.remove(&host)),
-            (Action::Note(note), _) => tracing::info!("{note}"),
+            (Action::Note(note), _) => {
+                let record = self.machine.record();
+                tracing::info!(
+                    committed = record.committed.0,
+                    epoch = record.epoch().0,
+                    term = record.term.0,
+                    "{note}"
+                );
+            }
             (Action::Append { position, item }, _) => spawn(async move {
                 let bytes = encode(&item);
                 let outcome = persist("append to the ledger", || ledger.append(position, &bytes)).await;

@@ -70,6 +70,22 @@ pub enum WorkerState {
     Resting,
 }
 
+impl WorkerState {
+    pub const ALL: [Self; 6] =
+        [Self::Computing, Self::Waiting, Self::Silent, Self::Learning, Self::Spare, Self::Resting];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Computing => "computing",
+            Self::Waiting => "waiting",
+            Self::Silent => "silent",
+            Self::Learning => "learning",
+            Self::Spare => "spare",
+            Self::Resting => "resting",
+        }
+    }
+}
+
 /// Where one step's time went, as the leader saw it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StepTimes {

@@ -1,0 +1,40 @@
+//! The servers' log, on stderr: for people, or as one JSON object a line.
+
+use std::io::IsTerminal;
+
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::debug_fn;
+
+// A doc comment here would replace the help of the commands that take these flags.
+#[derive(Clone, Copy, clap::Args)]
+#[group(skip)]
+pub struct LogArgs {
+    /// How the log on stderr is written. INSTEP_LOG=debug makes it say more.
+    #[arg(long, value_name = "FORMAT", env = "INSTEP_LOG_FORMAT", default_value = "text")]
+    log_format: Format,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+impl LogArgs {
+    pub fn install(self) {
+        let filter = EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        match self.log_format {
+            Format::Json => log.json().flatten_event(true).init(),
+            Format::Text => {
+                let fields = debug_fn(|out, field, value| match field.name() {
+                    "message" => write!(out, "{value:?}"),
+                    // They are there to be searched by. A message that is about one of them says it.
+                    "committed" | "epoch" | "term" => Ok(()),
+                    name => write!(out, " {name}={value:?}"),
+                });
+                log.fmt_fields(fields).with_ansi(std::io::stderr().is_terminal()).with_target(false).init();
+            }
+        }
+    }
+}

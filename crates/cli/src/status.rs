@@ -1,0 +1,157 @@
+//! `instep status` as one screen: why the job isn't moving first, then its pace, its hosts and its epochs.
+
+use std::collections::BTreeMap;
+
+use instep_coordinator::Figures;
+use instep_protocol::status::{HostStatus, Status, WorkerState};
+
+/// So many fit in 24 lines with the rest.
+const HOSTS: usize = 5;
+const EPOCHS: usize = 5;
+const LONGEST_REASON: usize = 72;
+/// A host that is silent for this long is more than slow to report.
+const SILENT_MS: u64 = 1_000;
+
+pub fn screen(status: &Status) -> String {
+    let figures = Figures::of(status);
+    let mut blocks = vec![columns(&summary(status, figures.as_ref()))];
+    if !status.hosts.is_empty() {
+        blocks.push(hosts(status));
+    }
+    if !status.epochs.is_empty() {
+        blocks.push(epochs(status));
+    }
+    blocks.join("\n")
+}
+
+fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
+    let mut rows = Vec::new();
+    let mut row = |label: &str, text: String| rows.push([label.into(), text]);
+    let when = match figures {
+        _ if status.finished => ", and the job has finished".into(),
+        Some(_) => format!(", {:.1} s ago", status.since_commit_ms as f64 / 1e3),
+        None => String::new(),
+    };
+    let snapshot = status.snapshot.map(|step| format!("; snapshot of step {step}")).unwrap_or_default();
+    row("committed", format!("step {} ({} samples){when}{snapshot}", status.committed, status.samples));
+
+    let nothing = if status.leading { "nothing" } else { "a leader: only a standby answered, from the ledger" };
+    row(
+        if status.data_lost { "MISSING" } else { "waiting for" },
+        status.waiting_for.as_deref().unwrap_or(nothing).into(),
+    );
+    if status.data_lost {
+        row("hint", "bring it back, or see --accept-data-loss in docs/recovery.md".into());
+    }
+    if status.leading {
+        row("survives", status.survives.clone());
+    }
+    let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
+    let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));
+    row("workers", format!("{members} (at least {}{most}) and {learners}", status.min_workers));
+
+    if let Some(figures) = figures {
+        let Figures { steps_per_s, samples_per_s, goodput, mean, .. } = figures;
+        let steps = count(figures.steps, "step");
+        row(
+            "pace",
+            format!("{steps_per_s:.1} steps/s, {samples_per_s:.0} samples/s, goodput about {goodput:.2}, over {steps}"),
+        );
+        let parts = mean.named().map(|(part, ms)| format!("{} {part}", millis(ms)));
+        row("a step", format!("{} ms = {}", millis(mean.total()), parts.join(" + ")));
+        // Some host is always last. It is news only if it costs a fiftieth of the job.
+        let costly = |ms: f64| ms > mean.total() * figures.steps as f64 / 50.;
+        if let Some(worst) = figures.stragglers.first().filter(|one| costly(one.behind_ms * one.times as f64)) {
+            row(
+                "straggler",
+                format!("{}, last in {} of {steps}, by {} ms", worst.host, worst.times, millis(worst.behind_ms)),
+            );
+        }
+    }
+    row("leader", format!("{} (term {})", status.leader.as_deref().unwrap_or("none"), status.term));
+    if let Some(page) = &status.page {
+        row("page", page.clone());
+    }
+    rows
+}
+
+fn hosts(status: &Status) -> String {
+    let mut ranks: BTreeMap<&str, (usize, usize)> = BTreeMap::new();
+    for (rank, worker) in status.members.iter().enumerate() {
+        ranks.entry(worker.split('.').next().unwrap_or(worker)).or_insert((rank, rank)).1 = rank;
+    }
+    let mut hosts: Vec<_> = status.hosts.iter().collect();
+    hosts.sort_by_key(|host| (concern(host), host.name.len(), &host.name));
+    let row = |host: &&HostStatus| {
+        let ranks = match ranks.get(&*host.id) {
+            None => "-".into(),
+            Some((first, last)) if first == last => first.to_string(),
+            Some((first, last)) => format!("{first}-{last}"),
+        };
+        [host.name.clone(), host.address.clone(), ranks, activity(host)]
+    };
+    let head = ["host", "address", "ranks", "workers"].map(String::from);
+    let table = columns(&[head].into_iter().chain(hosts.iter().take(HOSTS).map(row)).collect::<Vec<_>>());
+    match hosts.len().saturating_sub(HOSTS) {
+        0 => table,
+        more => format!("{table}and {more} more, which --json lists\n"),
+    }
+}
+
+/// Lower for the hosts that an operator should see first.
+fn concern(host: &HostStatus) -> u8 {
+    let any = |state| host.workers.iter().any(|(_, theirs)| *theirs == state);
+    match () {
+        () if host.disk_failing || host.silent_ms >= SILENT_MS || any(WorkerState::Silent) => 0,
+        () if any(WorkerState::Learning) || any(WorkerState::Resting) => 1,
+        () if any(WorkerState::Computing) => 2,
+        () => 3,
+    }
+}
+
+fn activity(host: &HostStatus) -> String {
+    let doing = WorkerState::ALL.into_iter().filter_map(|state| {
+        let workers = host.workers.iter().filter(|(_, theirs)| *theirs == state).count();
+        (workers > 0).then(|| format!("{workers} {}", state.name()))
+    });
+    let silence = (host.silent_ms >= SILENT_MS).then(|| format!("not heard for {:.1} s", host.silent_ms as f64 / 1e3));
+    let disk = host.disk_failing.then(|| "its disk is failing".into());
+    doing
+        .chain(host.workers.is_empty().then(|| "none".into()))
+        .chain(silence)
+        .chain(disk)
+        .collect::<Vec<_>>()
+        .join(", ")
+}
+
+fn epochs(status: &Status) -> String {
+    let mut rows = vec![["epoch", "from step", "members", "why"].map(String::from)];
+    for note in status.epochs.iter().rev().take(EPOCHS) {
+        let reason = match note.reason.char_indices().nth(LONGEST_REASON) {
+            Some((end, _)) => format!("{}...", &note.reason[..end]),
+            None => note.reason.clone(),
+        };
+        rows.push([note.epoch.to_string(), note.step.to_string(), note.members.to_string(), reason]);
+    }
+    columns(&rows)
+}
+
+fn columns<const N: usize>(rows: &[[String; N]]) -> String {
+    let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0) + 2;
+    let line = |row: &[String; N]| {
+        let cells: String = row.iter().enumerate().map(|(column, cell)| format!("{cell:0$}", width(column))).collect();
+        format!("{}\n", cells.trim_end())
+    };
+    rows.iter().map(line).collect()
+}
+
+fn count(number: usize, thing: &str) -> String {
+    format!("{number} {thing}{}", if number == 1 { "" } else { "s" })
+}
+
+fn millis(ms: f64) -> String {
+    if (0.05..10.).contains(&ms) { format!("{ms:.1}") } else { format!("{ms:.0}") }
+}
+
+#[cfg(test)]
+mod tests;

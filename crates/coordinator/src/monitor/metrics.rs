@@ -1,0 +1,83 @@
+//! `/metrics`. No label names a host or a worker: on spot machines they change all day, and each would be a new series.
+
+use std::sync::atomic::AtomicU64;
+
+use instep_protocol::status::{Status, WorkerState};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::Figures;
+use crate::figures::Parts;
+
+type Label = [(&'static str, &'static str); 1];
+
+/// What accumulates over the steps that this process has led.
+pub struct Totals {
+    steps: Histogram,
+    parts: Family<Label, Counter<f64, AtomicU64>>,
+}
+
+impl Default for Totals {
+    fn default() -> Self {
+        // From 1 ms to three minutes, two buckets to a doubling.
+        Self { steps: Histogram::new(exponential_buckets(1e-3, 2f64.sqrt(), 36)), parts: Family::default() }
+    }
+}
+
+impl Totals {
+    pub fn observe(&self, step: Parts) {
+        self.steps.observe(step.total() / 1e3);
+        for (part, ms) in step.named() {
+            self.parts.get_or_create(&[("part", part)]).inc_by(ms / 1e3);
+        }
+    }
+}
+
+pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> String {
+    let mut registry = Registry::with_prefix("instep");
+    let mut gauge = |name: &str, help: &str, value: f64| registry.register(name, help, ConstGauge::new(value));
+    gauge("leader", "1 on the leader, 0 on a standby", status.leading.into());
+    gauge("committed_step", "The newest committed step", status.committed.0 as f64);
+    gauge("epoch", "The current epoch", status.epoch.0 as f64);
+    gauge("term", "The current leader's term", status.term.0 as f64);
+    gauge("members", "Workers in the current epoch", status.members.len() as f64);
+    gauge("min_workers", "No step runs with fewer members", status.min_workers.into());
+    gauge("finished", "1 once the job has ended", status.finished.into());
+    if let Some(step) = status.snapshot {
+        gauge("snapshot_step", "The step of the newest snapshot", step.0 as f64);
+    }
+    if let Some(figures) = figures {
+        gauge("goodput", "Estimated share of able workers' time spent computing the recent steps", figures.goodput);
+    }
+    // A standby would report zeros for these, and set off alarms.
+    if status.leading {
+        let failing = status.hosts.iter().filter(|host| host.disk_failing).count();
+        gauge("since_commit_seconds", "Since the last commit or takeover", status.since_commit_ms as f64 / 1e3);
+        gauge("copies", "The fewest copies on reachable hosts of any piece that is needed", status.copies.into());
+        gauge("data_lost", "1 while a committed step can't be rebuilt", status.data_lost.into());
+        gauge("hosts", "Hosts that are connected", status.hosts.len() as f64);
+        gauge("failing_disks", "Hosts that can't write to their disks", failing as f64);
+        registry.register("workers", "Workers by what they are doing", workers(status));
+    }
+    registry.register("samples", "Samples in committed steps", ConstCounter::new(status.samples));
+    registry.register("step_seconds", "From one commit to the next", totals.steps.clone());
+    registry.register("step_part_seconds", "Where the steps' time went", totals.parts.clone());
+    let mut text = String::new();
+    // Writing to a string can't fail.
+    encode(&mut text, &registry).ok();
+    text
+}
+
+fn workers(status: &Status) -> Family<Label, Gauge> {
+    let family = Family::<Label, Gauge>::default();
+    for state in WorkerState::ALL {
+        let workers = status.hosts.iter().flat_map(|host| &host.workers);
+        let count = workers.filter(|(_, theirs)| *theirs == state).count();
+        family.get_or_create(&[("state", state.name())]).set(count as i64);
+    }
+    family
+}

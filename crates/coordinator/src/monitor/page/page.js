@@ -1,0 +1,97 @@
+// Asks for /status.json every second, and shows it.
+
+const STATES = ["computing", "waiting", "learning", "spare", "resting", "silent"];
+const show = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+const key = (colour, text) => html("span", {}, html("i", { style: `background: var(--${colour})` }), text);
+
+function table(id, heads, rows) {
+  const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
+  show(id, row("th", heads), ...rows.map((cells) => row("td", cells)));
+}
+
+function badge(text, tone) {
+  show("badge", text);
+  document.getElementById("badge").className = tone;
+  document.title = `instep: ${text}`;
+}
+
+function condition(status, figures) {
+  if (status.data_lost) return ["data is missing", "bad"];
+  if (status.finished) return ["finished", "good"];
+  if (!status.leading) return ["standby", "warn"];
+  // A job with long steps waits for compute most of the time, and that is no alarm.
+  const usual = figures && status.since_commit_ms < Math.max(2 * total(figures.mean), 1000);
+  return usual ? ["running", "good"] : ["waiting", "warn"];
+}
+
+function tiles(status, figures) {
+  const tile = (title, value, note) =>
+    html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
+  const known = (text) => (figures ? text() : "–");
+  const ago = figures ? `${number(status.since_commit_ms / 1000, 1)} s ago` : "";
+  return [
+    tile("Committed step", number(status.committed), ago),
+    tile("Goodput", known(() => number(figures.goodput, 2)), known(() => `over ${figures.steps} steps`)),
+    tile("Mean step", known(() => `${millis(total(figures.mean))} ms`), known(() => `${number(figures.steps_per_s, 1)} a second`)),
+    tile("Samples", number(status.samples), known(() => `${number(figures.samples_per_s)} a second`)),
+    tile("Members", number(status.members.length), `${number(status.learners.length)} learners`),
+    tile("Epoch", number(status.epoch), status.epochs.length ? `since step ${number(status.epochs.at(-1).step)}` : ""),
+  ];
+}
+
+function grid(status) {
+  const ranks = new Map(status.members.map((worker, rank) => [worker, `rank ${rank}, `]));
+  const hosts = [...status.hosts].sort((a, b) => a.name.localeCompare(b.name, "en", { numeric: true }));
+  const workers = hosts.flatMap((host) => host.workers);
+  const most = Math.max(1, ...hosts.map((host) => host.workers.length));
+  const across = Math.min(most, most > 32 ? 16 : 8);
+  const element = document.getElementById("grid");
+  element.style.setProperty("--across", across);
+  element.style.setProperty("--cell", `${workers.length > 2500 ? 6 : workers.length > 600 ? 9 : workers.length > 200 ? 12 : 16}px`);
+  element.classList.toggle("named", hosts.length <= 160);
+
+  const block = (host) => {
+    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}`;
+    const cell = ([worker, state]) =>
+      html("i", { style: `background: var(--${state})`, title: `${ranks.get(worker) ?? ""}${worker}: ${state}\n${about}` });
+    const attributes = { class: host.disk_failing ? "host failing" : "host", title: about };
+    return html("div", attributes, html("span", {}, host.name), html("div", {}, ...host.workers.map(cell)));
+  };
+  show("grid", ...hosts.map(block));
+  show("fleet-size", `${number(workers.length)} on ${number(hosts.length)}`);
+  show("states", ...STATES.map((state) => key(state, `${number(workers.filter((one) => one[1] === state).length)} ${state}`)));
+}
+
+function render({ status, figures, history }) {
+  badge(...condition(status, figures));
+  const snapshot = status.snapshot === null ? "no snapshot yet" : `snapshot of step ${number(status.snapshot)}`;
+  show("where", `leader ${status.leader ?? "unknown"}, term ${status.term}, ${snapshot}`);
+  show("waiting", status.waiting_for ?? (status.leading ? "nothing" : "only the leader knows: open its page"));
+  show("survives", status.leading ? status.survives : "only the leader knows");
+  show("tiles", ...tiles(status, figures));
+  show("goodput", ...goodputChart(history.goodput, history.every_ms));
+  show("steps", ...stepChart(history.steps));
+  const name = (part) => (part === "void" ? "void attempts" : part);
+  show("parts", ...PARTS.map((part) => key(part, `${figures ? millis(figures.mean[part]) : ""} ${name(part)}`)));
+  grid(status);
+  const straggler = (one) => [one.host, `${one.times} of ${figures.steps}`, `${millis(one.behind_ms)} ms`];
+  table("stragglers", ["host", "steps", "behind the first"], (figures?.stragglers ?? []).map(straggler));
+  const epoch = (note) => [number(note.epoch), number(note.step), number(note.members), note.reason];
+  table("epochs", ["epoch", "from step", "members", "why"], status.epochs.slice(-8).reverse().map(epoch));
+}
+
+async function refresh() {
+  let view = null;
+  try {
+    const response = await fetch(`status.json${location.search}`, { signal: AbortSignal.timeout(5000) });
+    view = await response.json();
+  } catch {
+    badge("no answer", "bad");
+  }
+  document.querySelector("main").classList.toggle("stale", !view);
+  setTimeout(refresh, 1000);
+  if (view) render(view);
+}
+
+document.getElementById("timeline").href = `timeline.json${location.search}`;
+refresh();
