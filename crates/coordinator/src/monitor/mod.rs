@@ -63,7 +63,10 @@ impl Monitor {
     /// Serves for as long as the process lives.
     pub fn spawn(self, desk: Desk) -> io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(self.listener) })?;
+        let listener = {
+            let _inside = runtime.enter();
+            tokio::net::TcpListener::from_std(self.listener)?
+        };
         let (publish, view) = watch::channel(None);
         runtime.spawn(refresh(desk.clone(), publish));
         let site = routes::Site::new(self.security, desk, view);
