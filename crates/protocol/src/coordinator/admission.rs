@@ -89,7 +89,8 @@ impl Admission {
     /// The changes that can't wait for a commit, since none is coming.
     pub fn between_commits(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
-        let patience = OPERATOR_WAIT.max(Liveness::lateness(cx));
+        // Not `--patience`: evicting is how an operator ends a wait that it allows.
+        let patience = OPERATOR_WAIT.max(ms(cx.record.typical_ms.into()) * 3);
         if self.asked.is_some_and(|at| !cx.record.can_step() || cx.since(at) >= patience) {
             self.add_operators(cx, &mut proposal);
         }

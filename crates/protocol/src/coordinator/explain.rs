@@ -88,6 +88,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let Some(negotiation) = &leader.negotiation else {
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         let (members, least) = (record.membership.len(), record.limits.min_workers);
+        if record.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
+            let store = if cx.config.store.is_some() { " and the store" } else { "" };
+            return Some(format!("the first snapshot, to be saved to a host's disk{store}"));
+        }
         return Some(format!(
             "workers: {members} of at least {least} are members, {} are on their way",
             present.saturating_sub(members)
