@@ -85,7 +85,7 @@ impl Saver {
     pub fn use_store(&mut self, url: Option<String>) -> instep_storage::Result<()> {
         if url.as_ref() != self.store.as_ref().map(|(url, _)| url) {
             let _runtime = self.data.enter();
-            self.store = url.map(|url| Store::open(&url).map(|store| (url, store))).transpose()?;
+            self.store = url.map(|url| Store::attach(&url).map(|store| (url, store))).transpose()?;
         }
         Ok(())
     }

@@ -68,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// The newest snapshot that can be read whole.
 async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> {
-    let store = args.store.as_deref().map(Store::open).transpose()?;
+    let store = args.store.as_deref().map(Store::attach).transpose()?;
     let security = args.security.load()?;
     let (mut tried, mut first_missing) = (Vec::new(), None);
     for _ in 0..TRIES {
@@ -99,7 +99,7 @@ async fn ask_leader(coordinators: &[String], security: &Security, store: Option<
             let mut fetcher = Fetcher::new(security.clone(), []);
             fetcher.peers = Arc::new(hosts);
             // The hosts may well be enough on a machine that can't open the job's store.
-            fetcher.store = store.or_else(|| Store::open(&url?).ok());
+            fetcher.store = store.or_else(|| Store::attach(&url?).ok());
             Ok(Found { manifests: vec![manifest], fetcher, committed, sealed: committed })
         }
         Answer::Refused(why) => bail!(why),

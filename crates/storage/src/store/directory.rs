@@ -28,10 +28,12 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn open(root: PathBuf, delay: Duration) -> Result<Self> {
-        let dir = root.join("pieces");
-        files::create_dir(&dir)?;
-        Ok(Self { dir, delay, threads: Arc::new(Semaphore::new(MAX_THREADS)) })
+    pub fn new(root: PathBuf, delay: Duration) -> Self {
+        Self { dir: root.join("pieces"), delay, threads: Arc::new(Semaphore::new(MAX_THREADS)) }
+    }
+
+    pub fn create(&self) -> Result<()> {
+        files::create_dir(&self.dir)
     }
 
     /// The name appears only once the bytes are synced, so whatever is listed is whole, even after a power loss.

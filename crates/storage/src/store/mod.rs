@@ -53,13 +53,23 @@ impl Store {
     /// `file:///PATH?delay_ms=N` adds that time to every request, to imitate a distant store. An `s3://` URL may carry
     /// any of those variables too, in lower case, as in `?aws_region=eu-west-1`.
     pub fn open(url: &str) -> Result<Self> {
+        let store = Self::attach(url)?;
+        if let Backend::Directory(directory) = &store.0.backend {
+            directory.create()?;
+        }
+        Ok(store)
+    }
+
+    /// Opens a store that a coordinator has made. A host that lacks the share must not make a directory of its own in
+    /// its place, since commits would then be called stored.
+    pub fn attach(url: &str) -> Result<Self> {
         let wrong = |why: String| Error::Config(format!("--store {}: {why}", without_options(url)));
         let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX".into());
         let parsed = Url::parse(url).map_err(|_| expected())?;
         let backend = match parsed.scheme() {
             "file" => {
                 let delay = directory::delay(&parsed).map_err(wrong)?;
-                Backend::Directory(Directory::open(parsed.to_file_path().map_err(|()| expected())?, delay)?)
+                Backend::Directory(Directory::new(parsed.to_file_path().map_err(|()| expected())?, delay))
             }
             "s3" => Backend::Bucket(Bucket::open(&parsed).map_err(|error| wrong(error.to_string()))?),
             _ => return Err(expected()),
