@@ -1,0 +1,86 @@
+# The checker and the stand-in
+
+The problem: judge all five promises for every step of 512 workers, from what they recorded alone, while those 512
+share 32 cores with the runtime. Whatever the stand-in spends on checking is taken from the goodput that it measures.
+All figures here are from a 32-core machine that other work kept busy, so they compare with each other and no more.
+
+## Checking a mean
+| option | why, or why not |
+| --- | --- |
+| linear fingerprints of each contribution and of the result | The first plan. A mean is rounded, so it isn't linear: bf16 keeps 8 bits, and integers round down. The comparison needs a tolerance, and one wrong chunk hides in it. Not built. |
+| the same, submitting with `sum` | Exact, but the division that every real job uses would go unchecked. Not built. |
+| record the gradients | 2 GiB a step. |
+| **gradients that follow from one number** | Chosen. |
+
+A gradient is a pattern of 1,021 integers from -128 to 127, drawn from a hash of the worker, its samples and its state.
+Each tensor repeats it from a phase of its own. These values are exact in all six types and add up exactly in any
+order, so the pattern is a linear fingerprint that loses nothing. The checker adds the members' patterns, divides once,
+and knows every byte of the result. It checked 14,883 receipts of 512 workers in 0.28 s, and three steps of 5.26 GB in
+0.26 s. One contribution in 2,048, dropped or doubled, shows in every type.
+
+What that gives up: a piece misplaced by a multiple of 1,021 elements fits there, and the bytes would compress well, so
+these gradients must not be used to judge compression. It also fixes the rounding: one division in f32 (f64 for f64),
+then one rounding to a half type. A runtime that multiplied by a reciprocal would be reported as wrong.
+
+## The digest
+Workers record a digest of each update and of their whole state after it, and NumPy must compute it too. For 4 MiB:
+
+| sha256 | blake2b | `zlib.crc32` | dot product with 64-bit weights | column sums |
+| --- | --- | --- | --- | --- |
+| 2.9 ms | 5.3 ms | 1.0 ms | 0.30 ms | **0.15 ms** |
+
+There are 16 MiB to digest in each of 1,700 worker-steps a second, so even CRC-32 would take seven cores. We sum each
+block of 64 rows down its columns and mix every sum with its position. That is weaker than a real hash: errors that
+cancel within one column of one block are missed. Any single wrong word is not, nor are chunks swapped by a power of two.
+
+## Histories
+Plain appends, two a step: the offer before the first `submit`, and the update with its receipt. That came to 107 bytes
+a worker-step. A list of 512 members is 10 kB, so only about sixteen members of an epoch write it, and the rest its hash.
+Nothing is synced. After a real power cut or a destroyed machine, which the checker must be told of, it recomputes the
+lost contributions from the samples that no record accounts for. If the result then differs it can't tell a wrong sum
+from a wrong guess, and lists the step as unchecked. Without such a fault, a missing or cut history fails the run.
+
+A hang is 20 s, plus ten computes, plus a gradient's bytes at 25 MB/s, with no commit. Only time with no able worker or
+no majority of control machines is excused, and the time after every disk and worker was lost with no store.
+
+## Bugs planted in the real runtime
+Each was put in by hand and run for 5 s with 16 workers, a pause, a killed host and a reshape. With none, the run passed.
+
+| planted | reported |
+| --- | --- |
+| one worker left out of one tensor, once | promise 1: the result is not the mean of its 12 members |
+| one worker counted twice in one tensor, once | promise 1: the result is not the mean of its 16 members |
+| gradients carried into an epoch that dealt other samples | promise 2: a receipt for samples it had not computed |
+| owed samples forgotten | promise 2: the cursor passed samples that nobody computed, with their ranges |
+| a joiner skips one replayed step, and the runtime's own audit is off | promises 2 and 3, naming the joiner |
+| a reshape let through | promise 4, naming the worker and the tensor |
+
+A receipt lost in a crash and two commits of one step were tried on synthetic histories only (`crates/check/tests`).
+
+## The stand-in's cost
+Tensors are views of one repeating buffer for each type, so generating 4 MiB takes 9 µs. `submit` still copies every byte.
+`apply` digests the update, stirs it into all of the state and digests that, in one sweep.
+
+| | Rust | Python |
+| --- | --- | --- |
+| generate and apply 400 tiny tensors | 34 µs | 103 µs |
+| the same for 4 MiB, with 12 MiB of state, alone in the cache | 1.5 ms | 1.6 ms |
+| all of a worker's CPU for one step among 512, the library included | 5 to 6 ms | 9 ms |
+
+We expected the sweep to run at the speed of memory. But it was 53% of a worker's profile, and with 60 states taking
+turns it took 2.3 ms: it was waiting for each line. Going a line at a time gave 1.8 ms, and prefetching 1, 2, 4 and 8 KiB
+ahead gave 1.6, 1.4, 1.25 and 1.26 ms.
+
+**Giving way.** A commit wakes 512 processes for 32 cores. Real workers have their own, and would all start their
+compute at once. So `apply` notes the time and sleeps for 2 to 10% of the compute (30 ms at most) before its sweep. With
+it, the last of 512 began `apply` 3 to 7 ms after the first, though the sweeps went on for 94 to 140 ms. The sleep is
+part of `compute_ms`, like the sweep. We did not measure without it.
+
+**A wrong guess.** To keep a runtime from hiding a late offer inside the compute, the clock first started anew if the
+offer came more than a forward pass after `apply`. But a worker can queue that long for a core. One or two in a hundred Python
+workers then computed twice, and every step took 650 ms. Now the clock starts anew only after a wait longer than the
+whole compute, which is what a joiner has.
+
+**`wait_order`** needs others who wait, and no order could reach them all for the same step. So in a workload that has
+that fault, everybody always waits for its last tensor but one. That ties the end of each step to its epoch, and it lets
+the checker judge results that were handed over before a commit. Other workloads never look at the membership.
