@@ -64,7 +64,7 @@ Tensors are views of one repeating buffer for each type, so generating 4 MiB tak
 | | Rust | Python |
 | --- | --- | --- |
 | generate and apply 400 tiny tensors | 34 µs | 103 µs |
-| the same for 4 MiB, with 12 MiB of state, alone in the cache | 1.5 ms | 1.6 ms |
+| the same for 4 MiB, with 12 MiB of state, one process alone (Rust before prefetching) | 1.5 ms | 1.6 ms |
 | all of a worker's CPU for one step among 512, the library included | 5 to 6 ms | 9 ms |
 
 We expected the sweep to run at the speed of memory. But it was 53% of a worker's profile, and with 60 states taking

@@ -75,7 +75,7 @@ pub struct Coverage {
 
 #[derive(Clone, Debug, Default)]
 pub struct Verdict {
-    /// By step. One fault tends to show in every later step, so only the first few of each promise are kept.
+    /// By step. One fault tends to show in every later step, so repeats are only counted, and few are kept.
     pub violations: Vec<Violation>,
     pub violations_left_out: usize,
     /// What could not be checked, and why.
@@ -92,7 +92,8 @@ impl Verdict {
     }
 
     pub(crate) fn broke(&mut self, promise: Promise, step: impl Into<Option<u64>>, message: String) {
-        if self.violations.iter().filter(|violation| violation.promise == promise).count() < KEPT_PER_PROMISE {
+        let kept = || self.violations.iter().filter(|violation| violation.promise == promise);
+        if kept().count() < KEPT_PER_PROMISE && kept().all(|violation| violation.message != message) {
             self.violations.push(Violation { promise, step: step.into(), message });
         } else {
             self.violations_left_out += 1;

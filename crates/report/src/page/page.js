@@ -1,7 +1,7 @@
 // The page, from `report` (as in report.json) and `series`.
 
 const FAULT_COLORS = {
-  kill: "#d1495b", vanish: "#c93030", power_loss: "#7d2e68", old_disk: "#8c5e34", pause: "#8659d6", stall: "#b07ad9",
+  kill: "#d1495b", vanish: "#c93030", power_loss: "#a1408a", old_disk: "#8c5e34", pause: "#8659d6", stall: "#b07ad9",
   slow: "#b8960c", cut: "#e06c1f", cut_link: "#e8955a", disk_full: "#77703a", notice: "#3d8fb0", join: "#2e9e5b",
   mismatch: "#d6409f",
 };
