@@ -34,8 +34,8 @@ pub struct Supply {
     asked: BTreeSet<Step>,
     image_needed: bool,
     prefetched: bool,
-    /// A step that could not be fetched, which a snapshot may get a worker past.
-    gap: Option<Step>,
+    /// Steps that could not be fetched, which a snapshot may get a worker past.
+    gaps: BTreeSet<Step>,
     tries: u32,
     retry_at: Time,
     directory: Vec<HostInfo>,
@@ -54,7 +54,7 @@ impl Supply {
         let newest = cx.record.snapshot.clone()?;
         let replays = state.filter(|&state| {
             let shortcut =
-                cx.record.finished || self.gap == Some(state.next()) || newest.step.0 > state.0 + WORTH_LOADING;
+                cx.record.finished || self.has_gap(state, newest.step) || newest.step.0 > state.0 + WORTH_LOADING;
             cx.record.replays_from(state) && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
@@ -78,9 +78,8 @@ impl Supply {
     fn need_image(&mut self, cx: &mut Context, newest: &Arc<Manifest>, state: Option<Step>) -> Step {
         self.image_needed = true;
         let serves = |held: &Manifest| {
-            let useful = Some(held.step) > state
-                && cx.record.replays_from(held.step)
-                && self.gap.is_none_or(|gap| gap <= held.step);
+            let useful =
+                Some(held.step) > state && cx.record.replays_from(held.step) && !self.has_gap(held.step, newest.step);
             held.id == newest.id || (useful && !cx.record.finished)
         };
         if !self.image.as_ref().is_some_and(|(held, _)| serves(held)) {
@@ -90,6 +89,11 @@ impl Supply {
             }
         }
         self.image.as_ref().map_or(newest.step, |(held, _)| held.step)
+    }
+
+    /// Whether a replay from the state after `from` to that after `to` would need a step that could not be fetched.
+    fn has_gap(&self, from: Step, to: Step) -> bool {
+        self.gaps.range(from.next()..).next().is_some_and(|gap| *gap <= to)
     }
 
     fn fetch(&self, cx: &mut Context, what: Wanted) {
@@ -146,20 +150,22 @@ impl Supply {
         let Some(here) = here.filter(|here| !**here) else { return };
         let Err(missing) = outcome else {
             *here = true;
-            if !matches!(what, Wanted::Step(commit) if self.gap.is_some_and(|gap| gap != commit.step))
-                && cx.now >= self.retry_at
-            {
-                (self.gap, self.tries) = (None, self.tries / 2);
+            if let Wanted::Step(commit) = what {
+                self.gaps.remove(&commit.step);
+            }
+            self.gaps.retain(|gap| *gap > cx.record.keep_from);
+            if cx.now >= self.retry_at && (self.gaps.is_empty() || matches!(what, Wanted::Snapshot(_))) {
+                self.tries /= 2;
             }
             return;
         };
         match what {
             Wanted::Step(commit) => {
                 self.steps.remove(&commit.step);
-                self.gap =
-                    Some(self.gap.filter(|_| cx.now < self.retry_at).map_or(commit.step, |gap| gap.min(commit.step)));
+                self.gaps.insert(commit.step);
             }
-            Wanted::Snapshot(_) => self.image = None,
+            // The log gets another try, since it may be back first.
+            Wanted::Snapshot(_) => (self.image, self.gaps) = (None, BTreeSet::new()),
         }
         if cx.now >= self.retry_at {
             self.tries += 1;
@@ -195,5 +201,21 @@ mod tests {
         }
         let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
         assert_eq!(fetches as u64, 2 * depth(&cx.record));
+    }
+
+    #[test]
+    fn a_snapshot_gets_a_worker_past_a_step_that_nobody_has() {
+        let mut cx = Host::new(Hello { host: HostInfo::default(), job: None, sealed: None }).cx;
+        let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
+        cx.record.snapshot = Some(snapshot.clone());
+        cx.record.log = (1..=3).map(|step| Arc::new(Commit { step: Step(step), ..Commit::default() })).collect();
+        cx.record.committed = Step(3);
+        let (mut supply, lost) = (Supply::default(), Wanted::Step(cx.record.log[1].clone()));
+        supply.next(&mut cx, Some(Step(1)));
+        supply.handle_fetched(&mut cx, &lost, Err("it".into()));
+        cx.now = ms(1_000);
+        supply.next(&mut cx, Some(Step(1)));
+        supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
+        assert!(matches!(supply.next(&mut cx, Some(Step(1))), Some(Feed::Load(_))));
     }
 }
