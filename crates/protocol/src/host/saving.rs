@@ -86,7 +86,10 @@ impl Saving {
     pub fn check(self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>, crew: &[Serial]) -> Option<Self> {
         // An order arrives just before the commit of its step, and the founder is no member.
         let judged = cx.record.snapshot.is_some() && cx.record.committed >= self.order.step;
-        let lost = |serial: &Serial| !workers.contains_key(serial) || (judged && !crew.contains(serial));
+        let lost = |serial: &Serial| {
+            workers.get(serial).is_none_or(|worker| worker.stops_before(self.order.step))
+                || (judged && !crew.contains(serial))
+        };
         if self.awaited.keys().any(lost) { self.end(cx, false) } else { Some(self) }
     }
 

@@ -62,7 +62,12 @@ impl Worker {
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
-        self.sent.map_or(cx.record.snapshot.is_none(), |sent| sent <= step)
+        self.sent.map_or(cx.record.snapshot.is_none(), |sent| sent <= step) && !self.stops_before(step)
+    }
+
+    /// A worker whose loop has ended applies nothing more, whatever it has been sent.
+    pub fn stops_before(&self, step: Step) -> bool {
+        self.is_done() && self.reached < step
     }
 
     fn is_done(&self) -> bool {
