@@ -14,7 +14,7 @@ use crate::membership::{Membership, Proposal};
 use crate::message::{Hello, Holdings, Holdup, Query, ToHost};
 use crate::piece::PieceKey;
 use crate::record::Record;
-use crate::saved::{Commit, Manifest};
+use crate::saved::{Commit, Manifest, Shard};
 use crate::{AttemptId, HostId, JobId, Step, Time};
 
 /// How long after the last answer the disks of other members are waited for: when only they can know more...
@@ -145,6 +145,14 @@ impl Survey {
         })
     }
 
+    /// A keeper that has restarted may have an old disk and can't know it, so it takes most of them to say this.
+    fn was_never_saved(&self, shard: &Shard) -> bool {
+        let here = |keeper: &&HostId| self.answers.keys().any(|host| host.disk == keeper.disk);
+        let believed = shard.keepers.iter().any(|keeper| self.answers.contains_key(keeper))
+            || 2 * shard.keepers.iter().filter(here).count() > shard.keepers.len();
+        believed && !self.has(shard.key)
+    }
+
     /// A seal says who was to keep each shard. Those who are here without it must not count as copies.
     fn as_found(&self, seal: &Commit) -> Arc<Commit> {
         let mut commit = seal.clone();
@@ -268,10 +276,8 @@ impl Survey {
         if chain.first().is_some_and(|last| self.store_refutes(last)) {
             chain.remove(0);
         } else if let Some(last) = chain.first().filter(|last| !self.is_logged(last)) {
-            // It was never reported if a keeper that is here lacks its shard. If the keepers are all away, only a
-            // ledger that shows no sign of having gone back can vouch for that.
-            let here = |keeper: &HostId| self.answers.keys().any(|host| host.disk == keeper.disk);
-            let refuted = last.shards().any(|shard| !self.has(shard.key) && shard.keepers.iter().any(here));
+            // If too few keepers are here, only a ledger that shows no sign of having gone back can vouch for its end.
+            let refuted = last.shards().any(|shard| self.was_never_saved(&shard));
             if !refuted && last.step > ledger_end.next() {
                 return Err(lost(format!(
                     "a host that holds the log of step {}, which may have been committed",
