@@ -29,7 +29,7 @@ impl Cluster {
             let latest = if world.one_in(5) { world.scenario.storm } else { ms(100) };
             world.within(latest, Event::Boot(machine));
         }
-        world.within(ms(1_500), Event::Nemesis);
+        world.within(ms(1_500), Event::Nemesis { recurring: true });
         world.after(ms(100), Event::Inspect);
         let (agents, workers, controls, nemesis, progress) = Default::default();
         Self { world, agents, workers, controls, nemesis, progress }
@@ -95,7 +95,7 @@ impl Cluster {
             Event::Seat(seat) if !world.scenario.embedded => self.seat(seat),
             Event::Seat(_) => {}
             Event::Launch(agent) => self.launch(agent),
-            Event::Nemesis => self.strike(),
+            Event::Nemesis { recurring } => self.strike(recurring),
             Event::Inspect => self.inspect(),
         }
     }

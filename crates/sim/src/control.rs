@@ -61,6 +61,7 @@ impl Control {
             store: scenario.store.then(|| "file://store".into()),
             shared_ledger: scenario.shared_ledger,
             embedded: scenario.embedded,
+            accept_data_loss: world.accepts_data_loss,
             seed: world.rng.u64(..),
             ..Config::default()
         });

@@ -113,8 +113,16 @@ impl World {
                 Body::Term { cold: false, .. } => self.count("takeovers"),
                 _ => {}
             },
-            Item::Checkpoint(record) => self.oracle.manifests.extend(record.snapshot.clone()),
+            Item::Checkpoint(record) => {
+                self.oracle.manifests.extend(record.snapshot.clone());
+                if self.accepts_data_loss && record.floor == record.head.index {
+                    self.count("runs that gave steps up");
+                    self.oracle.gives_up_after(record.committed);
+                }
+            }
         }
+        let routine = matches!(item, Item::Entry(entry) if matches!(entry.body, Body::Commit { proposal: None, .. }));
+        self.tempt_fate(if routine { 20 } else { 4 });
         self.ledger.items.push(item.clone());
     }
 }

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use instep_protocol::message::Command;
 use instep_protocol::{Time, encode};
 
 use crate::Violation;
 use crate::cluster::Cluster;
+use crate::control::Input;
 use crate::oracle::demand;
 use crate::worker::name;
 use crate::world::{Event, World, ms, trace};
@@ -92,22 +94,23 @@ impl Cluster {
         let steady = recent
             .is_some_and(|[first, .., last]| first.at > calm && first.epoch == last.epoch && last.members == staff);
         let drifting = self.workers.iter().flatten().any(|worker| worker.drifts || worker.drifted.is_some());
-        self.progress.is_done = match scenario.ends() {
-            true => self.progress.finished.len() == scenario.crews.len(),
-            false => steady && !drifting,
-        };
+        let ends = scenario.ends() || self.world.stopped;
+        if ends {
+            self.progress.is_done = self.progress.finished.len() == scenario.crews.len();
+        } else if steady && !drifting {
+            self.stop_or_leave_it();
+            return Ok(());
+        }
 
         let moved = oracle.log().last().map_or(calm, |last| last.at.max(calm));
         if now < moved + ms(2_000) && now < calm + GATHER_WITHIN {
             return Ok(());
         }
         let status = self.leader().map(|leader| leader.machine.status());
-        let lost = self.nemesis.went_too_far && status.as_ref().is_some_and(|status| status.data_lost);
+        let lost = status.as_ref().is_some_and(|status| status.data_lost) && self.may_have_lost_data();
         self.progress.lost_since = lost.then(|| self.progress.lost_since.unwrap_or(now));
-        if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) {
-            trace!(self.world, Story, "the job waits for data that is gone");
-            self.progress.is_done = true;
-            self.world.count("runs that ended in DataLost");
+        if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) && !self.world.accepts_data_loss {
+            self.accept_data_loss();
             return Ok(());
         }
         let why = status.map_or("a leader".into(), |status| status.waiting_for.unwrap_or("nothing".into()));
@@ -116,7 +119,34 @@ impl Cluster {
         }
         let in_time = now < moved.max(self.progress.understaffed) + RESUME_WITHIN;
         demand!(in_time, Progress, "stuck after step {}, waiting for {why}", oracle.applied());
-        demand!(now < calm + GATHER_WITHIN || scenario.ends(), Progress, "never steady with all {staff} workers");
+        demand!(now < calm + GATHER_WITHIN || ends, Progress, "never steady with all {staff} workers");
         Ok(())
+    }
+
+    fn stop_or_leave_it(&mut self) {
+        let leader = self.leader().and_then(|leader| self.world.seats[leader.seat].process);
+        match leader.filter(|_| self.world.one_in(4)) {
+            Some(leader) => {
+                trace!(self.world, Story, "an operator stops the job");
+                self.world.stopped = true;
+                self.world.after(ms(1), Event::Control(leader, Input::Command(Command::Stop)));
+            }
+            None => self.progress.is_done = true,
+        }
+    }
+
+    /// The job has rightly waited, and an operator restarts the coordinators with the flag that lets it go back.
+    fn accept_data_loss(&mut self) {
+        trace!(self.world, Story, "an operator accepts the loss of data");
+        self.world.count("runs that waited with DataLost");
+        (self.world.accepts_data_loss, self.nemesis.troubled_until) = (true, self.world.now);
+        for seat in 0..self.world.seats.len() {
+            self.kill_control(seat, false);
+            self.world.after(ms(100), Event::Seat(seat));
+        }
+        if self.world.scenario.embedded {
+            self.kill_machine(0, false);
+            self.world.after(ms(100), Event::Boot(0));
+        }
     }
 }

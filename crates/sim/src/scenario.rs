@@ -41,6 +41,8 @@ pub struct Scenario {
     /// Each run has only some kinds of fault, so that no kind is always drowned out by the others.
     pub faults: Vec<Fault>,
     pub fault_gap: Duration,
+    /// Faults also come around votes, appends and snapshots.
+    pub ambushes: bool,
     pub longest_fault: Duration,
     pub storm: Duration,
     /// Disks may be lost beyond what is survived.
@@ -88,7 +90,8 @@ impl Scenario {
             words: rng.u64(1..=5),
             word_bytes: if sliced { 512 << 10 } else { 8 },
             faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
-            fault_gap: ms(pick(rng, &[100, 300, 600, 1_000])),
+            fault_gap: ms(pick(rng, &[100, 300, 600, 1_000, 2_000])),
+            ambushes: rng.bool() && !marathon,
             longest_fault: ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])),
             storm,
             reckless,

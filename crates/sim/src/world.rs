@@ -48,7 +48,9 @@ pub enum Event {
     Boot(usize),
     Seat(usize),
     Launch(Pid),
-    Nemesis,
+    Nemesis {
+        recurring: bool,
+    },
     Inspect,
 }
 
@@ -79,6 +81,10 @@ pub struct World {
     pub ledger: Ledger,
     pub shelves: Shelves,
 
+    /// What an operator has done once the storm was over.
+    pub stopped: bool,
+    pub accepts_data_loss: bool,
+
     pub oracle: Oracle,
     pub violation: Option<Violation>,
     pub tally: Tally,
@@ -104,6 +110,8 @@ impl World {
             net: Net::new(machines, seats),
             ledger: Ledger::default(),
             shelves: Shelves::new((1..=machines as u32).map(Disk::new).collect(), scenario.store),
+            stopped: false,
+            accepts_data_loss: false,
             oracle: Oracle::new(&scenario),
             violation: None,
             tally: Tally::default(),
@@ -163,9 +171,18 @@ impl World {
         self.rng.u32(..n) == 0
     }
 
-    /// The job's last step has been applied.
+    /// Now and then, brings on a fault at a delicate moment that chance alone would seldom hit.
+    pub fn tempt_fate(&mut self, one_in: u32) {
+        if self.scenario.ambushes && self.one_in(one_in) {
+            self.within(4 * self.scenario.latency, Event::Nemesis { recurring: false });
+        }
+    }
+
+    /// The job's last step has been applied, or an operator has stopped it.
     pub fn is_over(&self) -> bool {
-        self.scenario.until == Some(self.oracle.applied()) || self.scenario.pace.limit == Some(self.oracle.samples())
+        self.stopped
+            || self.scenario.until == Some(self.oracle.applied())
+            || self.scenario.pace.limit == Some(self.oracle.samples())
     }
 
     pub fn count(&mut self, what: &'static str) {

@@ -27,6 +27,7 @@ impl Agent {
                 slice.filter(|slice| part_hash(key.index.into(), slice) == hash).cloned()
             }
         };
+        world.tempt_fate(60);
         self.writes += 1;
         self.unsynced.insert(self.writes, Write { key, bytes, to });
         let delay = world.about(world.scenario.latency * if to == Sink::Disk { 2 } else { 4 });

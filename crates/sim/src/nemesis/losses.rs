@@ -2,15 +2,19 @@
 //!
 //! With a store there are none. Without one, a disk may go unless it has the last copy of something, and in a reckless
 //! run even then. The ledger may go back only while a *witness* can speak up: a machine with the newest seal. Were all
-//! of those away too, nothing could tell an old ledger from a whole one whose later members have died.
+//! of those away too, nothing could tell an old ledger from a whole one whose later members have died. Nor
+//! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so no
+//! run has an old ledger, an old disk and the loss of a last copy together.
 
 use std::time::Duration;
 
-use instep_protocol::{Step, Time};
+use instep_protocol::saved::Shard;
+use instep_protocol::{HostId, Step, Time};
 
+use super::Fault;
 use crate::cluster::Cluster;
 use crate::shelf::{Disk, Shelf};
-use crate::world::Event;
+use crate::world::{Event, World};
 
 impl Cluster {
     pub(super) fn back_up_a_disk(&mut self) {
@@ -34,6 +38,7 @@ impl Cluster {
         }
         let silently = self.world.one_in(2);
         self.kill_machine(machine, silently);
+        self.nemesis.has_lying_disks |= !rest.0.is_empty();
         self.replace_disk(machine, rest);
         self.world.at(until, Event::Boot(machine));
         Some(format!("m{machine}, {how}"))
@@ -54,8 +59,23 @@ impl Cluster {
         let needed = world.oracle.manifests.last().map_or(Step(0), |manifest| manifest.step);
         let fatal =
             !world.scenario.store && world.shelves.last_copies(machine, rest).iter().any(|key| key.step >= needed);
-        self.nemesis.went_too_far |= fatal && world.scenario.reckless;
-        !fatal || world.scenario.reckless
+        let lies = self.nemesis.has_lying_disks || !rest.0.is_empty();
+        let allowed = world.scenario.reckless && !(lies && world.scenario.faults.contains(&Fault::LedgerBack));
+        self.nemesis.went_too_far |= fatal && allowed;
+        !fatal || allowed
+    }
+
+    /// Whether the job has cause to say that data is lost: because it is, or because the ledger has gone back and the
+    /// disks that could tell whether the newest seal was reported are gone.
+    pub fn may_have_lost_data(&self) -> bool {
+        let World { shelves, oracle, .. } = &self.world;
+        let exists = |keeper: &&HostId| shelves.disks.iter().any(|disk| disk.id == keeper.disk);
+        let is_unknowable = |shard: Shard| {
+            shelves.copies(&shard.key) == 0 && 2 * shard.keepers.iter().filter(exists).count() <= shard.keepers.len()
+        };
+        let seals = shelves.disks.iter().flat_map(|disk| disk.shelf.everything().seals);
+        let newest = seals.max_by_key(|seal| (seal.step, seal.attempt)).filter(|_| oracle.rewound);
+        self.nemesis.went_too_far || newest.is_some_and(|seal| seal.shards().any(is_unknowable))
     }
 
     fn replace_disk(&mut self, machine: usize, rest: Shelf) {

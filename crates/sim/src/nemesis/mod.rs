@@ -78,7 +78,9 @@ pub struct Nemesis {
     /// When the last fault ends.
     pub troubled_until: Time,
     /// More was destroyed than the job can survive, so it may wait with `DataLost`.
-    pub went_too_far: bool,
+    went_too_far: bool,
+    /// A disk has come back under its old name without all that it had.
+    has_lying_disks: bool,
     /// A machine that is spared until this step is applied: see `losses`.
     witness: Option<(usize, Step)>,
 }
@@ -101,14 +103,16 @@ fn pause(end: &mut Time, now: Time, until: Time) {
 }
 
 impl Cluster {
-    pub fn strike(&mut self) {
+    pub fn strike(&mut self, recurring: bool) {
         let world = &mut self.world;
         if world.now > world.scenario.storm || world.scenario.faults.is_empty() {
             return;
         }
         // Bursts put one fault into the recovery from another.
         let gap = if world.one_in(4) { ms(20) } else { 2 * world.scenario.fault_gap };
-        world.within(gap, Event::Nemesis);
+        if recurring {
+            world.within(gap, Event::Nemesis { recurring });
+        }
         self.back_up_a_disk();
         // A drifted replica that outlives all sound ones is the only truth there is, so each drift is seen out first.
         if self.workers.iter().flatten().any(|worker| worker.drifts || worker.drifted.is_some()) {

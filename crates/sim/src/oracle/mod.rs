@@ -91,7 +91,7 @@ pub struct Oracle {
     attempts: FxHashMap<AttemptId, Seen>,
     epochs: BTreeMap<Epoch, Arc<[WorkerId]>>,
     /// The ledger has gone back, so an epoch that applied no step may be forgotten by all, and its number used again.
-    rewound: bool,
+    pub rewound: bool,
     /// Every step that any worker has applied, from step 1.
     log: Vec<Applied>,
     /// The state after each of them, from step 0 once step 1 has shown which that is.
