@@ -33,7 +33,7 @@ pub enum News {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
     Completed,
-    /// It ran to its end, but not every fault was applied.
+    /// The drill could not do all that the workload asks.
     Flawed,
     Interrupted,
     NeverStarted,
@@ -143,6 +143,11 @@ impl Conductor<'_> {
             self.advance(now, &std::mem::take(&mut moments));
             if now == self.workload.duration_s {
                 break;
+            }
+            if self.layout.is_nearly_full() {
+                let data = self.layout.data.display();
+                self.fail(format!("stopped early: the disk of {data} is nearly full; choose another with --data"));
+                return Ending::Flawed;
             }
             self.watch_as_needed(now);
             let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(self.workload.duration_s);

@@ -15,6 +15,8 @@ const CONTROL_PORTS: u16 = 64;
 /// Above this, some systems hand out ports to those who dial.
 const PORT_LIMIT: u16 = 16384;
 const LOCAL_PORT: u16 = 7100;
+/// Bytes to leave free, or on a small disk a fiftieth of it.
+const RESERVE: u64 = 1 << 30;
 
 enum Network {
     /// Each node has an address of its own in `127.block.0.0/16`, which the listener reserves for this drill.
@@ -125,6 +127,14 @@ impl Layout {
             addresses.extend(self.etcd_addresses(index));
         }
         addresses
+    }
+
+    /// One machine holds every copy of everything, and filling it would harm its other users. On many machines, a
+    /// full disk may be a fault from outside.
+    pub fn is_nearly_full(&self) -> bool {
+        let nearly =
+            |disk: rustix::fs::StatVfs| disk.f_bavail < (RESERVE / disk.f_frsize.max(1)).min(disk.f_blocks / 50);
+        self.place().1 == 1 && rustix::fs::statvfs(&self.data).is_ok_and(nearly)
     }
 
     pub fn disk(&self, node: Node) -> PathBuf {
