@@ -24,6 +24,8 @@ impl LogArgs {
     pub fn install(self) {
         let filter = EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
         let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        // Its complaint about a log that is on a full disk would be a panic.
+        let log = log.log_internal_errors(false);
         match self.log_format {
             Format::Json => log.json().flatten_event(true).init(),
             Format::Text => {
