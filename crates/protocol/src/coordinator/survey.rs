@@ -217,7 +217,9 @@ impl Survey {
         let others = self.all().filter_map(|held| held.record.as_ref()).chain(&self.remembered);
         let ours = others
             .filter(|record| ledger.job.is_none_or(|job| record.job == Some(job)) && record.head.index >= ledger.floor);
-        ours.chain([ledger]).max_by_key(|record| (record.attempt.index, record.head.index)).unwrap_or(ledger).clone()
+        // Steps count before indices, which a survey on a ledger that had gone back may have run far ahead.
+        let age = |record: &&Record| (record.floor, record.committed, record.attempt.index, record.head.index);
+        ours.chain([ledger]).max_by_key(age).unwrap_or(ledger).clone()
     }
 
     /// Newest first.
