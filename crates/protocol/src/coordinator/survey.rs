@@ -185,8 +185,11 @@ impl Survey {
             return Ok(known);
         };
         let restored = self.restore(cx, known.clone(), job);
-        let alive =
-            |record: &Record| record.membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
+        // A veteran can save its state anew. A newcomer may be the very one that lacks a piece.
+        let alive = |record: &Record| {
+            let mut veterans = record.membership.workers().filter(|worker| !record.newcomers.contains(worker));
+            veterans.any(|worker| self.answers.contains_key(&worker.host))
+        };
         if cx.config.accept_data_loss
             && !restored.as_ref().is_ok_and(|record| alive(record) || self.can_rebuild(record))
         {
