@@ -5,6 +5,7 @@
 //! through here: buffers have names, and the shell sums, saves and fetches them when told to.
 
 mod attempt;
+mod manifests;
 mod saving;
 mod supply;
 mod tally;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use self::attempt::Attempt;
 pub use self::attempt::Scribble;
+use self::manifests::Manifests;
 use self::saving::Saving;
 use self::supply::Supply;
 use self::workers::Worker;
@@ -28,7 +30,7 @@ use crate::piece::{PieceKey, PieceKind};
 use crate::record::{Body, Record};
 use crate::saved::{Commit, Manifest, RoundPlan};
 use crate::tensor::Signature;
-use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step, Time, encode};
+use crate::{AttemptId, Epoch, HostId, Rank, Serial, Step, Time};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
 const CHORES_EVERY: Duration = ms(500);
@@ -204,8 +206,7 @@ pub struct Host {
     leaving: bool,
     supply: Supply,
     saving: Option<Saving>,
-    /// The newest snapshot whose manifest is on our disk, or on its way there.
-    manifest_saved: Option<u64>,
+    manifests: Manifests,
     must_reach: Vec<HostInfo>,
     /// Since when some workers have been ready to join while others were still catching up.
     gathering: Option<Time>,
@@ -232,7 +233,7 @@ impl Host {
             leaving: false,
             supply: Supply::default(),
             saving: None,
-            manifest_saved: None,
+            manifests: Manifests::default(),
             must_reach: Vec::new(),
             gathering: None,
             roster_sent: None,
@@ -343,7 +344,7 @@ impl Host {
 
     fn follow_record(&mut self, was_finished: bool) {
         self.cx.hello.job = self.cx.record.job.or(self.cx.hello.job);
-        self.save_manifest();
+        self.manifests.follow(&mut self.cx);
         if self.begun != self.cx.record.attempt {
             self.next_attempt();
         }
@@ -364,15 +365,6 @@ impl Host {
         let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx));
         if let Some(over) = over {
             self.give_verdicts(&over);
-        }
-    }
-
-    /// Every host keeps the newest manifest, so that any one disk can tell a cold leader where the job stands.
-    fn save_manifest(&mut self) {
-        let unsaved = self.cx.record.snapshot.clone().filter(|manifest| Some(manifest.id) != self.manifest_saved);
-        if let Some(manifest) = unsaved {
-            self.manifest_saved = Some(manifest.id);
-            self.cx.save(manifest.key(), Source::Bytes(encode(&manifest)), Sink::Disk);
         }
     }
 
@@ -406,17 +398,13 @@ impl Host {
             PieceKind::Slice => {
                 self.saving = self.saving.take().and_then(|saving| saving.handle_saved(&mut self.cx, key, saved));
             }
-            // Even if it failed: the snapshot is safe elsewhere, and a full disk needs the room.
-            PieceKind::Manifest => {
-                self.cx.out.push_back(Action::Trim { before: self.cx.record.keep_from.min(key.step) })
-            }
+            PieceKind::Manifest => self.manifests.handle_saved(&mut self.cx, key.step, saved),
         }
     }
 
     pub fn handle_disk_probed(&mut self, works: bool) {
         if works && std::mem::take(&mut self.cx.disk_failing) {
-            self.manifest_saved = None;
-            self.save_manifest();
+            self.manifests.save_again(&mut self.cx);
         }
     }
 
@@ -464,6 +452,7 @@ impl Host {
     fn do_chores(&mut self) {
         self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
+        self.manifests.make_room(&mut self.cx);
         if self.cx.disk_failing {
             self.cx.out.push_back(Action::ProbeDisk);
         }
