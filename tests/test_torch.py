@@ -7,7 +7,7 @@ import pytest
 import torch
 
 import instep.torch
-from torch_churn import HASTY, JOINER, SEED, TIED, churn, leaves
+from torch_churn import HASTY, JOINER, LATECOMER, SEED, TIED, churn, leaves
 from torch_recipes import CLIP, DATA, ITEMS, RECIPES, is_poisoned
 
 every_recipe = pytest.mark.parametrize("name", RECIPES)
@@ -40,9 +40,12 @@ def test_every_step_is_the_one_that_plain_pytorch_takes(runs, name):
 
 
 @every_recipe
-def test_a_joiner_with_another_seed_and_more_threads_has_the_members_bits(runs, name):
+def test_joiners_with_other_seeds_and_more_threads_have_the_members_bits(runs, name):
     run = runs(name)
     assert len(run.cluster.events("receipt", host=JOINER)) >= 16
+    assert len(run.cluster.events("receipt", host=LATECOMER)) >= 8
+    assert run.cluster.events("apply", host=JOINER, replayed=True)
+    assert not run.cluster.events("apply", host=LATECOMER, step=1)
     for step in run.steps():
         first, *others = map(leaves, run.states(step))
         for other in others:
@@ -63,7 +66,7 @@ def test_hooks_submit_during_backward_despite_accumulation_and_checkpointing(run
     receipts = runs("tangle").cluster.events("receipt", host=JOINER)
     always_used = ["embed.weight", "twice.weight", "twice.bias", "norm.weight", "norm.bias", "head.bias"]
     assert receipts[0].early == 0
-    assert len(receipts[-1].items) > 2 and receipts[-1].early >= len(always_used)
+    assert len(receipts[15].items) > 2 and receipts[15].early >= len(always_used)
 
 
 def test_a_backward_pass_after_the_gradient_has_gone_costs_one_attempt(runs):

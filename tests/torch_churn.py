@@ -1,4 +1,4 @@
-"""Runs a recipe while one worker dies in mid-step and another joins, and redoes each step in plain PyTorch."""
+"""Runs a recipe while one worker dies in mid-step and two join, and redoes each step in plain PyTorch."""
 
 import os
 import signal
@@ -16,7 +16,7 @@ import instep.torch
 from harness import Cluster, await_flag, first_to, flagged, host_name, log
 from torch_recipes import CLIP, ITEMS, RECIPES, Program, Recipe
 
-TIED, HASTY, VICTIM, JOINER = (f"host-{index}" for index in range(4))
+TIED, HASTY, VICTIM, JOINER, LATECOMER = (f"host-{index}" for index in range(5))
 SEED = 5
 
 
@@ -24,9 +24,9 @@ def train(name: str) -> None:
     recipe, me = RECIPES[name], host_name()
     torch.manual_seed(sum(me.encode()))
     program = Program(recipe)
-    if me == JOINER:
+    if me in (JOINER, LATECOMER):
         torch.set_num_threads(3)
-        await_flag("dead")
+        await_flag("dead" if me == JOINER else "snapshot")
     job = instep.torch.join(
         program.model,
         program.optimizer,
@@ -42,7 +42,7 @@ def train(name: str) -> None:
     )
     sampler = instep.torch.Sampler(job, ITEMS, seed=SEED)
     loader = DataLoader(range(ITEMS), batch_sampler=sampler, num_workers=recipe.loader_workers)
-    in_company = 0
+    in_company = with_all = 0
     with job, mock.patch.object(instep.Step, "submit", autospec=True, side_effect=instep.Step.submit) as submit:
         for step, items in sampler.steps(loader):
             torch.save(program.state_dict(), Path(os.environ["HARNESS_DIR"]) / f"state-{step.number - 1}-{me}.pt")
@@ -79,6 +79,8 @@ def train(name: str) -> None:
             )
             in_company += len(receipt.members) == 3
             if me == JOINER and in_company >= 16:
+                log("settled")
+            if me == LATECOMER and len(receipt.members) == 4 and (with_all := with_all + 1) >= 8:
                 first_to("done")
 
 
@@ -136,8 +138,12 @@ class Run:
 def churn(name: str, directory: Path) -> Run:
     with Cluster(directory) as cluster:
         cluster.coordinator()
-        hosts = [cluster.host(train, args={"name": name}) for _ in range(4)]
+        hosts = [cluster.host(train, args={"name": name}) for _ in range(5)]
         try:
+            cluster.wait_events("settled", timeout=120)
+            # The joiner may have replayed everything. The latecomer must load moments and a schedule under way.
+            cluster.wait_status(lambda status: status["snapshot"], "a snapshot after the first", timeout=120)
+            cluster.flag("snapshot")
             cluster.finish(*[host for host in hosts if host.name != VICTIM], timeout=120)
         except AssertionError:
             print(*[f"--- {title}\n{text}" for title, text in cluster.logs()], sep="\n")

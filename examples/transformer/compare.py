@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import plain
@@ -109,7 +110,7 @@ def plot(file: Path, records: list[dict], expected: list[float], events: list[tu
     loss.plot(range(1, len(expected) + 1), expected, color="#f4b183", linewidth=4, label="one plain PyTorch process")
     loss.plot(steps, [record["loss"] for record in records], color="#17406d", linewidth=0.9, label="instep")
     loss.set(ylabel="loss (nats a byte)")
-    loss.legend(loc="lower left", frameon=False)
+    loss.legend(loc="upper left", bbox_to_anchor=(0.21, 1), frameon=False)
     gaps = [abs(record["loss"] - expected[record["step"] - 1]) for record in records]
     gap.semilogy(steps, gaps, ".", color="#17406d", markersize=2)
     gap.set(ylabel="difference")
@@ -129,12 +130,13 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=600)
     parser.add_argument("--plot", type=Path, help="a picture to write; needs matplotlib")
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
+    torch.set_num_threads(1)
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor() as beside:
+        reference = beside.submit(plain.losses, args.steps)
         fleet = Fleet(Path(directory), args.steps)
         run_with_faults(fleet)
         records = sorted(fleet.records(), key=lambda record: record["step"])
-    torch.set_num_threads(1)
-    expected = plain.losses(args.steps)
+    expected = reference.result()
     if args.plot:
         plot(args.plot, records, expected, fleet.events)
     gap = max(abs(record["loss"] - expected[record["step"] - 1]) for record in records)
