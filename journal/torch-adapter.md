@@ -55,3 +55,15 @@ because the runtime hashes the state in the background while the next forward pa
 ## The loader
 A `DataLoader` can't un-order a batch. Restarting it at each resize forks its processes again, so the sampler instead
 remembers what it ordered, and drains the batches that turn out wrong.
+
+## How close to one process
+The example's 600 steps, through a kill, two joins, a pause and a `kill -9` of everything, took the loss from 5.461 to
+1.363 and never differed from one plain process by more than 4.2e-5, in either of two runs. Plain PyTorch on one thread and on three
+differs from itself by 5.5e-5. The tests compare each step from the job's own previous state instead, so that rounding can't
+pile up and the bound can be tight (1e-7 of the step's change, in f64).
+
+## Whether the tests can fail
+We broke the adapter in seven ways. An unweighted mean, zeros for unused parameters, no redo and an unchecked prefetch were
+caught. No thread switch, contiguous moments and no shadows were not: the small models happened to round alike, and
+the background hash never met a changed buffer. Each of the three now has a direct assertion. The first version
+of the run also let its joiner replay from step 0, so no worker ever loaded Adam's moments; a second joiner now waits for a snapshot.

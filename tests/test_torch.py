@@ -46,12 +46,16 @@ def test_joiners_with_other_seeds_and_more_threads_have_the_members_bits(runs, n
     assert len(run.cluster.events("receipt", host=LATECOMER)) >= 8
     assert run.cluster.events("apply", host=JOINER, replayed=True)
     assert not run.cluster.events("apply", host=LATECOMER, step=1)
+    assert {event.threads for event in run.cluster.events("apply")} == {1}
     for step in run.steps():
         first, *others = map(leaves, run.states(step))
         for other in others:
             assert other.keys() == first.keys()
             for key, value in first.items():
-                assert torch.equal(value, other[key]) if torch.is_tensor(value) else value == other[key], (step, key)
+                if torch.is_tensor(value):
+                    assert torch.equal(value, other[key]) and value.stride() == other[key].stride(), (step, key)
+                else:
+                    assert value == other[key], (step, key)
 
 
 @every_recipe

@@ -7,6 +7,7 @@ from torch.utils.data import DataLoader
 import instep
 import instep.torch
 from harness import flagged, log, wait_until
+from instep.torch._buffers import Buffers
 
 
 def line():
@@ -91,6 +92,13 @@ def test_extra_state_is_saved_with_the_model(cluster):
     for until in (2, 5):
         cluster.finish(cluster.host(train_with_an_average, args={"until": until}, dir=cluster.dir / "job"))
     assert [event.weight for event in cluster.events("average")] == [[[-1.5] * 3], [[-3] * 3]]
+
+
+def test_a_forward_pass_leaves_alone_the_state_that_the_runtime_reads_in_the_background():
+    model = torch.nn.BatchNorm1d(3)
+    state = Buffers(model).model_state()
+    model(torch.ones(2, 3))
+    assert model.running_mean.all() and not state["running_mean"].any()
 
 
 def test_parameters_outside_the_model_are_an_error():

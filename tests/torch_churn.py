@@ -37,7 +37,11 @@ def train(name: str) -> None:
         global_batch=recipe.global_batch,
         wire_dtype=recipe.wire_dtype,
         on_apply=lambda update: log(
-            "apply", step=update.step, replayed=update.replayed, wire=update["torch/grad/embed.weight"].dtype.name
+            "apply",
+            step=update.step,
+            replayed=update.replayed,
+            wire=update["torch/grad/embed.weight"].dtype.name,
+            threads=torch.get_num_threads(),
         ),
     )
     sampler = instep.torch.Sampler(job, ITEMS, seed=SEED)
