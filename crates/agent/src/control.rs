@@ -242,6 +242,7 @@ impl Control {
             }
             Action::Begin(attempt, team) => self.begin(attempt, team),
             Action::Reduce(round) => self.reduce(round),
+            Action::Withdraw(round) => self.plane.post(Input::Withdraw(round)),
             Action::Save { key, source, to } => match self.piece(key, source) {
                 Some(piece) => self.saver.save(piece, to),
                 None => self.desk.post(Event::Saved(key, to, false)),
@@ -315,10 +316,8 @@ impl Control {
                 (Buffer::Snapshot(manifest.id), self.shelf.snapshot(manifest).map(|parts| vec![parts]))
             }
             Wanted::Step(commit) => {
-                let buffer = |round| Buffer::Round { step: commit.step, attempt: commit.attempt, round };
-                let rounds =
-                    commit.rounds.iter().zip(0..).map(|(plan, round)| self.shelf.round(buffer(round), plan.extent()));
-                (buffer(0), rounds.collect())
+                let rounds = commit.buffers().map(|(buffer, extent)| self.shelf.round(buffer, extent));
+                (Buffer::Round { step: commit.step, attempt: commit.attempt, round: 0 }, rounds.collect())
             }
         };
         let (shelf, desk) = (self.shelf.clone(), self.desk());

@@ -33,6 +33,7 @@ const BACKLOG: usize = 512 << 20;
 pub enum Input {
     Begin(AttemptId, Option<(Team, Vec<Arc<Arena>>)>),
     Round(Round, Arc<Parts>),
+    Withdraw(u32),
     Peer(HostId, ToPeer, Bytes),
     LineDown(HostId),
     Summed { attempt: AttemptId, round: u32, shard: u32, partial: Bytes },
@@ -73,7 +74,7 @@ struct Open {
     exchange: Exchange,
     seats: FxHashMap<HostId, usize>,
     contributors: Arc<(Vec<Contributor>, Vec<Arc<Arena>>)>,
-    stages: Vec<Arc<Stage>>,
+    stages: FxHashMap<u32, Arc<Stage>>,
     sent_to: FxHashSet<HostId>,
     /// For how many ticks each awaited peer has not been heard.
     silences: FxHashMap<HostId, u32>,
@@ -144,8 +145,9 @@ impl Plane {
                 let layout =
                     Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.plan.extent().shard_bytes()));
                 open.exchange.handle_round(round.index, layout.clone());
-                open.stages.push(Arc::new(Stage { round, layout, parts }));
+                open.stages.insert(round.index, Arc::new(Stage { round, layout, parts }));
             }
+            (Input::Withdraw(round), Some(open)) => open.exchange.handle_withdraw(round),
             (Input::Summed { attempt, round, shard, partial }, Some(open))
                 if attempt == self.attempt && self.inbox.is_still(attempt) =>
             {
@@ -244,7 +246,7 @@ impl Plane {
                     .for_each(|seat| self.line(seat).into_iter().for_each(|line| line.outbox.push(frame.clone())));
             }
             Action::SumLocal { round, shard, range } => {
-                let (stage, contributors) = (open.stages[round as usize].clone(), open.contributors.clone());
+                let (stage, contributors) = (open.stages[&round].clone(), open.contributors.clone());
                 self.work((range.end - range.start) * contributors.0.len() as u64, move || {
                     let (contributors, arenas) = &*contributors;
                     let source = |seat: usize, tensor: usize| {
@@ -262,7 +264,7 @@ impl Plane {
             }
             Action::Compute(task) => self.work(task.bytes(), move || Input::Computed(task.run())),
             Action::Finished { round, shard, mut parts } => {
-                let stage = open.stages[round as usize].clone();
+                let stage = open.stages[&round].clone();
                 self.work(parts.iter().map(|part| part.len() as u64).sum(), move || {
                     if shard + 1 == stage.layout.shards() {
                         parts.push(stage.round.signatures.iter().flat_map(encode).collect());
@@ -284,7 +286,7 @@ impl Plane {
 
     fn pass_on(&mut self, round: u32, shard: u32, bytes: Bytes) {
         let Some(open) = self.open.as_ref().filter(|open| !open.team.listeners.is_empty()) else { return };
-        let Round { plan, first_shard, .. } = &open.stages[round as usize].round;
+        let Round { plan, first_shard, .. } = &open.stages[&round].round;
         let (step, attempt, index) = (open.team.step, self.attempt, first_shard + shard);
         let frame =
             Frame::new(&ToPeer::Shard(ShardHead { step, attempt, round, extent: plan.extent(), shard, index }), bytes);
@@ -302,7 +304,7 @@ impl Plane {
     /// A peer that we wait for may itself be waiting. One that doesn't even answer a ping is behind a bad link.
     fn watch_peers(&mut self) {
         let Some(open) = &mut self.open else { return };
-        let largest = open.stages.iter().map(|stage| stage.layout.shard(0).end).max().unwrap_or(0);
+        let largest = open.stages.values().map(|stage| stage.layout.shard(0).end).max().unwrap_or(0);
         let limit = PING_AFTER + REPORT_AFTER.0 + (largest / REPORT_AFTER.1) as u32;
         let crews = &open.team.membership.crews;
         let counted = |seat: usize| {

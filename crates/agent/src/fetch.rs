@@ -9,7 +9,7 @@ use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use instep_net::{Frame, Reader, Security, Writer};
-use instep_protocol::local::Buffer;
+
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::PieceKey;
 use instep_protocol::saved::{Commit, Keepers, Manifest, part_hash};
@@ -72,14 +72,10 @@ impl Fetcher {
 
     /// Fills the shards of a step that are not on the shelf yet.
     pub(crate) async fn step(&self, commit: &Commit, rounds: Vec<Arc<Parts>>, shelf: &Shelf) -> Result<(), String> {
-        let shards = commit.shards().map(|shard| {
-            (
-                shard.key,
-                shard.range.end - shard.range.start,
-                shard.keepers.clone(),
-                rounds[shard.round].clone(),
-                shard.part,
-            )
+        let of_shards =
+            commit.buffers().zip(&rounds).flat_map(|((_, extent), parts)| (0..extent.shards).map(move |_| parts));
+        let shards = commit.shards().zip(of_shards).map(|(shard, parts)| {
+            (shard.key, shard.range.end - shard.range.start, shard.keepers.clone(), parts.clone(), shard.part)
         });
         let one = |(key, len, keepers, parts, part): (PieceKey, u64, Keepers, Arc<Parts>, usize)| async move {
             if let Some(here) = parts.get(part) {
@@ -92,8 +88,7 @@ impl Fetcher {
         let hashes: Vec<u64> =
             stream::iter(shards.collect::<Vec<_>>()).map(one).buffer_unordered(PARALLEL).try_collect().await?;
         if commit.digest.is_some_and(|digest| digest != hashes.into_iter().fold(0, u64::wrapping_add)) {
-            (0..rounds.len() as u32)
-                .for_each(|round| shelf.discard(Buffer::Round { step: commit.step, attempt: commit.attempt, round }));
+            commit.buffers().for_each(|(buffer, _)| shelf.discard(buffer));
             return Err(format!("a sound copy of the log of step {}", commit.step));
         }
         Ok(())

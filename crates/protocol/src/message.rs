@@ -109,6 +109,8 @@ pub struct Progress {
     pub ready: Vec<Key>,
     /// Tensors that a member waits for.
     pub wanted: Vec<Key>,
+    /// It will never start this round, which was announced before its members had the tensors.
+    pub declined: Option<u32>,
     /// Its members contradict each other.
     pub suspect: bool,
     /// All its members have called `commit` with the same tensors.
@@ -245,11 +247,17 @@ pub enum ToHost {
         store: Option<String>,
     },
     Entry(Entry),
+    /// A host starts it once its own members have submitted the tensors, which they usually have.
     Round {
         attempt: AttemptId,
         index: u32,
         keys: Vec<Key>,
         plan: RoundPlan,
+    },
+    /// The last round was declined, and now has no tensors.
+    Withdraw {
+        attempt: AttemptId,
+        index: u32,
     },
     /// There will be no more rounds. Hosts save the seal, unless their disks are excused, and vote.
     Seal {

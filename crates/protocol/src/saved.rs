@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cursor::{Cursor, Pace};
+use crate::local::Buffer;
 use crate::piece::{PieceKey, PieceKind, SHARD_BYTES};
 use crate::{AttemptId, Epoch, HostId, JobId, Step};
 
@@ -128,6 +129,12 @@ impl Commit {
             range,
             keepers,
         })
+    }
+
+    /// The buffers of its results. A round that was withdrawn has none.
+    pub fn buffers(&self) -> impl Iterator<Item = (Buffer, Extent)> {
+        let rounds = self.rounds.iter().zip(0..).filter(|(plan, _)| !plan.keepers.is_empty());
+        rounds.map(|(plan, round)| (Buffer::Round { step: self.step, attempt: self.attempt, round }, plan.extent()))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::admission::{self, Admission};
+use super::foresight::Foresight;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
@@ -34,6 +35,7 @@ pub struct Leader {
     pub catalogue: Catalogue,
     /// `None` while no attempt can run.
     pub negotiation: Option<Negotiation>,
+    foresight: Foresight,
     inquest: Inquest,
     pub liveness: Liveness,
     pub troubles: Troubles,
@@ -52,7 +54,11 @@ impl Leader {
     pub fn new(cx: &Context) -> Self {
         Self {
             catalogue: Catalogue::default(),
-            negotiation: cx.record.can_step().then(|| Negotiation::new(cx)),
+            negotiation: cx
+                .record
+                .can_step()
+                .then(|| Negotiation::new(cx, &Catalogue::default(), &Foresight::default())),
+            foresight: Foresight::default(),
             inquest: Inquest::default(),
             liveness: Liveness::new(cx.now),
             troubles: Troubles::default(),
@@ -305,6 +311,9 @@ impl Leader {
         }
         match &entry.body {
             Body::Commit { commit, .. } => {
+                if let Some(negotiation) = &mut self.negotiation {
+                    self.foresight.learn(std::mem::take(&mut negotiation.hindsight));
+                }
                 self.time_step(cx, commit);
                 self.wrong.clear();
                 self.snapshots.consider(cx);
@@ -322,7 +331,7 @@ impl Leader {
             self.liveness.next_attempt(cx.now);
             self.troubles.next_attempt(cx.now);
             (self.inquest, self.census) = Default::default();
-            self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx));
+            self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx, &self.catalogue, &self.foresight));
         }
         cx.send_to_all(ToHost::Entry(entry));
     }

@@ -6,6 +6,7 @@
 mod admission;
 mod explain;
 mod fleet;
+mod foresight;
 mod inquest;
 mod leader;
 mod liveness;

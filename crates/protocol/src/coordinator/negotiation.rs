@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Context;
+use super::foresight::{Foresight, Hindsight};
 use super::placement::Ring;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
@@ -26,6 +27,17 @@ struct Seat {
     vote: Option<u64>,
 }
 
+/// The tensors that are expected and not yet ready everywhere.
+#[derive(Clone, Debug)]
+struct Forecast {
+    outstanding: BTreeSet<Key>,
+    bytes: u64,
+    /// They are announced as the last round once they are this small.
+    tail: u64,
+    /// Once they are: all of that round's tensors.
+    announced: Option<Vec<Key>>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Negotiation {
     seats: FxHashMap<HostId, Seat>,
@@ -42,6 +54,8 @@ pub struct Negotiation {
     last_cut: Time,
     /// The bytes that are still to come, if this step is like the last.
     expected: u64,
+    forecast: Option<Forecast>,
+    pub hindsight: Hindsight,
     rounds: Vec<RoundPlan>,
     closed: usize,
     votes: usize,
@@ -56,7 +70,15 @@ pub struct Negotiation {
 }
 
 impl Negotiation {
-    pub fn new(cx: &Context) -> Self {
+    pub fn new(cx: &Context, catalogue: &Catalogue, foresight: &Foresight) -> Self {
+        let forecast = foresight.forecast().and_then(|(keys, tail)| {
+            Some(Forecast {
+                outstanding: keys.iter().copied().collect(),
+                bytes: sizes(catalogue, keys)?.0,
+                tail,
+                announced: None,
+            })
+        });
         let hosts = || cx.record.membership.crews.iter().map(|crew| &crew.host);
         let can_keep = |host: HostId| cx.fleet.get(host).is_none_or(|peer| peer.can_keep(cx.now));
         // With no sound disk at all, every host must try: the step waits rather than go unsaved.
@@ -72,6 +94,8 @@ impl Negotiation {
             wanted: FxHashSet::default(),
             last_cut: Time::ZERO,
             expected: cx.record.log.back().map_or(0, |commit| commit.bytes()),
+            forecast,
+            hindsight: Hindsight::default(),
             rounds: Vec::new(),
             closed: 0,
             votes: 0,
@@ -87,9 +111,14 @@ impl Negotiation {
 
     pub fn handle_progress(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, progress: Progress) {
         let hosts = self.seats.len();
-        let Some(seat) = self.seats.get_mut(&host).filter(|seat| !seat.closed) else { return };
-        let (mut unknown, uncut) = (Vec::new(), self.uncut.len());
-        if uncut == 0 {
+        if progress.declined == Some(self.rounds.len().wrapping_sub(1) as u32) {
+            self.withdraw(cx);
+        }
+        if self.seats.get(&host).is_none_or(|seat| seat.closed) {
+            return;
+        }
+        let (mut unknown, complete) = (Vec::new(), self.hindsight.keys.len());
+        if self.uncut.is_empty() {
             self.uncut_since = cx.now;
         }
         for key in progress.ready {
@@ -99,17 +128,17 @@ impl Negotiation {
             }
             *count += 1;
             if *count == hosts {
-                self.partial.remove(&key);
-                self.uncut.push(key);
+                self.complete(key, catalogue.get(key).map_or(0, |listing| listing.payload), progress.closed.is_some());
             }
         }
         if !unknown.is_empty() {
             cx.send(host, ToHost::Describe(unknown));
         }
-        let news = self.uncut.len() > uncut || !progress.wanted.is_empty() || progress.closed.is_some();
+        let news = self.hindsight.keys.len() > complete || !progress.wanted.is_empty() || progress.closed.is_some();
+        self.hindsight.waited |= !progress.wanted.is_empty();
         self.wanted.extend(progress.wanted);
         if let Some(closing) = progress.closed {
-            seat.closed = true;
+            self.seats.insert(host, Seat { closed: true, vote: None });
             self.closed += 1;
             self.audit.merge(closing.audit);
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
@@ -123,22 +152,61 @@ impl Negotiation {
         }
     }
 
+    /// A tensor is ready on every host.
+    fn complete(&mut self, key: Key, bytes: u64, in_last_report: bool) {
+        self.partial.remove(&key);
+        self.hindsight.keys.push(key);
+        self.hindsight.tail += if in_last_report { bytes } else { 0 };
+        let Some(forecast) = self.forecast.as_mut().filter(|forecast| forecast.outstanding.contains(&key)) else {
+            return self.uncut.push(key);
+        };
+        forecast.outstanding.remove(&key);
+        forecast.bytes -= bytes.min(forecast.bytes);
+        if forecast.announced.is_none() {
+            self.uncut.push(key);
+        }
+        if forecast.outstanding.is_empty() {
+            self.forecast = None;
+        }
+    }
+
+    /// Takes the foreseen round back. A host has declined it, so none can have finished any of it.
+    fn withdraw(&mut self, cx: &mut Context) {
+        let forecast = self.forecast.take_if(|forecast| forecast.announced.is_some());
+        let (Some(Forecast { outstanding, announced: Some(keys), .. }), Some(plan)) =
+            (forecast, self.rounds.last_mut())
+        else {
+            return;
+        };
+        *plan = RoundPlan::default();
+        self.uncut.extend(keys.into_iter().filter(|key| !outstanding.contains(key)));
+        self.trace.rounds.pop();
+        cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, index: self.rounds.len() as u32 - 1 });
+    }
+
     /// Cuts a round if one is due, and seals the attempt after the last.
     pub fn advance(&mut self, cx: &mut Context, catalogue: &Catalogue) {
+        // Nothing follows a foreseen round until it is sure, and a signature may be on its way.
+        let unsure = self.forecast.as_ref().is_some_and(|forecast| forecast.announced.is_some());
+        let Some((payload, _)) = sizes(catalogue, &self.uncut).filter(|_| !unsure) else { return };
         let last = self.finding == Some(Finding::Agreed) && self.partial.is_empty();
-        if !self.uncut.is_empty() {
-            let sizes = self.uncut.iter().try_fold((0u64, 0), |(payload, table), key| {
-                catalogue.get(*key).map(|listing| (payload.saturating_add(listing.payload), table + listing.table))
-            });
-            // A signature is on its way.
-            let Some((payload, table)) = sizes else { return };
-            // Only the last round is waited for, and every round costs hosts x hosts messages. So each takes half of
-            // what the last step leads us to expect: that leaves a small last round after few others.
-            let ripe =
-                payload >= SMALLEST_ROUND.max(self.expected / 2) && cx.since(self.last_cut) >= self.cadence.batching;
-            if last || ripe || payload >= SHARD_BYTES || self.uncut.iter().any(|key| self.wanted.contains(key)) {
-                self.cut(cx, payload, table);
-            }
+        let wanted = self.uncut.iter().any(|key| self.wanted.contains(key));
+        let is_near = |forecast: &Forecast| {
+            (1..=forecast.tail).contains(&forecast.bytes) && self.closed == 0 && self.wanted.is_empty()
+        };
+        let foresee = self.forecast.as_ref().is_some_and(is_near);
+        // Only the last round is waited for, and every round costs hosts x hosts messages. So each takes half of what
+        // the last step leads us to expect: that leaves a small last round after few others.
+        let ripe = payload >= SMALLEST_ROUND
+            && (foresee || (payload >= self.expected / 2 && cx.since(self.last_cut) >= self.cadence.batching));
+        if !self.uncut.is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
+            let keys = std::mem::take(&mut self.uncut);
+            self.cut(cx, catalogue, keys);
+        }
+        if let Some(forecast) = self.forecast.as_mut().filter(|_| foresee) {
+            let keys: Vec<Key> = self.uncut.drain(..).chain(forecast.outstanding.iter().copied()).collect();
+            forecast.announced = Some(keys.clone());
+            self.cut(cx, catalogue, keys);
         }
         if last && !self.sealed {
             (self.sealed, self.trace.sealed) = (true, cx.now);
@@ -147,16 +215,17 @@ impl Negotiation {
         }
     }
 
-    fn cut(&mut self, cx: &mut Context, payload: u64, table: u64) {
+    fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>) {
+        let (payload, table) = sizes(catalogue, &keys).unwrap_or_default();
         let keepers =
             (0..Extent::shards_for(payload, self.seats.len())).map(|_| self.ring.place(cx.config.copies)).collect();
         let plan = RoundPlan { payload, table, keepers };
         let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
         self.rounds.push(plan.clone());
-        let (ready, tensors) = (self.uncut_since, self.uncut.len() as u32);
+        let (ready, tensors) = (self.uncut_since, keys.len() as u32);
         self.trace.rounds.push(RoundTrace { ready, announced: cx.now, tensors, bytes: payload });
         (self.last_cut, self.expected) = (cx.now, self.expected.saturating_sub(plan.bytes()));
-        cx.send_to_members(ToHost::Round { attempt, index, keys: std::mem::take(&mut self.uncut), plan });
+        cx.send_to_members(ToHost::Round { attempt, index, keys, plan });
     }
 
     pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64) {
@@ -203,4 +272,11 @@ impl Negotiation {
     pub fn awaited_tensor(&self) -> Option<Key> {
         self.partial.keys().min_by_key(|key| (!self.wanted.contains(key), **key)).copied()
     }
+}
+
+/// The payload and the table of a round of these tensors, if all are in the catalogue.
+fn sizes(catalogue: &Catalogue, keys: &[Key]) -> Option<(u64, u64)> {
+    keys.iter().try_fold((0u64, 0), |(payload, table), key| {
+        catalogue.get(*key).map(|listing| (payload.saturating_add(listing.payload), table + listing.table))
+    })
 }

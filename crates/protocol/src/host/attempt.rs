@@ -46,6 +46,9 @@ pub struct Attempt {
     audit: Audit,
     closed: bool,
     rounds: Vec<Running>,
+    /// The next round, until its tensors are here; and whether the leader has been told that they won't be.
+    announced: Option<(Vec<Key>, RoundPlan)>,
+    declined: bool,
     digest: u64,
     /// Writes that have not been synced yet.
     unsaved: (usize, usize),
@@ -102,6 +105,8 @@ impl Attempt {
             audit: Audit::default(),
             closed: false,
             rounds: Vec::new(),
+            announced: None,
+            declined: false,
             digest: 0,
             unsaved: (0, 0),
             seal: None,
@@ -216,6 +221,7 @@ impl Attempt {
 
     /// Tells the leader what has changed, if that is due.
     pub fn report(&mut self, cx: &mut Context) {
+        self.start_round(cx);
         if self.tally.is_contradictory() && !std::mem::replace(&mut self.suspected, true) {
             (self.news.suspect, self.urgent) = (true, true);
         }
@@ -226,12 +232,50 @@ impl Attempt {
         }
     }
 
-    /// A round that doesn't follow the last, or isn't of tensors that are ready here, means that messages were lost
-    /// with a link. The leader voids the attempt for that, and until then nothing more of it is summed.
-    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: &[Key], plan: RoundPlan) {
-        let slots: Option<Vec<usize>> =
-            keys.iter().map(|key| self.tally.find(*key).filter(|slot| self.tally.is_ready(*slot))).collect();
-        let Some(slots) = slots.filter(|_| index as usize == self.rounds.len() && self.seal.is_none()) else { return };
+    /// A round that doesn't follow the last means that messages were lost with a link. The leader voids the attempt
+    /// for that, and until then nothing more of it is summed.
+    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, plan: RoundPlan) {
+        if index as usize == self.rounds.len() && self.seal.is_none() && self.announced.is_none() {
+            self.announced = Some((keys, plan));
+            self.report(cx);
+        }
+    }
+
+    pub fn handle_withdraw(&mut self, cx: &mut Context, index: u32) {
+        let last = if self.announced.is_some() { Some(self.rounds.len()) } else { self.rounds.len().checked_sub(1) };
+        if last != Some(index as usize) {
+            return;
+        }
+        (self.announced, self.declined) = (None, false);
+        self.rounds.truncate(index as usize);
+        self.rounds.push(Running { plan: RoundPlan::default(), first_shard: self.shards(), unfinished: 0 });
+        self.tally.unround(index);
+        cx.out.push_back(Action::Withdraw(index));
+        // The leader has not heard of waits for a round that was running.
+        for seat in 0..self.seats.len() {
+            if let Posture::Waiting(key) = self.seats[seat].posture {
+                self.handle_wait(cx, seat, key);
+            }
+        }
+    }
+
+    fn shards(&self) -> u32 {
+        self.rounds.last().map_or(0, |last| last.first_shard + last.plan.keepers.len() as u32)
+    }
+
+    /// Starts the announced round if its tensors are here, or declines it if they may never be.
+    fn start_round(&mut self, cx: &mut Context) {
+        let Some((keys, _)) = self.announced.as_ref().filter(|_| !self.declined) else { return };
+        let index = self.rounds.len() as u32;
+        let ready = |key: &Key| self.tally.find(*key).filter(|slot| self.tally.is_ready(*slot));
+        let Some(slots) = keys.iter().map(ready).collect::<Option<Vec<usize>>>() else {
+            let waiting = self.seats.iter().any(|seat| matches!(seat.posture, Posture::Waiting(_)));
+            if waiting || self.seats.iter().all(|seat| seat.posture == Posture::Closed) {
+                (self.declined, self.news.declined, self.urgent) = (true, Some(index), true);
+            }
+            return;
+        };
+        let Some((_, plan)) = self.announced.take() else { return };
         let payload: u64 = slots.iter().map(|slot| self.tally.slot(*slot).bytes).sum();
         if payload != plan.payload || !plan.extent().is_sound() {
             return;
@@ -243,7 +287,7 @@ impl Attempt {
             signatures.push(self.tally.slot(slot).signature.clone());
             places.extend_from_slice(self.tally.places(slot));
         }
-        let first_shard = self.rounds.last().map_or(0, |last| last.first_shard + last.plan.keepers.len() as u32);
+        let first_shard = self.shards();
         self.rounds.push(Running { plan: plan.clone(), first_shard, unfinished: plan.keepers.len() });
         cx.out.push_back(Action::Reduce(Round { index, first_shard, plan, signatures, places }));
     }
@@ -276,7 +320,7 @@ impl Attempt {
     }
 
     pub fn handle_seal(&mut self, cx: &mut Context, to_disk: bool, to_store: bool) {
-        if !self.closed || !self.tally.is_all_in_rounds() || self.seal.is_some() {
+        if !self.closed || !self.tally.is_all_in_rounds() || self.seal.is_some() || self.announced.is_some() {
             return;
         }
         let rounds = self.rounds.iter().map(|running| running.plan.clone()).collect();

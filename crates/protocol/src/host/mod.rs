@@ -49,6 +49,8 @@ pub enum Action {
     Begin(AttemptId, Option<Team>),
     /// Sum a round with the other hosts, and call [`Host::handle_shard`] for each of its shards.
     Reduce(Round),
+    /// This round, the last or the next, will never finish. Go on with those after it.
+    Withdraw(u32),
     /// Then call [`Host::handle_saved`]. The store is retried for as long as it matters; the disk is not.
     Save {
         key: PieceKey,
@@ -296,7 +298,12 @@ impl Host {
             }
             ToHost::Round { attempt, index, keys, plan } => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    open.handle_round(&mut self.cx, index, &keys, plan);
+                    open.handle_round(&mut self.cx, index, keys, plan);
+                }
+            }
+            ToHost::Withdraw { attempt, index } => {
+                if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+                    open.handle_withdraw(&mut self.cx, index);
                 }
             }
             ToHost::Seal { attempt, excused, storer } => {

@@ -82,6 +82,11 @@ impl Tally {
         &self.places[slot * self.seats..][..self.seats]
     }
 
+    /// Frees the tensors of a round that was withdrawn.
+    pub fn unround(&mut self, round: u32) {
+        self.slots.iter_mut().for_each(|slot| slot.round = slot.round.filter(|of| *of != round));
+    }
+
     pub fn is_contradictory(&self) -> bool {
         self.contradictory
     }

@@ -76,7 +76,7 @@ impl Worker {
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &Commit) {
         let Commit { attempt, step, epoch, window, .. } = *commit;
-        let rounds = (0..commit.rounds.len() as u32).map(|round| Buffer::Round { step, attempt, round }).collect();
+        let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, window, rounds });
         self.sent = Some(step);
         if self.opened.take() == Some(attempt) {

@@ -21,7 +21,8 @@ use crate::Layout;
 type Place = (u32, u32);
 
 struct Round {
-    layout: Arc<Layout>,
+    /// `None` if the round was withdrawn.
+    layout: Option<Arc<Layout>>,
     /// The turn of its first shard: see [`Circle::cut`].
     turn: u64,
 }
@@ -62,7 +63,22 @@ impl Exchange {
     /// A round was announced. Rounds must be given in order, from 0.
     pub fn handle_round(&mut self, round: u32, layout: Arc<Layout>) {
         assert_eq!(round as usize, self.rounds.len(), "rounds come in order");
-        let after = |last: &Round| last.turn.wrapping_add(last.layout.shards().into());
+        self.add_round(round, Some(layout));
+    }
+
+    /// Gives up the last round, or the next, which some host will never start. Its chunks are dropped from here on.
+    pub fn handle_withdraw(&mut self, round: u32) {
+        assert!((round as usize..=round as usize + 1).contains(&self.rounds.len()), "only the last round is withdrawn");
+        self.rounds.truncate(round as usize);
+        self.started.retain(|place| place.0 < round);
+        self.shards.retain(|place, _| place.0 < round);
+        self.next = self.next.min((round, 0));
+        self.add_round(round, None);
+    }
+
+    fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>) {
+        let after =
+            |last: &Round| last.turn.wrapping_add(last.layout.as_ref().map_or(0, |layout| layout.shards().into()));
         self.rounds.push(Round { layout, turn: self.rounds.last().map_or(self.team.attempt.index, after) });
         while let Some(entry) = self.early.first_entry().filter(|entry| entry.key().0.round == round) {
             let ((head, from), payload) = entry.remove_entry();
@@ -75,6 +91,9 @@ impl Exchange {
 
     /// The answer to this exchange's own [`Action::SumLocal`]. The caller must drop answers to an earlier attempt's.
     pub fn handle_local(&mut self, round: u32, shard: u32, partial: Bytes) {
+        if self.rounds.get(round as usize).is_some_and(|round| round.layout.is_none()) {
+            return;
+        }
         let state = self.shards.get_mut(&(round, shard)).filter(|_| (round, shard) < self.next);
         state.expect("a partial that was asked for").share_out(0, partial, &mut self.actions);
     }
@@ -134,7 +153,8 @@ impl Exchange {
             return Err(BadChunk::Duplicate);
         }
         // Nobody finishes a shard without this host, so nobody is more than a window ahead, or has a result.
-        let room = self.team.hosts.saturating_mul(self.team.tuning.window);
+        // A window of a withdrawn round may be among them.
+        let room = self.team.hosts.saturating_mul(self.team.tuning.window).saturating_mul(2);
         if head.kind == ChunkKind::Result || self.early.len() >= room {
             return Err(BadChunk::TooEarly);
         }
@@ -144,21 +164,22 @@ impl Exchange {
 
     fn deliver(&mut self, from: usize, head: ChunkHead, payload: Bytes) -> Result<(), BadChunk> {
         let place = (head.round, head.shard);
-        if head.shard >= self.rounds[head.round as usize].layout.shards() {
+        let Some(layout) = self.rounds[head.round as usize].layout.clone() else { return Ok(()) };
+        if head.shard >= layout.shards() {
             return Err(BadChunk::NoSuchShard);
         }
         if place < *self.started.front().unwrap_or(&self.next) {
             return Err(BadChunk::Duplicate);
         }
-        let (shard, actions) = self.open(place);
+        let (shard, actions) = self.open(place, layout);
         shard.handle_chunk(from, head, payload, actions)
     }
 
     /// The state of an unfinished shard of a known round.
-    fn open(&mut self, place: Place) -> (&mut Shard, &mut Actions) {
+    fn open(&mut self, place: Place, layout: Arc<Layout>) -> (&mut Shard, &mut Actions) {
         let shard = self.shards.entry(place).or_insert_with(|| {
-            let Round { layout, turn } = &self.rounds[place.0 as usize];
-            Shard::new(&self.team, self.circles.clone(), layout.clone(), place, turn.wrapping_add(place.1.into()))
+            let turn = self.rounds[place.0 as usize].turn;
+            Shard::new(&self.team, self.circles.clone(), layout, place, turn.wrapping_add(place.1.into()))
         });
         (shard, &mut self.actions)
     }
@@ -180,12 +201,16 @@ impl Exchange {
     fn start_next(&mut self) -> bool {
         let place @ (round, shard) = self.next;
         let Some(Round { layout, .. }) = self.rounds.get(round as usize) else { return false };
+        let Some(layout) = layout.clone() else {
+            self.next = (round + 1, 0);
+            return true;
+        };
         if self.started.len() >= self.team.tuning.window {
             return false;
         }
         self.next = if shard + 1 < layout.shards() { (round, shard + 1) } else { (round + 1, 0) };
         self.started.push_back(place);
-        let (shard, actions) = self.open(place);
+        let (shard, actions) = self.open(place, layout);
         shard.start(actions);
         true
     }

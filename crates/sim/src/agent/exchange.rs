@@ -2,6 +2,7 @@
 //!
 //! Tensors here are far smaller than a shard, so every round has exactly one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +32,7 @@ pub struct Chunk {
 pub struct Exchanging {
     team: Team,
     exchange: Exchange,
-    rounds: Vec<(Round, Arc<Layout>)>,
+    rounds: BTreeMap<u32, (Round, Arc<Layout>)>,
     still: Duration,
 }
 
@@ -54,7 +55,7 @@ impl Agent {
                 total_weight: team.total_samples,
                 tuning: world.scenario.tuning,
             });
-            Exchanging { team, exchange, rounds: Vec::new(), still: Duration::ZERO }
+            Exchanging { team, exchange, rounds: BTreeMap::new(), still: Duration::ZERO }
         });
         std::mem::take(&mut self.early).into_iter().for_each(|chunk| self.deliver(world, chunk));
     }
@@ -65,8 +66,13 @@ impl Agent {
         };
         let layout = Arc::new(Layout::new(round.signatures.clone()));
         exchanging.exchange.handle_round(round.index, layout.clone());
-        exchanging.rounds.push((round, layout));
+        exchanging.rounds.insert(round.index, (round, layout));
         exchanging.still = Duration::ZERO;
+    }
+
+    pub(super) fn withdraw(&mut self, world: &mut World, round: u32) {
+        world.count("rounds withdrawn");
+        self.exchanging.iter_mut().for_each(|exchanging| exchanging.exchange.handle_withdraw(round));
     }
 
     pub(super) fn receive_chunk(&mut self, world: &mut World, chunk: Chunk) {
@@ -116,7 +122,7 @@ impl Agent {
         match action {
             Action::SumLocal { round, shard, range } => {
                 let ((Round { places, .. }, layout), seats) =
-                    (&exchanging.rounds[round as usize], &exchanging.team.contributors);
+                    (&exchanging.rounds[&round], &exchanging.team.contributors);
                 let contributors: Vec<_> =
                     seats.iter().map(|&(_, rank, weight)| Contributor { rank, weight }).collect();
                 let partial = sum_local(layout, range, &contributors, |who, tensor| {
@@ -133,7 +139,7 @@ impl Agent {
                 }
             }
             Action::Finished { round, shard, parts } => {
-                let (Round { signatures, first_shard, plan, .. }, _) = &exchanging.rounds[round as usize];
+                let (Round { signatures, first_shard, plan, .. }, _) = &exchanging.rounds[&round];
                 let mut bytes = parts.concat();
                 signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
                 bytes.extend(plan.payload.to_le_bytes());

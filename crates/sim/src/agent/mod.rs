@@ -285,6 +285,7 @@ impl Agent {
             }
             Action::Begin(attempt, team) => self.begin(world, attempt, team),
             Action::Reduce(round) => self.reduce(world, round),
+            Action::Withdraw(round) => self.withdraw(world, round),
             Action::Save { key, source, to } => self.save(world, key, source, to),
             Action::Fetch { what, peers } => {
                 let delay = world.about(4 * world.scenario.latency);
