@@ -88,7 +88,7 @@ def test_status_names_the_network(cluster):
         goes_on(cluster, 2)
         for valve in valves:
             valve.flowing.clear()
-        stuck_on(cluster, "the network, at host-|lost its link")
+        stuck_on(cluster, "the network, at host-")
         for valve in valves:
             valve.flowing.set()
         goes_on(cluster, 2)
@@ -209,13 +209,28 @@ def test_evicting_a_worker_that_hangs_frees_the_step(cluster):
 
 
 def test_stop_ends_every_worker_at_one_step_with_a_final_snapshot(cluster):
-    start(cluster)
+    hosts = start(cluster)
     operate(cluster, "stop")
     cluster.finish()
     status = cluster.status()
     assert [ended.applied for ended in cluster.events("ended")] == [status["committed"]] * 4
     assert status["finished"] and status["snapshot"] == status["committed"]
     assert "the job has finished" in operate(cluster, "status")
+
+    cluster.coordinators[0].kill()
+    for process in [*cluster.coordinators, *hosts]:
+        process.start()
+    cluster.wait_committed(status["committed"] + 3)
+
+
+def test_a_job_whose_store_is_gone_goes_on_when_restarted_without_it(cluster):
+    start(cluster, store=cluster.store())
+    (cluster.dir / "store").rename(cluster.dir / "unmounted")
+    stuck = stuck_on(cluster, "the store")
+    (old,) = cluster.coordinators
+    old.kill()
+    cluster.coordinator(listen=old.address, dir=old.dir, patience=600)
+    assert "any crash or power loss" in cluster.wait_committed(stuck["committed"] + 3)["survives"]
 
 
 def test_a_job_on_one_machine_is_found_by_its_directory_and_goes_on_after_a_stop(cluster):

@@ -53,7 +53,7 @@ const HOSTS: u32 = 2;
 
 pub fn render(timeline: &Timeline) -> String {
     let mut picture = Picture::default();
-    picture.label("process_name", STEPS, "leader");
+    picture.label("process_name", STEPS, "coordinator");
     picture.label("thread_name", STEPS, "steps");
     picture.label("thread_name", ROUNDS, "rounds");
     picture.label("process_name", (HOSTS, 0), "hosts");
@@ -122,7 +122,10 @@ impl Picture<'_> {
             if host != straggler {
                 self.slice(track, "waiting for a straggler", closed, last, blame.clone());
             }
-            self.slice(track, "negotiation", last, trace.sealed, none());
+            // Perfetto gives an empty slice a line of its own, which would double every host's row.
+            if trace.sealed > last {
+                self.slice(track, "negotiation", last, trace.sealed, none());
+            }
         }
         for &(host, voted) in &trace.voted {
             let Some(&(track, _)) = self.hosts.get(&host) else { continue };
