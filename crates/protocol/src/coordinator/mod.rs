@@ -312,7 +312,9 @@ impl Coordinator {
             Item::Entry(entry) => matches!(entry.body, Body::Term { .. }),
             Item::Checkpoint(record) => record.term != self.cx.record.term,
         };
-        if page.first < from || page.items.iter().any(foreign) {
+        // A read may overtake the answer to our own append, and a survey's checkpoint begins a term.
+        let ours = |item: &Item| self.appending.as_ref().is_some_and(|(own, _)| own == item);
+        if page.first < from || page.items.iter().any(|item| foreign(item) && !ours(item)) {
             self.step_down("the ledger has another leader, or has gone back".into());
         } else if !matches!(&self.role, Role::Leading(leader) if leader.liveness.is_cut_off(&self.cx)) {
             self.cx.out.push_back(Action::Pulse);

@@ -1,0 +1,32 @@
+//! Races between a leader's reads of the ledger and its own appends.
+
+use std::time::Duration;
+
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
+use instep_protocol::membership::HostInfo;
+use instep_protocol::message::{Hello, ToLeader};
+use instep_protocol::record::Item;
+
+#[test]
+fn a_cold_leader_that_reads_its_own_checkpoint_stays_in_office() {
+    let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
+    let (mut now, host) = (Duration::ZERO, HostInfo::default());
+    coordinator.handle_hello(now, Hello { host: host.clone(), job: None, sealed: None });
+    coordinator.handle_page(now, Page::default());
+    coordinator.handle_appended(now, true);
+    coordinator.handle_message(now, host.id, ToLeader::Holdings(Box::default()));
+    let mut items = Vec::new();
+    while now < Duration::from_secs(1) {
+        now += TICK;
+        coordinator.handle_tick(now);
+        while let Some(action) = coordinator.poll() {
+            if let Action::Append { item: checkpoint @ Item::Checkpoint(_), .. } = action {
+                items.push(checkpoint);
+            }
+        }
+    }
+    assert_eq!(items.len(), 1);
+    coordinator.handle_page(now, Page { first: 1, items, pulse: 0 });
+    coordinator.handle_appended(now, true);
+    assert!(coordinator.is_leader());
+}
