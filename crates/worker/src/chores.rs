@@ -1,5 +1,6 @@
 //! Reading the user's state for audits and snapshots, in the background while the worker computes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -10,7 +11,7 @@ use instep_protocol::saved::{part_hash, part_range};
 
 use crate::image::Flat;
 use crate::link::Voice;
-use crate::shm::SLICES;
+use crate::shm::{Mapping, SLICES};
 use crate::{Error, Replica};
 
 /// Hashing up to this many blocks is quicker than starting a thread.
@@ -24,8 +25,30 @@ pub(crate) struct Guarded<R> {
     view: Option<Arc<Flat<'static>>>,
     audit: Option<(Duty, Audit)>,
     copiers: Vec<JoinHandle<()>>,
-    /// Where in the arena the next slices go. It moves on, since the agent may still be saving the last ones.
-    next_place: u64,
+    staging: Staging,
+}
+
+/// Where in the arena slices go. It moves on, since the agent may still be saving the last ones.
+#[derive(Default)]
+struct Staging {
+    /// The room of the last two snapshots, the newest last.
+    rooms: [Range<u64>; 2],
+}
+
+impl Staging {
+    fn wraps(&self, len: u64) -> bool {
+        self.rooms[1].end.max(SLICES.start) + len > SLICES.end
+    }
+
+    /// The agent frees what it saves, but not the pages that slices share, nor a snapshot that was given up. So the
+    /// room of the snapshot before the last is freed here.
+    fn take(&mut self, memory: &Mapping, len: u64) -> u64 {
+        let place = if self.wraps(len) { SLICES.start } else { self.rooms[1].end.max(SLICES.start) };
+        self.rooms.swap(0, 1);
+        let stale = std::mem::replace(&mut self.rooms[1], place..(place + len).next_multiple_of(4096));
+        memory.discard(stale.start, stale.end - stale.start);
+        place
+    }
 }
 
 enum Audit {
@@ -35,7 +58,7 @@ enum Audit {
 
 impl<R> Guarded<R> {
     pub fn new(replica: R) -> Self {
-        Self { replica: Box::new(replica), view: None, audit: None, copiers: Vec::new(), next_place: SLICES.start }
+        Self { replica: Box::new(replica), view: None, audit: None, copiers: Vec::new(), staging: Staging::default() }
     }
 
     pub fn get(&self) -> &R {
@@ -102,12 +125,10 @@ impl<R: Replica> Guarded<R> {
         if len > SLICES.end - SLICES.start {
             return Err(Error::System(format!("a state of {state_bytes} bytes is more than one worker can save")));
         }
-        if self.next_place + len > SLICES.end {
+        if self.staging.wraps(len) {
             self.copiers.drain(..).for_each(|copier| drop(copier.join()));
-            self.next_place = SLICES.start;
         }
-        let place = self.next_place;
-        self.next_place = (place + len).next_multiple_of(4096);
+        let place = self.staging.take(voice.arena.memory(), len);
         self.copiers.retain(|copier| !copier.is_finished());
         self.copiers.push(spawn(move || {
             // SAFETY: the arena is writable, and no copier that still runs has these bytes, as arranged just above.
@@ -134,4 +155,26 @@ impl<R: Replica> Guarded<R> {
 fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<JoinHandle<T>, Error> {
     let thread = std::thread::Builder::new().name("instep-chore".into()).spawn(work);
     thread.map_err(|error| Error::System(format!("can't start a thread: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shm::Arena;
+
+    #[test]
+    fn snapshots_that_are_given_up_do_not_pile_up_in_the_arena() {
+        const LEN: u64 = 100_000;
+        let (arena, mut staging) = (Arena::create().unwrap(), Staging::default());
+        let mut last = None;
+        for _ in 0..50 {
+            let place = staging.take(arena.memory(), LEN);
+            // SAFETY: the arena is writable, and nothing else has these bytes.
+            unsafe { arena.memory().get_mut(place, LEN) }.fill(7);
+            if let Some(last) = last.replace(place) {
+                assert_eq!(arena.memory().get(last, LEN).unwrap(), [7; LEN as usize]);
+            }
+        }
+        assert_eq!(arena.memory().get(SLICES.start, 47 * LEN).unwrap().iter().max(), Some(&0));
+    }
 }
