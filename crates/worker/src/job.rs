@@ -367,7 +367,8 @@ impl<R: Replica> Job<R> {
             return Err(Error::StateMismatch(format!("this worker has another model than the job: {difference}")));
         }
         self.standing = Standing::Wrong;
-        self.state.get_mut().restore(&image).map_err(Error::User)?;
+        // The agent takes the state for loaded and would go on from it, so after a failure this worker is out.
+        self.state.get_mut().restore(&image).inspect_err(|_| self.link.close()).map_err(Error::User)?;
         (self.standing, self.applied, self.model) = (Standing::Replayed, step, model);
         (self.offer, self.present) = (None, false);
         self.do_chores()
