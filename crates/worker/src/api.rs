@@ -9,7 +9,9 @@ use crate::{Cursor, DType, Epoch, Image, Mismatch, Rank, Samples, Shape, StepNum
 pub type UserError = Box<dyn std::error::Error + Send + Sync>;
 
 /// The user's state: the same on every worker, and changed only by `apply` and `restore`.
-pub trait Replica {
+///
+/// It borrows nothing: threads read it in the background, and would outlive the borrow if the job were leaked.
+pub trait Replica: 'static {
     /// Called once after each change, before `view`.
     fn prepare(&mut self) -> Result<(), UserError> {
         Ok(())
