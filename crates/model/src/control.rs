@@ -1,0 +1,112 @@
+//! A real coordinator under coarse time: its clock stands still, except when it waits until a timer makes it act.
+//!
+//! A wait that ends in nothing is no move at all, so time adds no states of its own.
+
+use std::time::Duration;
+
+use instep_protocol::coordinator::{Action, Config, Coordinator};
+use instep_protocol::message::{Hello, ToHost, ToLeader};
+use instep_protocol::record::Item;
+use instep_protocol::{HostId, Time};
+
+use crate::PAIR;
+use crate::keyed::{Keyed, Machine};
+use crate::ledger::{self, Process};
+
+const TICK: Duration = Duration::from_millis(50);
+/// Longer than every timeout that the model's faults start.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Control {
+    machine: Coordinator,
+    now: Time,
+    /// A leader's reads are never answered, so it learns that it was deposed as late as it can: from an append.
+    reading: Option<u64>,
+}
+
+#[derive(Hash)]
+pub enum Input {
+    Hello(Hello),
+    Closed(HostId),
+    Message(HostId, Keyed<ToLeader>),
+    Appended(bool),
+    /// Time passes, and only these hosts are heard.
+    Wait(Vec<HostId>),
+    /// As `Wait`, for a standby that sees the ledger stand still. `warm`: it has seen a leader's pulse first.
+    Watch {
+        heard: Vec<HostId>,
+        items: Keyed<Vec<Keyed<Item>>>,
+        warm: bool,
+    },
+}
+
+pub enum Output {
+    Send(Vec<HostId>, Keyed<ToHost>),
+    Append(u64, Keyed<Item>),
+}
+
+impl Control {
+    pub fn new(process: Process) -> Self {
+        let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
+        let config = Config { address, copies: PAIR as u32, shared_ledger: true, seed, ..Config::default() };
+        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.machine.is_leader()
+    }
+
+    fn drain(&mut self) -> Vec<Output> {
+        let mut outputs = Vec::new();
+        while let Some(action) = self.machine.poll() {
+            match action {
+                // These only explain a wait, or look for a mismatch where there is none.
+                Action::Send(_, ToHost::Ping | ToHost::Holdup(_) | ToHost::Inquire(_)) => {}
+                Action::Send(hosts, message) => outputs.push(Output::Send(hosts, Keyed::new(message))),
+                Action::Append { position, item } => outputs.push(Output::Append(position, Keyed::new(item))),
+                Action::Read { from } => self.reading = Some(from),
+                _ => {}
+            }
+        }
+        outputs
+    }
+
+    fn wait(&mut self, heard: &[HostId], mut each_tick: impl FnMut(&mut Self)) -> Vec<Output> {
+        let end = self.now + LONGEST_WAIT;
+        let mut outputs = Vec::new();
+        while outputs.is_empty() && self.now < end {
+            self.now += TICK;
+            heard.iter().for_each(|host| self.machine.handle_message(self.now, *host, ToLeader::Ping));
+            self.machine.handle_tick(self.now);
+            each_tick(self);
+            outputs = self.drain();
+        }
+        outputs
+    }
+}
+
+impl Machine for Control {
+    type Input = Input;
+    type Output = Output;
+
+    fn handle(&mut self, input: Input) -> Vec<Output> {
+        match input {
+            Input::Hello(hello) => self.machine.handle_hello(self.now, hello),
+            Input::Closed(host) => self.machine.handle_closed(self.now, host),
+            Input::Message(host, message) => self.machine.handle_message(self.now, host, ToLeader::clone(&message)),
+            Input::Appended(landed) => self.machine.handle_appended(self.now, landed),
+            Input::Wait(heard) => return self.wait(&heard, |_| {}),
+            Input::Watch { heard, items, warm } => {
+                let mut pulse = 0;
+                return self.wait(&heard, |control| {
+                    if let Some(from) = control.reading.take() {
+                        control.machine.handle_page(control.now, ledger::page(&items, from, pulse));
+                        pulse = u64::from(warm);
+                    }
+                });
+            }
+        }
+        self.drain()
+    }
+}

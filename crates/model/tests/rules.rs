@@ -1,0 +1,123 @@
+//! Each scenario is searched to its end. Each flaw must be caught. `--nocapture` shows how many states there were.
+
+use instep_model::{Faults, Flaw, Rule, Scenario, Sight};
+use instep_protocol::cursor::Pace;
+
+const THREADS: usize = 4;
+const NONE: Faults = Faults {
+    warm_takeovers: 0,
+    cold_takeovers: 0,
+    silences: 0,
+    crashes: 0,
+    reconnects: 0,
+    failed_writes: 0,
+    blackouts: 0,
+};
+const TAKEOVER: Faults = Faults { warm_takeovers: 1, ..NONE };
+const CRASH: Faults = Faults { crashes: 1, ..NONE };
+const SILENCE: Faults = Faults { silences: 1, ..NONE };
+const BLACKOUT: Faults = Faults { blackouts: 1, ..NONE };
+/// It can't be shared evenly, so a loss changes the survivor's samples.
+const GLOBAL_BATCH: Pace = Pace { global_batch: Some(3), limit: None };
+
+fn steps(steps: u64, faults: Faults) -> Scenario {
+    Scenario { steps, faults, ..Scenario::default() }
+}
+
+fn holds(scenario: Scenario, sights: &[Sight]) {
+    let checked = scenario.check(THREADS);
+    println!("{}: {} states", std::thread::current().name().unwrap_or_default(), checked.states);
+    assert!(checked.broken.is_empty() && checked.stuck.is_none(), "{checked:?}");
+    assert!(sights.iter().all(|sight| checked.seen.contains(sight)), "only {:?} were reached", checked.seen);
+}
+
+fn breaks(flaw: Flaw, scenario: Scenario, rule: Rule) {
+    let moves = Scenario { flaw: Some(flaw), ..scenario }.find_breach(rule);
+    println!("{flaw:?} breaks {rule:?} in {} moves", moves.expect("the flaw went unnoticed").len());
+}
+
+#[test]
+fn a_standby_takes_over_from_a_leader_that_goes_on() {
+    holds(steps(2, TAKEOVER), &[Sight::CommitFenced, Sight::ClaimOvertaken, Sight::GradientsCarried]);
+}
+
+#[test]
+fn a_cold_standby_takes_over_from_a_leader_that_goes_on() {
+    holds(steps(1, Faults { cold_takeovers: 1, ..NONE }), &[Sight::CommitFenced, Sight::StepRecovered]);
+}
+
+#[test]
+fn a_host_is_lost() {
+    holds(steps(2, CRASH), &[Sight::GradientsCarried, Sight::SamplesOwed]);
+}
+
+#[test]
+fn a_host_is_lost_under_a_global_batch() {
+    holds(Scenario { pace: GLOBAL_BATCH, ..steps(2, CRASH) }, &[]);
+}
+
+#[test]
+fn a_live_host_is_removed_for_its_silence() {
+    holds(steps(2, SILENCE), &[Sight::GradientsCarried, Sight::SamplesOwed]);
+}
+
+#[test]
+fn a_connection_loses_its_messages() {
+    holds(steps(1, Faults { reconnects: 1, ..NONE }), &[Sight::GradientsCarried]);
+}
+
+#[test]
+fn a_write_fails() {
+    holds(steps(1, Faults { failed_writes: 1, ..NONE }), &[Sight::GradientsCarried]);
+}
+
+#[test]
+fn all_lose_power_and_the_ledger_comes_back_at_any_length() {
+    holds(steps(2, BLACKOUT), &[Sight::LateAppend, Sight::StepRecovered]);
+}
+
+#[test]
+fn all_lose_power_after_a_removal() {
+    holds(steps(1, Faults { blackouts: 1, ..SILENCE }), &[Sight::StepRecovered, Sight::RefusalForgotten]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_host_is_lost_around_a_takeover() {
+    holds(steps(1, Faults { crashes: 1, ..TAKEOVER }), &[Sight::CommitFenced, Sight::SamplesOwed]);
+}
+
+#[test]
+fn a_ledger_that_does_not_compare_lets_a_deposed_leader_in() {
+    breaks(Flaw::AppendWithoutCompare, steps(1, TAKEOVER), Rule::DeposedLeadersAreFenced);
+}
+
+#[test]
+fn a_ledger_that_does_not_compare_commits_a_step_twice() {
+    breaks(Flaw::AppendWithoutCompare, steps(1, TAKEOVER), Rule::OneCommitAStep);
+}
+
+#[test]
+fn telling_before_the_ledger_has_answered_gives_false_receipts() {
+    breaks(Flaw::TellBeforeAppend, steps(1, NONE), Rule::VerdictsAreTheLedgers);
+}
+
+#[test]
+fn voting_before_the_sync_commits_what_is_not_saved() {
+    breaks(Flaw::VoteBeforeSync, steps(1, NONE), Rule::SyncedBeforeCommit);
+}
+
+#[test]
+fn not_waiting_for_every_vote_commits_what_is_not_saved() {
+    breaks(Flaw::OneVoteIsEnough, steps(1, NONE), Rule::SyncedBeforeCommit);
+}
+
+#[test]
+fn carrying_gradients_of_other_samples_skips_some() {
+    breaks(Flaw::CarryAnything, Scenario { pace: GLOBAL_BATCH, ..steps(1, CRASH) }, Rule::SamplesMatchTheCursor);
+}
+
+#[test]
+fn trusting_an_old_ledger_loses_a_commit() {
+    breaks(Flaw::TrustTheLedger, steps(1, BLACKOUT), Rule::NoCommitIsLost);
+}
