@@ -20,6 +20,8 @@ use crate::{HostId, Time, WorkerId};
 
 /// A round that nobody waits for is not worth its messages below this size.
 const SMALLEST_ROUND: u64 = 128 << 10;
+/// Nor, until near the end, below one in this many of the last step's bytes.
+const EARLY_ROUNDS: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Seat {
@@ -195,10 +197,11 @@ impl Negotiation {
             (1..=forecast.tail).contains(&forecast.bytes) && self.closed == 0 && self.wanted.is_empty()
         };
         let foresee = self.forecast.as_ref().is_some_and(is_near);
-        // Only the last round is waited for, and every round costs hosts x hosts messages. So each takes half of what
-        // the last step leads us to expect: that leaves a small last round after few others.
+        // Only the last round is waited for, and every round costs hosts x hosts messages. So the others are few, but
+        // start early enough for a slow network to finish them, and shrink towards the end.
+        let worth = (self.expected / 2).min(cx.record.log.back().map_or(0, |commit| commit.bytes()) / EARLY_ROUNDS);
         let ripe = payload >= SMALLEST_ROUND
-            && (foresee || (payload >= self.expected / 2 && cx.since(self.last_cut) >= self.cadence.batching));
+            && (foresee || (payload >= worth && cx.since(self.last_cut) >= self.cadence.batching));
         if !self.uncut.is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
             let keys = std::mem::take(&mut self.uncut);
             self.cut(cx, catalogue, keys);
