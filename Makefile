@@ -43,7 +43,7 @@ format: .venv/lint.installed
 test-rust: tools
 	cargo test --workspace --exclude instep-python
 
-test-python: build tools .venv/test.installed
+test-python: build tools s3-server .venv/test.installed
 	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone'
 	$(BIN)/pytest -m alone
 
@@ -55,6 +55,12 @@ bench: build tools
 
 tools:
 	scripts/install-tools.sh
+
+.PHONY: s3-server
+# Not optimized, so that it shares what `test-rust` has built.
+s3-server:
+	cargo build --workspace --exclude instep-python --example s3_server
+	install -D -C $(RELEASE)/../debug/examples/s3_server .tools/bin/s3_server
 
 clean:
 	rm -rf target dist .venv .tools python/instep/_native.abi3.so

@@ -67,7 +67,7 @@ def train(until=None, size=1000, ballast=0, compute_s=0.01, **options):
             log("joined", worker=job.worker, step=job.applied)
             for step in job.steps(until=until):
                 log("offered", worker=job.worker, step=step.number, digest=digest(state))
-                time.sleep(compute_s)
+                time.sleep(0 if flagged("hurry") else compute_s)
                 tally = np.array([len(step.samples), marks(list(step.samples)).sum(), secret])
                 step.submit("w", ramp * tally.sum(), op="sum")
                 step.submit("tally", tally, op="sum")

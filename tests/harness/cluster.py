@@ -83,6 +83,15 @@ class Cluster:
         (self.dir / "store").mkdir(exist_ok=True)
         return (self.dir / "store").as_uri()
 
+    def s3(self) -> str:
+        """Like `store`, behind a real S3 server, which is `s3_server`."""
+        program, address = ROOT / ".tools/bin/s3_server", self.free_address()
+        assert program.exists(), "the S3 server is missing; run `make s3-server`"
+        (self.dir / "s3/bucket").mkdir(parents=True)
+        self.s3_server = self.spawn("s3", [str(program), address, str(self.dir / "s3")])
+        self.env |= {"AWS_ENDPOINT": f"http://{address}", "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
+        return "s3://bucket/job"
+
     def coordinator(self, env: dict[str, str] | None = None, **options) -> Process:
         """`min_workers=4` becomes `--min-workers 4`. Start every coordinator before the first host."""
         name = f"coordinator-{len(self.coordinators)}"
@@ -156,6 +165,10 @@ class Cluster:
         self._events_read += sum(map(len, whole_lines))
         self._events += [SimpleNamespace(**json.loads(line)) for line in whole_lines]
         return [record for record in self._events if record.event == event and fields.items() <= vars(record).items()]
+
+    def forget(self, condition: Callable[[SimpleNamespace], bool]) -> None:
+        """Drops such events from among those read so far."""
+        self._events = [record for record in self._events if not condition(record)]
 
     def wait_events(self, event: str, count: int = 1, timeout: float = 60, **fields) -> list[SimpleNamespace]:
         wait_until(lambda: len(self.events(event, **fields)) >= count, f"{count} of {event} {fields}", timeout)

@@ -1,0 +1,199 @@
+"""Hosts and control machines that come back with old, empty, torn or corrupt disks."""
+
+import random
+import shutil
+import time
+
+import pytest
+
+from chronicle import kill, newest_receipt, restart, start, step_on, stop_and_check, train
+
+DAMAGE = ["old", "empty", "torn", "corrupt"]
+ARGS = {"size": 5000, "ballast": 2 << 20}
+
+
+def back_up(cluster, *processes) -> None:
+    """Copies their disks as a power loss would leave them, and lets the job leave those copies behind."""
+    for process in processes:
+        process.pause()
+    for process in processes:
+        if process.dir.exists():
+            shutil.copytree(process.dir, f"{process.dir}.old")
+    for process in processes:
+        process.resume()
+    step_on(cluster, 30)
+
+
+def spoil(process, damage: str) -> None:
+    draw = random.Random(process.name)
+    if damage in ("old", "empty"):
+        shutil.rmtree(process.dir)
+    if damage == "old":
+        shutil.copytree(f"{process.dir}.old", process.dir)
+    for path in sorted(path for path in process.dir.rglob("*") if path.is_file() and damage in ("torn", "corrupt")):
+        data = bytearray(path.read_bytes())
+        used = len(data.rstrip(b"\0"))
+        if damage == "torn":
+            del data[used * 2 // 3 :]
+        for _ in range(40 if damage == "corrupt" and used else 0):
+            data[draw.randrange(used)] ^= 0x10
+        path.write_bytes(data)
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_a_host_comes_back_to_a_running_job(cluster, damage):
+    start(cluster, 3, 1, ARGS)
+    host = cluster.hosts[0]
+    back_up(cluster, host)
+    host.kill()
+    spoil(host, damage)
+    host.start()
+    step_on(cluster, host=host.name)
+
+    # It has caught up in earnest if the job can then be rebuilt from its disk alone.
+    cluster.wait_status(lambda status: len(status["members"]) == status["copies"] == 3, "three copies")
+    kill(*cluster.coordinators, *cluster.hosts)
+    restart(*cluster.coordinators, host)
+    step_on(cluster)
+    stop_and_check(cluster, host)
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_after_a_blackout_all_copies_but_one_are_bad_and_come_back_first(cluster, damage):
+    start(cluster, 3, 1, ARGS, patience=60)
+    back_up(cluster, *cluster.hosts[:2])
+    cluster.wait_status(lambda status: status["copies"] == 3, "three copies")
+    kill(*cluster.coordinators, *cluster.hosts)
+    for host in cluster.hosts[:2]:
+        spoil(host, damage)
+    restart(*cluster.coordinators, *cluster.hosts[:2])
+    time.sleep(4)
+    restart(cluster.hosts[2])
+    step_on(cluster, members=3)
+    stop_and_check(cluster)
+
+
+@pytest.mark.parametrize("hosts", ["running", "killed"])
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_the_coordinator_comes_back(cluster, damage, hosts):
+    start(cluster, 3, 1, ARGS, copies=2)
+    back_up(cluster, *cluster.coordinators)
+    victims = cluster.coordinators + cluster.hosts * (hosts == "killed")
+    kill(*victims)
+    spoil(cluster.coordinators[0], damage)
+    restart(*victims)
+    step_on(cluster, members=3)
+    stop_and_check(cluster)
+
+
+@pytest.mark.parametrize("coordinators", ["running", "killed"])
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_all_of_etcd_comes_back(cluster, damage, coordinators):
+    etcd = cluster.etcd()
+    cluster.coordinator(etcd=etcd)
+    cluster.coordinator(etcd=etcd)
+    start(cluster, 3, 1, ARGS)
+    back_up(cluster, *cluster.etcd_members)
+    victims = cluster.etcd_members + (cluster.coordinators + cluster.hosts) * (coordinators == "killed")
+    kill(*victims)
+    for member in cluster.etcd_members:
+        spoil(member, damage)
+    restart(*victims)
+    step_on(cluster, members=3)
+    stop_and_check(cluster)
+
+
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_a_bad_ledger_first_meets_a_host_that_left_long_ago(cluster, damage):
+    start(cluster, 3, 1, ARGS, min_workers=2, patience=60)
+    back_up(cluster, *cluster.coordinators)
+    cluster.hosts[0].kill()
+    step_on(cluster, 30)
+    kill(*cluster.coordinators, *cluster.hosts)
+    spoil(cluster.coordinators[0], damage)
+    restart(*cluster.coordinators, cluster.hosts[0])
+    time.sleep(5)
+    restart(*cluster.hosts[1:])
+    step_on(cluster, members=3)
+    stop_and_check(cluster)
+
+
+def test_an_empty_ledger_starts_no_new_job_over_a_store_that_has_one(cluster):
+    start(cluster, 1, 2, ARGS, store=cluster.store())
+    kill(*cluster.coordinators, *cluster.hosts)
+    spoil(cluster.coordinators[0], "empty")
+    restart(*cluster.coordinators)
+    fresh = cluster.host(train, 1, ARGS)
+    step_on(cluster)
+    stop_and_check(cluster, fresh)
+
+
+def test_a_disk_of_another_job_is_turned_away_and_left_as_it_is(cluster):
+    other = cluster.host(train, 1, {"until": 3})
+    cluster.finish(other)
+    held = {path: path.read_bytes() for path in other.dir.glob("pieces/*")}
+    cluster.coordinator()
+    step_on(cluster, host=cluster.host(train).name)
+    stranger = cluster.host(train, dir=other.dir)
+    assert stranger.wait() == 1 and "another job" in stranger.output()
+    assert held.items() <= {path: path.read_bytes() for path in other.dir.glob("pieces/*")}.items()
+
+
+@pytest.mark.parametrize("coordinator", ["running", "killed"])
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back(cluster, damage, coordinator):
+    start(cluster, 2, 1, ARGS, patience=60)
+    back_up(cluster, *cluster.hosts)
+    victims = cluster.hosts + cluster.coordinators * (coordinator == "killed")
+    cluster.wait_status(lambda status: status["copies"] == 2, "two copies")
+    kill(*victims)
+    shutil.copytree(cluster.hosts[0].dir, cluster.dir / "rescued")
+    spoil(cluster.hosts[0], damage)
+    restart(*victims[2:])
+    lost = cluster.host(train, 1, ARGS | {"timeout": 8}, dir=cluster.hosts[0].dir)
+    assert lost.wait() == 1
+    error = cluster.events("error")[0]
+    assert error.kind == "DataLost" and "step" in error.message and "--accept-data-loss" in error.message
+    assert not cluster.events("offered", host=lost.name)
+
+    rescued = cluster.host(train, 1, ARGS, dir=cluster.dir / "rescued")
+    step_on(cluster)
+    stop_and_check(cluster, rescued)
+
+
+@pytest.mark.parametrize("damage", ["old", "empty"])
+def test_accept_data_loss_goes_back_to_the_newest_step_that_can_be_rebuilt(cluster, damage):
+    start(cluster, 2, 1, ARGS)
+    backed_up = newest_receipt(cluster)
+    back_up(cluster, *cluster.hosts)
+    everything = cluster.coordinators + cluster.hosts
+    kill(*everything)
+    for host in cluster.hosts:
+        spoil(host, damage)
+    restart(*everything)
+    cluster.wait_status(lambda status: status["data_lost"], "the loss to be found")
+
+    reached, offers, coordinator = newest_receipt(cluster), len(cluster.events("offered")), cluster.coordinators[0]
+    coordinator.kill()
+    coordinator.command.append("--accept-data-loss")
+    coordinator.start()
+    first = cluster.wait_events("offered", offers + 1)[offers]
+    assert backed_up < first.step < reached if damage == "old" else first.step == 1
+    assert f"going on after step {first.step - 1}" in coordinator.output()
+
+    # The steps that were given up are no part of the job, and stay so after a blackout without the flag.
+    cluster.forget(lambda event: event.time < first.time and getattr(event, "step", 0) >= first.step)
+    step_on(cluster)
+    kill(*everything)
+    coordinator.command.pop()
+    restart(*everything)
+    step_on(cluster, 40)
+    stop_and_check(cluster)
+
+
+def test_accept_data_loss_gives_up_nothing_that_can_be_rebuilt(cluster):
+    start(cluster, 3, 1, ARGS, accept_data_loss=True, copies=2)
+    kill(*cluster.coordinators, *cluster.hosts)
+    restart(*cluster.coordinators, *cluster.hosts)
+    step_on(cluster)
+    stop_and_check(cluster)
