@@ -103,12 +103,14 @@ impl Supply {
     }
 
     /// Ends a pass over the workers, and lets go of what none asked for. Workers that are still starting will want
-    /// the image, so it is fetched for them once, and kept.
+    /// the image, so it is fetched for them once, and kept. The last one is fetched in any case, since its keepers
+    /// are about to go.
     pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
-        if starting && (self.image.is_some() || !self.prefetched) && cx.record.snapshot.is_some() {
+        let last = cx.record.finished;
+        if starting && (self.image.is_some() || !self.prefetched || last) && cx.record.snapshot.is_some() {
             self.prefetched = true;
             let stale = self.image.as_ref().is_some_and(|(held, _)| !cx.record.replays_from(held.step));
-            if !stale {
+            if !stale || last {
                 self.next(cx, None);
             }
         }
