@@ -25,8 +25,22 @@ votes: nothing is sealed until every member has called `commit` with the same te
 exists unless every member contributed. A live host that had not finished the exchange fetches the step and then gives
 its receipts.
 
+## A bad ledger that first meets a host that dropped out
+At first a leader with no store waited for every member's disk or for 2 s of quiet, and we took that for the best that
+any rule could do. A test with real processes showed its price. One host of three is killed, the others commit 30 more
+steps, everything is killed, and the ledger comes back old or empty together with the first host. The job went on after
+2 s and computed steps 36 to 65 a second time, each of which had had a receipt.
+
+| option | why not, or why |
+| --- | --- |
+| A longer quiet | only moves the moment |
+| Wait for every last member | a lost ledger and one lost disk would stop a job that has two more copies of everything |
+| **Wait for most of the hosts that kept the newest step's log** | with three copies it survives the ledger and one disk, and a host that dropped out alone can't pass for the job |
+
+The rule applies only once the disks have shown that the ledger lost steps, and not when a store or an agent that stayed
+up knows the newest step. Until it is met, workers get `DataLost` and `--accept-data-loss` overrides it.
+
 ## What can't be decided
-With no store, a leader waits for every member's disk or for 2 s of quiet. If the ledger is old *and* the only hosts
-back in that time are ones that had left the job before its last steps, it goes on from too early a step. When a later
-host shows a newer seal the leader stops and surveys again. No rule can do better without waiting for ever for machines
-that may be gone; a store closes the gap.
+With no store, the job can still go on from too early a step if the ledger is old *and* the hosts that come back in the
+first 2 s either show nothing beyond its end, or are most of a membership that then dropped out together. When a later
+host shows a newer seal the leader stops and surveys again. A store closes the gap.

@@ -103,9 +103,10 @@ def test_all_of_etcd_comes_back(cluster, damage, coordinators):
     stop_and_check(cluster)
 
 
+@pytest.mark.parametrize("min_workers", [1, 2])
 @pytest.mark.parametrize("damage", ["old", "empty"])
-def test_a_bad_ledger_first_meets_a_host_that_left_long_ago(cluster, damage):
-    start(cluster, 3, 1, ARGS, min_workers=2, patience=60)
+def test_a_bad_ledger_first_meets_a_host_that_left_long_ago(cluster, damage, min_workers):
+    start(cluster, 3, 1, ARGS, min_workers=min_workers, patience=60)
     back_up(cluster, *cluster.coordinators)
     cluster.hosts[0].kill()
     step_on(cluster, 30)
@@ -116,6 +117,22 @@ def test_a_bad_ledger_first_meets_a_host_that_left_long_ago(cluster, damage):
     restart(*cluster.hosts[1:])
     step_on(cluster, members=3)
     stop_and_check(cluster)
+
+
+@pytest.mark.parametrize("back", [2, 1])
+def test_an_empty_ledger_needs_most_of_the_last_keepers_or_an_operators_word(cluster, back):
+    start(cluster, 3, 1, ARGS, patience=60)
+    coordinator = cluster.coordinators[0]
+    kill(coordinator, *cluster.hosts)
+    spoil(coordinator, "empty")
+    restart(coordinator, *cluster.hosts[:back])
+    if back == 1:
+        assert "most of the 3 hosts" in cluster.wait_status(lambda status: status["data_lost"], "why")["waiting_for"]
+        coordinator.kill()
+        coordinator.command.append("--accept-data-loss")
+        coordinator.start()
+    step_on(cluster)
+    stop_and_check(cluster, *cluster.hosts[:back])
 
 
 def test_an_empty_ledger_starts_no_new_job_over_a_store_that_has_one(cluster):

@@ -1,4 +1,4 @@
-"""Every sample is consumed once, whoever comes and goes. `chronicle.check` compares each cursor with what was summed."""
+"""Every sample is consumed once, whoever comes and goes. `chronicle.check` compares each cursor with its sums."""
 
 import pytest
 

@@ -55,7 +55,7 @@ def test_a_killed_job_says_that_its_snapshot_lacks_committed_steps(cluster):
 
 
 def test_slices_are_gathered_from_many_disks_and_a_missing_one_is_named(cluster):
-    start(cluster, args={"ballast": BALLAST}, copies=1, min_workers=6, patience=60)
+    start(cluster, args={"ballast": BALLAST}, copies=2, min_workers=6, patience=60)
     stop_and_check(cluster)
     assert export(cluster, *dirs(*cluster.hosts))[0] == chronicle.newest_receipt(cluster)
 

@@ -203,6 +203,13 @@ impl Survey {
 
         // Only the ledger's own members are known to be the last ones; past its end, there may be any number more.
         let record = restored?;
+        if let Some(reason) = self.doubt(cx, &record, job) {
+            return match cx.config.accept_data_loss {
+                false => Err(Holdup { reason, data_lost: true }),
+                true if quiet < GRACE_BEFORE_LOSS => waiting("more hosts, before steps are given up"),
+                true => Ok(Record { floor: u64::MAX, ..record }),
+            };
+        }
         let found: BTreeSet<u32> =
             self.answers.iter().filter(|(_, held)| !held.manifests.is_empty()).map(|(host, _)| host.disk).collect();
         let all_found = !known.membership.is_empty()
@@ -212,6 +219,29 @@ impl Survey {
             return waiting("more hosts, to say what they hold");
         }
         Ok(record)
+    }
+
+    /// Once the ledger is seen to have lost steps, it may have lost more than the disks here show: these may be of
+    /// hosts that had dropped out. Unless a store or an agent that stayed up can vouch for the newest step, most of
+    /// the hosts that were keeping the log then must.
+    fn doubt(&self, cx: &Context, record: &Record, job: JobId) -> Option<String> {
+        let gone_back = cx.record.job.is_none() || record.committed > cx.record.committed.next();
+        let mut remembered = self.all().filter_map(|held| held.record.as_ref()).chain(&self.remembered);
+        let vouched = self.store_of(job).is_some()
+            || remembered.any(|known| known.job == Some(job) && known.committed.next() >= record.committed);
+        if !gone_back || vouched || cx.config.embedded {
+            return None;
+        }
+        let epoch = record.log.back().map(|commit| commit.epoch);
+        let rounds = record.log.iter().filter(|commit| Some(commit.epoch) == epoch).flat_map(|commit| &commit.rounds);
+        let slices = record.snapshot.iter().filter(|_| epoch.is_none()).flat_map(|snapshot| &snapshot.slices);
+        let keepers = rounds.flat_map(|round| &round.keepers).chain(slices.map(|slice| &slice.keepers));
+        let disks: BTreeSet<u32> = keepers.flatten().map(|keeper| keeper.disk).collect();
+        let here = disks.iter().filter(|disk| self.answers.keys().any(|host| host.disk == **disk)).count();
+        (!disks.is_empty() && 2 * here <= disks.len()).then(|| {
+            let (all, step) = (disks.len(), record.committed);
+            format!("most of the {all} hosts that kept step {step}: the ledger has lost steps, perhaps later ones too")
+        })
     }
 
     /// The ledger's record, unless someone remembers a newer one.
