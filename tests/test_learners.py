@@ -1,5 +1,7 @@
 """New, restarted and woken workers come back by snapshot and replay, while the others keep stepping."""
 
+import os
+import signal
 import time
 
 import numpy as np
@@ -91,9 +93,13 @@ def test_a_source_is_lost_in_the_middle_of_a_transfer(cluster, fault):
     start(cluster, 3, 1, big, copies=2, min_workers=2)
     cluster.wait_status(lambda status: status["copies"] == 2 and not status["snapshotting"], "two copies")
     late, deadline = cluster.host(train, 1, big), time.monotonic() + 60
+    # It runs a moment at a time, so that the test sees the transfer however busy the machine is.
+    late.pause()
     while shared_bytes(late) < 1 << 20:
         assert time.monotonic() < deadline
-    late.pause()
+        os.kill(late.pid, signal.SIGCONT)
+        time.sleep(0.002)
+        os.kill(late.pid, signal.SIGSTOP)
     assert shared_bytes(late) < big["ballast"] and not cluster.events("joined", host=late.name)
     getattr(cluster.hosts[0], fault)()
     late.resume()
