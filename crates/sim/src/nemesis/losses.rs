@@ -6,6 +6,7 @@
 //! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so no
 //! run has an old ledger, an old disk and the loss of a last copy together.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use instep_protocol::saved::Shard;
@@ -75,7 +76,28 @@ impl Cluster {
         };
         let seals = shelves.disks.iter().flat_map(|disk| disk.shelf.everything().seals);
         let newest = seals.max_by_key(|seal| (seal.step, seal.attempt)).filter(|_| oracle.rewound);
-        self.nemesis.went_too_far || newest.is_some_and(|seal| seal.shards().any(is_unknowable))
+        self.nemesis.went_too_far
+            || newest.is_some_and(|seal| seal.shards().any(is_unknowable) || self.could_have_gone_on(seal.step))
+    }
+
+    /// Whether half the disks that were keeping the newest step, or the one that its seal proves, are
+    /// gone. Their hosts could have committed more steps by themselves, and with no store nothing would show it.
+    fn could_have_gone_on(&self, newest: Step) -> bool {
+        let disks = &self.world.shelves.disks;
+        let held: Vec<_> = disks.iter().map(|disk| disk.shelf.everything()).collect();
+        let seals = || held.iter().flat_map(|held| &held.seals);
+        let logged = seals().filter(|seal| seal.step.next() >= newest).map(|last| {
+            let shards = seals().filter(|seal| seal.epoch == last.epoch).flat_map(|seal| seal.shards());
+            BTreeSet::from_iter(shards.flat_map(|shard| shard.keepers).map(|keeper| keeper.disk))
+        });
+        let snapshots = held.iter().flat_map(|held| &held.manifests).filter(|manifest| manifest.step.next() >= newest);
+        let sliced = snapshots.map(|manifest| {
+            BTreeSet::from_iter(manifest.slices.iter().flat_map(|slice| &slice.keepers).map(|keeper| keeper.disk))
+        });
+        let half_gone = |keepers: BTreeSet<u32>| {
+            !keepers.is_empty() && 2 * disks.iter().filter(|disk| keepers.contains(&disk.id)).count() <= keepers.len()
+        };
+        !self.world.scenario.store && logged.chain(sliced).any(half_gone)
     }
 
     fn replace_disk(&mut self, machine: usize, rest: Shelf) {
