@@ -376,6 +376,8 @@ impl Survey {
         }) {
             record.advance(commit);
         }
+        // The log may be of later epochs than the snapshot, and no epoch's number is used twice.
+        disband(&mut record, commits.iter().map(|commit| commit.epoch).max().unwrap_or_default());
         Record { floor: u64::MAX, finished: false, ..record }
     }
 }
