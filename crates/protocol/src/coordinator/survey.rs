@@ -367,6 +367,7 @@ impl Survey {
         let whole =
             self.manifests(Some(job), record.floor).find(|manifest| manifest.pieces().all(|(key, ..)| self.has(key)));
         rebase(&mut record, whole.unwrap_or(&Arc::default()));
+        disband(&mut record, commits.iter().map(|commit| commit.epoch).max().unwrap_or_default());
         (record.job, record.snapshot) = (Some(job), whole.cloned());
         while let Some(commit) = commits.iter().find(|commit| {
             whole.is_some()
