@@ -338,7 +338,7 @@ impl Host {
         let old = std::mem::replace(&mut self.cx.record, record);
         if old.floor != self.cx.record.floor {
             // Steps were given up, and some may be in our workers' states.
-            self.workers.values_mut().for_each(Worker::forget_state);
+            self.give_up_states();
             self.supply = Supply::default();
         }
         (self.cx.leader, self.cx.has_store, self.last_heard) = (Some(link), store.is_some(), self.cx.now);

@@ -195,6 +195,18 @@ impl Host {
         }
     }
 
+    /// If not even a snapshot is left, the job needs an initial state again, which only a new process has.
+    pub(super) fn give_up_states(&mut self) {
+        for (serial, worker) in &mut self.workers {
+            let changed = worker.sent.is_some() || worker.healing;
+            if changed && self.cx.record.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
+                let why = "the job has gone back to its very beginning, so this worker must be started again";
+                self.cx.tell(*serial, ToWorker::Incompatible(why.into()));
+            }
+            worker.forget_state();
+        }
+    }
+
     /// A commit shows that there are live members, whose way of counting samples is the job's.
     pub(super) fn check_paces(&mut self) {
         let pace = self.cx.record.pace;

@@ -245,6 +245,7 @@ impl Worker {
             ToWorker::End { unless_bound: true, .. }
                 if world.scenario.until.is_some_and(|until| until > self.applied) => {}
             ToWorker::End { rest, .. } => self.ending = Some(rest),
+            ToWorker::Incompatible(_) if world.accepts_data_loss => self.exit = Some(true),
             ToWorker::Incompatible(why) => world.check(broken(Promise::Contract, why)),
             _ => {}
         }
