@@ -122,6 +122,8 @@ pub struct Record {
     pub leader: String,
     /// A cold leader has yet to settle the open attempt.
     pub in_doubt: bool,
+    /// The entry that the last survey's checkpoint was written after.
+    pub surveyed: AttemptId,
     /// Whatever was saved before this index was given up by an operator.
     pub floor: u64,
     /// The limits on the coordinators' command line, which replace an operator's only when they change.
@@ -233,7 +235,7 @@ impl Record {
         if entry.parent != self.head || stale {
             return Err(BrokenChain);
         }
-        self.head = AttemptId { index: self.head.index + 1, hash: xxh3_64(&encode(entry)) };
+        self.head = entry.id();
         match &entry.body {
             Body::Term { leader, limits, cold, .. } => {
                 self.term = self.term.next();
@@ -309,6 +311,13 @@ impl Record {
         self.history.push_back(EpochNote { epoch: next.epoch, step, members: next.len() as u32, reason });
         self.history.drain(..self.history.len().saturating_sub(HISTORY));
         self.membership = Arc::new(next);
+    }
+}
+
+impl Entry {
+    /// The record's head once this entry is applied.
+    pub fn id(&self) -> AttemptId {
+        AttemptId { index: self.parent.index + 1, hash: xxh3_64(&encode(self)) }
     }
 }
 

@@ -267,8 +267,10 @@ impl Coordinator {
         self.cx.now = self.clock.advance(now);
         let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
         let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
-        if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
-            self.read();
+        if idle && matches!(&self.role, Role::Surveying(survey) if survey.is_written) {
+            self.read(self.position - 2);
+        } else if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
+            self.read(self.position);
         }
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
@@ -277,7 +279,7 @@ impl Coordinator {
             self.cx.send_to_all(holdup.map_or(ToHost::Ping, ToHost::Holdup));
         }
         match &mut self.role {
-            Role::Surveying(survey) if self.appending.is_none() => {
+            Role::Surveying(survey) if self.appending.is_none() && !survey.is_written => {
                 if let Some(record) = survey.conclude(&mut self.cx) {
                     self.append(Item::Checkpoint(Box::new(record)));
                 }
@@ -290,16 +292,18 @@ impl Coordinator {
         }
     }
 
-    fn read(&mut self) {
+    fn read(&mut self, from: u64) {
         self.last_read = self.cx.now;
-        self.reading = Some(self.position);
-        self.cx.out.push_back(Action::Read { from: self.position });
+        self.reading = Some(from);
+        self.cx.out.push_back(Action::Read { from });
     }
 
     pub fn handle_page(&mut self, now: Time, page: Page) {
         self.cx.now = self.clock.advance(now);
         let Some(from) = self.reading.take() else { return };
-        if self.is_leader() {
+        if matches!(&self.role, Role::Surveying(survey) if survey.is_written) {
+            self.confirm_survey(from, &page);
+        } else if self.is_leader() {
             self.check_office(from, &page);
         } else if from == self.position && self.appending.is_none() {
             self.follow(page);
@@ -309,6 +313,7 @@ impl Coordinator {
     /// A leader with nothing to append would otherwise never learn that it was deposed.
     fn check_office(&mut self, from: u64, page: &Page) {
         let foreign = |item: &Item| match item {
+            _ if self.appending.as_ref().is_some_and(|(ours, _)| ours == item) => false,
             Item::Entry(entry) => matches!(entry.body, Body::Term { .. }),
             Item::Checkpoint(record) => record.term != self.cx.record.term,
         };
@@ -329,6 +334,14 @@ impl Coordinator {
         for (item, position) in page.items.iter().zip(page.first..) {
             match item {
                 Item::Entry(entry) => sound &= self.cx.record.apply(entry).is_ok(),
+                // An append names only its position, so one that was meant for a ledger that has since gone back
+                // can land on another history. What comes first after a compaction has nothing to be checked against.
+                Item::Checkpoint(record)
+                    if (position > page.first || position == from)
+                        && ![record.head, record.surveyed].contains(&self.cx.record.head) =>
+                {
+                    sound = false;
+                }
                 Item::Checkpoint(record) => {
                     sound &= record.head.index >= self.cx.record.head.index;
                     (self.cx.record, self.checkpoint) = ((**record).clone(), position);
@@ -341,7 +354,7 @@ impl Coordinator {
             self.remembered = Some(before.unwrap_or(known));
             (self.position, self.checkpoint, *watch) = (0, 0, Watch::default());
             self.cx.note("the ledger has gone back; reading it anew".into());
-            return self.read();
+            return self.read(0);
         }
 
         let seen = watch.pulse.replace(page.pulse);
@@ -380,16 +393,44 @@ impl Coordinator {
         match item {
             Item::Entry(entry) => self.enact(entry),
             Item::Checkpoint(record) => {
-                self.checkpoint = self.position - 1;
-                self.cx.out.push_back(Action::Compact { before: self.checkpoint });
                 self.cx.record = *record;
-                if matches!(self.role, Role::Surveying(_)) {
-                    self.cx.config.accept_data_loss = false;
-                    self.lead();
+                match &mut self.role {
+                    Role::Surveying(survey) if self.cx.config.shared_ledger => survey.is_written = true,
+                    Role::Surveying(_) | Role::Leading(_) => self.adopt_checkpoint(),
+                    Role::Standby(_) | Role::Claiming => self.start_over(),
                 }
             }
         }
         self.drive(false);
+    }
+
+    /// The ledger's last item is our checkpoint.
+    fn adopt_checkpoint(&mut self) {
+        self.checkpoint = self.position - 1;
+        self.cx.out.push_back(Action::Compact { before: self.checkpoint });
+        if matches!(self.role, Role::Surveying(_)) {
+            self.cx.config.accept_data_loss = false;
+            self.lead();
+        }
+    }
+
+    /// A survey's checkpoint replaces all before it, so it counts only if it is found right after our own claim.
+    fn confirm_survey(&mut self, from: u64, page: &Page) {
+        match &page.items[..] {
+            _ if from + 2 != self.position => {}
+            [Item::Entry(claim), _] if page.first == from && claim.id() == self.cx.record.surveyed => {
+                self.adopt_checkpoint();
+            }
+            _ => {
+                self.step_down("the ledger changed during the survey".into());
+                self.start_over();
+            }
+        }
+    }
+
+    /// Our record may not be the ledger's, which is read anew.
+    fn start_over(&mut self) {
+        (self.position, self.checkpoint, self.cx.record) = (0, 0, Record::default());
     }
 
     fn enact(&mut self, entry: Entry) {

@@ -45,6 +45,8 @@ pub struct Survey {
     last_answer: Time,
     last_look: Time,
     pub holdup: Holdup,
+    /// Its outcome is in a shared ledger, and has yet to be read back.
+    pub is_written: bool,
 }
 
 impl Survey {
@@ -64,6 +66,7 @@ impl Survey {
             last_answer: cx.now,
             last_look: Time::ZERO,
             holdup,
+            is_written: false,
         }
     }
 
@@ -103,7 +106,7 @@ impl Survey {
         if record.floor == u64::MAX {
             record.floor = index;
         }
-        record.head = AttemptId { index, hash: cx.random() };
+        (record.head, record.surveyed) = (AttemptId { index, hash: cx.random() }, cx.record.head);
         let Record { term, leader, configured, limits, .. } = &cx.record;
         if record.configured != *configured {
             (record.configured, record.limits) = (*configured, *limits);
