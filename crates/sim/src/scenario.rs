@@ -31,7 +31,7 @@ pub struct Scenario {
     pub tensors: u32,
     /// One tensor has another name in every step.
     pub renames: bool,
-    /// One tensor is large enough to be worth a round of its own.
+    /// One tensor is large enough to be worth a round of its own, of two shards.
     pub ballast: bool,
     /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
     /// the log outgrow the state.
@@ -53,7 +53,7 @@ impl Scenario {
     pub fn draw(rng: &mut Rng) -> Self {
         let mut one_in = |n: u32| rng.u32(..n) == 0;
         let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(3), one_in(2));
-        let (renames, ballast, reckless, sliced) = (one_in(3), one_in(60), one_in(8), one_in(2));
+        let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(8), one_in(2));
         let machines = if embedded { 1 } else { pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]) };
         let crews: Vec<u32> = (0..machines).map(|_| pick(rng, &[1, 1, 2, 2, 3])).collect();
         let workers: u32 = crews.iter().sum();

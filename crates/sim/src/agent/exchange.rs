@@ -1,6 +1,4 @@
 //! The agent's data plane: the real exchange, fed from workers' arenas and the modelled network.
-//!
-//! Tensors here are far smaller than a shard, so every round has exactly one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +31,7 @@ pub struct Exchanging {
     team: Team,
     exchange: Exchange,
     rounds: BTreeMap<u32, (Round, Arc<Layout>)>,
+    pub shards: BTreeMap<Buffer, Vec<Bytes>>,
     still: Duration,
 }
 
@@ -55,7 +54,7 @@ impl Agent {
                 total_weight: team.total_samples,
                 tuning: world.scenario.tuning,
             });
-            Exchanging { team, exchange, rounds: BTreeMap::new(), still: Duration::ZERO }
+            Exchanging { team, exchange, rounds: BTreeMap::new(), shards: BTreeMap::new(), still: Duration::ZERO }
         });
         std::mem::take(&mut self.early).into_iter().for_each(|chunk| self.deliver(world, chunk));
     }
@@ -64,7 +63,7 @@ impl Agent {
         let Some(exchanging) = &mut self.exchanging else {
             return world.check(broken(Promise::Contract, "a round comes outside an attempt".into()));
         };
-        let layout = Arc::new(Layout::new(round.signatures.clone()));
+        let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.plan.extent().shard_bytes()));
         exchanging.exchange.handle_round(round.index, layout.clone());
         exchanging.rounds.insert(round.index, (round, layout));
         exchanging.still = Duration::ZERO;
@@ -141,11 +140,18 @@ impl Agent {
             Action::Finished { round, shard, parts } => {
                 let (Round { signatures, first_shard, plan, .. }, _) = &exchanging.rounds[&round];
                 let mut bytes = parts.concat();
-                signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
-                bytes.extend(plan.payload.to_le_bytes());
+                let last = shard as usize + 1 == plan.keepers.len();
+                if last {
+                    signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
+                    bytes.extend([plan.payload as u32, shard + 1].into_iter().flat_map(u32::to_le_bytes));
+                }
                 let hash = part_hash((first_shard + shard).into(), &bytes);
                 let buffer = Buffer::Round { step: exchanging.team.step, attempt: self.begun, round };
-                self.buffers.insert(buffer, bytes.into());
+                let shards = exchanging.shards.entry(buffer).or_default();
+                shards.push(bytes.into());
+                if last {
+                    self.buffers.insert(buffer, shards.concat().into());
+                }
                 self.host.handle_shard(self.begun, round, shard, hash);
             }
         }

@@ -21,7 +21,9 @@ impl Agent {
     pub(super) fn save(&mut self, world: &mut World, key: PieceKey, source: Source, to: Sink) {
         let bytes = match source {
             Source::Bytes(bytes) => Some(bytes.into()),
-            Source::Shard { round, .. } => self.buffers.get(&round).cloned(),
+            Source::Shard { round, shard } => {
+                self.exchanging.as_ref().map(|open| open.shards[&round][shard as usize].clone())
+            }
             Source::Slice { serial, place, hash, .. } => {
                 let slice = world.arenas[self.workers[&serial].pid].slices.get(&place);
                 slice.filter(|slice| part_hash(key.index.into(), slice) == hash).cloned()
@@ -87,7 +89,10 @@ impl Agent {
             Wanted::Step(commit) => {
                 let buffer =
                     |round: usize| Buffer::Round { step: commit.step, attempt: commit.attempt, round: round as u32 };
-                commit.shards().map(|shard| Ok((buffer(shard.round), find(shard.key, shard.keepers)?))).collect()
+                let shards = |round| commit.shards().filter(move |shard| shard.round == round);
+                let fill =
+                    |round| shards(round).map(|shard| find(shard.key, shard.keepers)).collect::<Result<Vec<_>, _>>();
+                (0..commit.rounds.len()).map(|round| Ok((buffer(round), fill(round)?.concat().into()))).collect()
             }
             Wanted::Snapshot(manifest) => {
                 let slices: Result<Vec<_>, _> =

@@ -15,7 +15,7 @@ pub struct Application<'a> {
     pub attempt: AttemptId,
     pub step: Step,
     pub epoch: Epoch,
-    pub rounds: u32,
+    pub shards: u32,
     pub tensors: &'a [(Signature, Bytes)],
     pub update: u64,
 }
@@ -27,13 +27,13 @@ pub struct Applied {
     pub epoch: Epoch,
     pub members: usize,
     pub at: Time,
-    rounds: u32,
+    shards: u32,
     update: u64,
 }
 
 impl Applied {
     fn shards(&self) -> impl Iterator<Item = PieceKey> {
-        (0..self.rounds).map(|index| Commit::shard_key(self.step, self.attempt, index))
+        (0..self.shards).map(|index| Commit::shard_key(self.step, self.attempt, index))
     }
 }
 
@@ -65,11 +65,11 @@ impl Oracle {
     }
 
     pub fn applies(&mut self, now: Time, application: &Application, shelves: &Shelves) -> Result<(), Violation> {
-        let Application { attempt, step, epoch, rounds, update, .. } = *application;
+        let Application { attempt, step, epoch, shards, update, .. } = *application;
         self.receives(attempt, application.tensors)?;
         let Some(first) = self.log.get(step.0 as usize - 1) else {
             let members = self.admit(application)?;
-            let applied = Applied { attempt, step, epoch, members, at: now, rounds, update };
+            let applied = Applied { attempt, step, epoch, members, at: now, shards, update };
             self.log.push(applied);
             demand!(applied.shards().all(|key| is_kept(shelves, &key)), Saved, "step {step} is reported unsaved");
             return Ok(());

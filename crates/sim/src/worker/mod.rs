@@ -310,7 +310,14 @@ impl Worker {
             self.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
             self.drifted = Some(step);
         }
-        let application = Application { attempt, step, epoch, rounds: rounds.len() as u32, tensors: &tensors, update };
+        let application = Application {
+            attempt,
+            step,
+            epoch,
+            shards: rounds.iter().map(state::shards_of).sum(),
+            tensors: &tensors,
+            update,
+        };
         let judged = world.oracle.applies(world.now, &application, &world.shelves);
         world.check(judged);
         self.do_chores(world);

@@ -10,8 +10,8 @@ use instep_protocol::tensor::{DType, Key, Op, Signature};
 
 use crate::world::World;
 
-/// Elements that make a tensor worth a round of its own.
-const BALLAST: u64 = 16 << 10;
+/// Elements that make a tensor worth a round of its own, of two shards.
+const BALLAST: u64 = 66_000;
 
 pub enum Move {
     Compute(Duration),
@@ -54,7 +54,7 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     if scenario.renames {
         tensors.push(signature(format!("only in {step}"), DType::I64, Op::Sum, &[dice % 3]));
     }
-    if scenario.ballast && dice % 4 == 0 {
+    if scenario.ballast && dice % 5 == 0 {
         tensors.push(signature("ballast".into(), DType::I64, Op::Sum, &[BALLAST]));
     }
     let mut pivot = (dice % 3 == 0).then_some(0);

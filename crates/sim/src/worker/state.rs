@@ -58,10 +58,20 @@ impl State {
     }
 }
 
-/// A round's tensors, read as the library reads them. Its last bytes say where the table starts, as a span would.
+/// A round's last bytes say what a span would: the size of its payload, and how many shards it was saved in.
+fn extent(round: &[u8]) -> (&[u8], usize, u32) {
+    let (span, &[a, b, c, d, shards @ ..]) = round.split_last_chunk::<8>().expect("a round ends with its extent");
+    (span, u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes(shards))
+}
+
+pub fn shards_of(round: &Bytes) -> u32 {
+    extent(round).2
+}
+
+/// A round's tensors, read as the library reads them.
 pub fn read_round(round: &Bytes) -> Vec<(Signature, Bytes)> {
-    let (span, payload) = round.split_last_chunk().expect("a round ends with the size of its payload");
-    let (mut at, mut table, mut tensors) = (0, &span[u64::from_le_bytes(*payload) as usize..], Vec::new());
+    let (span, payload, _) = extent(round);
+    let (mut at, mut table, mut tensors) = (0, &span[payload..], Vec::new());
     while !table.is_empty() {
         let (signature, rest) = postcard::take_from_bytes::<Signature>(table).expect("a table is signatures");
         let data = round.slice(at..at + signature.bytes() as usize);

@@ -1,0 +1,38 @@
+//! A sample of the simulator's seeds. Its binary runs many more.
+
+use instep_sim::{Verbosity, run, sweep};
+
+const SEEDS_PER_CORE: u64 = 600;
+
+#[test]
+fn the_promises_hold_under_every_kind_of_fault() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(0..(SEEDS_PER_CORE * cores as u64).max(2_000), cores);
+    let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+
+    let delicate = [
+        "appends that landed late",
+        "appends that were fenced",
+        "chunks lost",
+        "drifts healed",
+        "mismatch errors",
+        "steps replayed",
+        "takeovers",
+        "turns carried",
+        "unsynced writes lost",
+        "fault: LedgerBack",
+        "fault: DiskLoss",
+        "fault: NewFleet",
+    ];
+    for what in delicate {
+        assert!(summary.tally.of(what) > 0, "the sample had no {what}");
+    }
+}
+
+#[test]
+fn a_seed_gives_the_same_run_every_time() {
+    for seed in 0..40 {
+        assert_eq!(run(seed, Verbosity::Silent).ok(), run(seed, Verbosity::Silent).ok(), "seed {seed}");
+    }
+}
