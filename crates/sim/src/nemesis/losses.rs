@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use instep_protocol::piece::PieceKind;
 use instep_protocol::saved::Shard;
 use instep_protocol::{HostId, Step, Time};
 
@@ -58,6 +59,10 @@ impl Cluster {
     fn may_lose(&mut self, machine: usize, rest: &Shelf) -> bool {
         let world = &self.world;
         let needed = world.oracle.manifests.last().map_or(Step(0), |manifest| manifest.step);
+        // A snapshot that only the ledger knows of goes when the ledger does, and the log before it is needed again.
+        let keys = world.shelves.disks.iter().flat_map(|disk| disk.shelf.0.keys());
+        let known = keys.filter(|key| key.kind == PieceKind::Manifest).map(|key| key.step).max();
+        let needed = needed.min(known.unwrap_or_default());
         let fatal =
             !world.scenario.store && world.shelves.last_copies(machine, rest).iter().any(|key| key.step >= needed);
         let lies = self.nemesis.has_lying_disks || !rest.0.is_empty();
