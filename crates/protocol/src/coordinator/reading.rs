@@ -32,7 +32,6 @@ impl Coordinator {
     /// A leader with nothing to append would otherwise never learn that it was deposed.
     fn check_office(&mut self, from: u64, page: &Page) {
         let foreign = |item: &Item| match item {
-            _ if self.appending.as_ref().is_some_and(|(ours, _)| ours == item) => false,
             Item::Entry(entry) => matches!(entry.body, Body::Term { .. }),
             Item::Checkpoint(record) => record.term != self.cx.record.term,
         };
