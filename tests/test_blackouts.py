@@ -124,3 +124,35 @@ def test_a_store_outage_delays_commits_and_never_fakes_one(cluster, outage):
     wait_until(lambda: len(cluster.events("joined")) == joined + 3, "the workers")
     step_on(cluster)
     stop_and_check(cluster)
+
+
+@pytest.mark.parametrize("before", ["none", "another"])
+def test_a_new_store_is_not_said_to_have_every_step_until_it_has(cluster, before):
+    old = (cluster.dir / "old-store").as_uri()
+    start(cluster, 2, 1, BUSY | {"compute_s": 0.05}, store=old if before == "another" else None)
+    coordinator = cluster.coordinators[0]
+    coordinator.kill()
+    coordinator.command = [word for word in coordinator.command if word not in ("--store", old)]
+    coordinator.command += ["--store", cluster.store()]
+    coordinator.start()
+    step_on(cluster, 3)
+    cluster.wait_status(lambda status: "loss of every host" in status["survives"], "the store to have it all")
+    kill(coordinator, *cluster.hosts)
+    for process in [coordinator, *cluster.hosts]:
+        shutil.rmtree(process.dir)
+    restart(coordinator, *cluster.hosts)
+    step_on(cluster)
+    stop_and_check(cluster)
+
+
+def test_copies_are_repaired_so_a_job_outlives_all_its_first_disks(cluster):
+    start(cluster, 2, 1, BUSY, copies=2)
+    for victim in range(4):
+        cluster.hosts[victim].kill()
+        shutil.rmtree(cluster.hosts[victim].dir)
+        step_on(cluster, host=cluster.host(train, 1, BUSY).name)
+        cluster.wait_status(lambda status: status["copies"] == 2, "two copies")
+    kill(*cluster.coordinators, *cluster.hosts)
+    restart(*cluster.coordinators, cluster.hosts[-1])
+    step_on(cluster)
+    stop_and_check(cluster, cluster.hosts[-1])

@@ -81,8 +81,14 @@ def test_a_store_is_enough(cluster):
     assert "warning" not in said
 
 
-@pytest.mark.parametrize(("source", "why"), [("--dir", "no host has run in"), ("--store", "no snapshot was found")])
+@pytest.mark.parametrize(
+    ("source", "why"),
+    [("--dir", "no host has run in"), ("--store", "is unavailable"), ("--store", "no snapshot was found")],
+)
 def test_nothing_to_export_is_an_error_and_writes_no_file(cluster, source, why):
+    if "snapshot" in why:
+        cluster.coordinator(store=cluster.store())
+        cluster.leader()
     place = cluster.store() if source == "--store" else cluster.dir
     result = cluster.command("export", "--out", cluster.dir / "state.safetensors", source, place)
     assert result.returncode == 1 and why in result.stderr
