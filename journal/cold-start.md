@@ -44,3 +44,15 @@ up knows the newest step. Until it is met, workers get `DataLost` and `--accept-
 With no store, the job can still go on from too early a step if the ledger is old *and* the hosts that come back in the
 first 2 s either show nothing beyond its end, or are most of a membership that then dropped out together. When a later
 host shows a newer seal the leader stops and surveys again. A store closes the gap.
+
+## Found with real processes
+The tests kill everything at random moments, and check each worker's record against a replay of the committed results.
+Each worker adds a number of its own to its gradient, so a step that is computed twice can't pass for the same step.
+
+| what happened | why | now |
+| --- | --- | --- |
+| After a restart with another `--store`, `instep status` said that the store had every step. With the disks then deleted, the job could not be rebuilt. | a manifest says `stored`, but not where | a cold leader clears the mark if the store lacks that manifest, and the usual repair follows |
+| A worker that was still importing when the job finished never got the last state. | its host had fetched an earlier snapshot, dropped it as stale, and held no lease, so the keepers exited | a finished job's snapshot is always fetched for such workers |
+
+A wrong guess: the servers abort on any panic, so we expected a corrupt redb file to put a coordinator in a crash loop.
+Of 300 ledgers that were cut short or had 1 to 30 bits flipped, 210 were moved aside, 90 opened, and none crashed it.

@@ -113,6 +113,12 @@ impl Survey {
         }
         (record.term, record.leader, record.in_doubt) = (record.term.next().max(*term), leader.clone(), false);
         record.listeners.clear();
+        // The store may be another than the one that took the snapshot, or a bare mount point. A new one mends that.
+        if let (Some(store), Some(snapshot)) = (&self.store, &mut record.snapshot)
+            && store.manifests.iter().all(|manifest| manifest.id != snapshot.id)
+        {
+            Arc::make_mut(snapshot).stored = false;
+        }
 
         let gone = record.membership.workers().filter(|worker| cx.fleet.get(worker.host).is_none()).collect();
         let reason = "they were gone when the leader started".into();
