@@ -71,6 +71,9 @@ We expected the sweep to run at the speed of memory. But it was 53% of a worker'
 turns it took 2.3 ms: it was waiting for each line. Going a line at a time gave 1.8 ms, and prefetching 1, 2, 4 and 8 KiB
 ahead gave 1.6, 1.4, 1.25 and 1.26 ms.
 
+Side by side at 64 workers each, with no core idle, both stand-ins scored 0.825 in 20 s. At 512 they have not been
+compared on a quiet machine. Python's 9 ms would be about 15 cores there, so it needs the machine to itself.
+
 **Giving way.** A commit wakes 512 processes for 32 cores. Real workers have their own, and would all start their
 compute at once. So `apply` notes the time and sleeps for 2 to 10% of the compute (30 ms at most) before its sweep. With
 it, the last of 512 began `apply` 3 to 7 ms after the first, though the sweeps went on for 94 to 140 ms. The sleep is
