@@ -1,0 +1,124 @@
+"""A short sample of the outside check in verification/, and proof that its checker can fail."""
+
+import copy
+
+import pytest
+
+from verification import campaign, check, record
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("seed", [0, 3], ids=["one coordinator and no store", "etcd and a store"])
+def test_bursts_of_faults_break_no_promise(tmp_path, seed):
+    result = campaign.run_job(tmp_path, seed, faults=25)
+    assert result["problems"] == []
+    assert result["counts"]["receipt"] and result["counts"]["replayed"]
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    """The record of a job with no faults, long enough to have a mismatch in it."""
+    fleet = campaign.Fleet(tmp_path_factory.mktemp("honest"), etcd=False, store=False, global_batch=False)
+    try:
+        for machine in fleet.machines:
+            machine.start()
+        assert campaign.wait_until(lambda: max(fleet.receipts(), default=0) > 150, 120)
+    finally:
+        for machine in fleet.machines:
+            machine.kill()
+    events, notes = record.read(fleet.folder / "record")
+    assert check.check(events, notes).violations == []
+    return events, notes
+
+
+def first(events, kind, **fields):
+    return next(event for event in events if event["is"] == kind and fields.items() <= event.items())
+
+
+def one_worker_gets_other_bits(events, notes):
+    first(events, "apply", step=100)["digest"] = "0"
+
+
+def everyone_gets_a_sum_of_something_else(events, notes):
+    for event in events:
+        if event["is"] == "try" and event["step"] == 100:
+            event["samples"] = [[start + 10**6, end + 10**6] for start, end in event["samples"]]
+
+
+def a_member_is_left_out(events, notes):
+    notes[first(events, "apply", step=100)["roll"]].pop()
+
+
+def wait_gives_other_bits(events, notes):
+    first(events, "result")["probe"] += 1
+
+
+def a_step_is_committed_again(events, notes):
+    first(events, "apply", step=100)["epoch"] += 1
+
+
+def a_step_is_applied_twice(events, notes):
+    event = first(events, "apply", step=100)
+    events.insert(events.index(event), event)
+
+
+def a_step_is_skipped(events, notes):
+    events[:] = [event for event in events if (event["is"], event.get("step")) != ("apply", 100)]
+
+
+def a_sample_is_skipped(events, notes):
+    first(events, "receipt", step=100)["cursor"][0] += 1
+
+
+def a_refused_try_is_committed(events, notes):
+    first(events, "receipt", step=100)["is"] = "refused"
+
+
+def a_joiner_has_other_state(events, notes):
+    first(events, "try", joining=True)["whole"] += 1
+
+
+def the_wrong_rank_is_blamed(events, notes):
+    first(events, "mismatch")["ranks"][0] += 1
+
+
+def a_mistake_is_summed(events, notes):
+    receipt = first(events, "receipt", step=100)
+    events.insert(events.index(receipt), {"is": "mistake", "by": receipt["by"], "kind": "op", "tensor": "w"})
+
+
+def a_tied_try_is_carried(events, notes):
+    receipt = first(events, "receipt", step=100)
+    events.insert(events.index(receipt), {**receipt, "is": "membership", "epoch": 10**6})
+
+
+def an_epoch_has_other_members(events, notes):
+    receipt = first(events, "receipt", step=100)
+    notes["other"] = [*notes[receipt["members"]], 1]
+    receipt["members"] = "other"
+
+
+@pytest.mark.parametrize(
+    ("promise", "forge"),
+    [
+        (1, one_worker_gets_other_bits),
+        (1, everyone_gets_a_sum_of_something_else),
+        (1, a_member_is_left_out),
+        (1, wait_gives_other_bits),
+        (2, a_step_is_committed_again),
+        (2, a_step_is_applied_twice),
+        (2, a_step_is_skipped),
+        (2, a_sample_is_skipped),
+        (2, a_refused_try_is_committed),
+        (3, a_joiner_has_other_state),
+        (4, the_wrong_rank_is_blamed),
+        (4, a_mistake_is_summed),
+        (5, a_tied_try_is_carried),
+        (5, an_epoch_has_other_members),
+    ],
+)
+@pytest.mark.alone
+def test_the_checker_finds_what_is_forged_into_a_real_record(honest, promise, forge):
+    events, notes = copy.deepcopy(honest)
+    forge(events, notes)
+    assert promise in {broken for broken, _ in check.check(events, notes).violations}

@@ -1,0 +1,218 @@
+"""Checks a record against the five promises: `python -m verification.check FOLDER`.
+
+It trains the model again by itself, from what the workers say they sent, and compares every result, state and cursor
+that any worker was given with its own.
+"""
+
+import json
+import sys
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from . import model, record
+from .worker import ATTEMPT_BITS
+
+
+@dataclass
+class Verdict:
+    violations: list[tuple[int, str]] = field(default_factory=list)
+    """(promise, what happened). Promise 0 is a worker that failed with an error."""
+    counts: Counter = field(default_factory=Counter)
+
+
+class Checker:
+    def __init__(self, events, notes):
+        self.notes, self.verdict = notes, Verdict()
+        self.tries = {}  # (worker, step, attempt) -> its "try" event, with what followed under each event's kind
+        self.tries_of, self.applies_of = defaultdict(list), defaultdict(list)  # by step
+        self.epochs = {}  # epoch -> the note that lists its members
+        self.used = bytearray()  # a 1 for each committed sample
+        self.slot_of = {}
+        self.state = None
+        self.sort(events)
+
+    def expect(self, holds, promise, what):
+        if not holds:
+            self.verdict.violations.append((promise, what))
+        return holds
+
+    def sort(self, events):
+        """Files each event under its try, and checks what one worker's own order can show."""
+        current, applied, names = {}, defaultdict(int), set()
+        for event in events:
+            kind, worker = event["is"], event["by"]
+            self.verdict.counts[kind] += 1
+            if kind == "join":
+                self.shape, self.slots = (event["tensors"], event["bytes"]), event["slots"]
+                self.slot_of[worker] = event["slot"]
+                self.expect(event["name"] not in names, 1, f"two processes were called {event['name']}")
+                names.add(event["name"])
+            elif kind == "error":
+                self.expect(False, 0, f"worker {worker} failed: {event['error']}")
+            elif kind == "try":
+                self.expect(event["step"] > applied[worker], 2, f"worker {worker} was offered {event['step']} again")
+                current[worker] = self.tries[worker, event["step"], event["attempt"]] = event
+                self.tries_of[event["step"]].append(event)
+            elif kind == "apply":
+                # Before `join` returns, a worker has no name yet.
+                self.expect(not worker or event["step"] > applied[worker], 2, f"applied twice: {event}")
+                applied[worker] = event["step"]
+                self.applies_of[event["step"]].append(event)
+            else:
+                current[worker][kind] = event
+            if kind == "receipt":
+                self.expect(event["step"] == applied[worker] == current[worker]["step"], 2, f"not applied: {event}")
+            if "members" in event:
+                first = self.epochs.setdefault(event["epoch"], event["members"])
+                self.expect(first == event["members"], 5, f"epoch {event['epoch']} has two lists of members")
+                self.expect(self.notes[event["members"]][event["rank"]] == worker, 5, f"another's rank: {event}")
+
+    def run(self) -> Verdict:
+        last, epoch = max(self.applies_of, default=0), 0
+        for step in range(1, last + 1):
+            if not self.expect(self.applies_of[step], 2, f"step {step} was skipped") or not self.committed(step):
+                break  # nothing after it can be worked out
+            self.expect(self.applies_of[step][0]["epoch"] >= epoch, 5, f"the epoch went back at step {step}")
+            epoch = self.applies_of[step][0]["epoch"]
+        else:
+            self.offers(last + 1)
+            self.expect(max(self.tries_of, default=0) <= last + 1, 2, f"steps after {last} were skipped")
+        for step, tries in self.tries_of.items():
+            self.early_results(step, tries)
+            self.mismatches(step, tries)
+        self.verdict.counts.update(steps=last, epochs=len(self.epochs), samples=self.used.count(1))
+        return self.verdict
+
+    def contributors(self, step, epoch, roll):
+        """The tries that a result's roll call names, if they are one from each member of the epoch."""
+        entries = [divmod(entry, 1 << ATTEMPT_BITS) for entry in self.notes[roll]]
+        tries = [self.tries.get((worker, step, attempt)) for worker, attempt in entries]
+        if not self.expect(tries and all(tries), 1, f"step {step}: a result has something that nobody sent"):
+            return None
+        if epoch in self.epochs:
+            same = sorted(sent["by"] for sent in tries) == sorted(self.notes[self.epochs[epoch]])
+            self.expect(same, 1, f"step {step}: a result is not that of the members of epoch {epoch}")
+        for sent in tries:
+            if epoch is not None and "membership" in sent:
+                tied = sent["membership"]["epoch"]
+                self.expect(tied == epoch, 5, f"step {step}: a try tied to epoch {tied} was summed in {epoch}")
+        return tries
+
+    def committed(self, step) -> bool:
+        applies = self.applies_of[step]
+        first = applies[0]
+        outcomes = {(event["epoch"], event["roll"]) for event in applies}
+        if not self.expect(len(outcomes) == 1, 2, f"step {step} was committed more than once: {outcomes}"):
+            return False
+        if not (tries := self.contributors(step, first["epoch"], first["roll"])):
+            return False
+        if step == 1:
+            self.state = model.new_state(tries[0]["chain"], self.shape[1])
+        self.offers(step)
+        for sent in tries:
+            self.expect("mistake" not in sent, 4, f"step {step} was committed with a mistake: {sent}")
+            self.expect("refused" not in sent and "mismatch" not in sent, 2, f"refused, yet committed: {sent}")
+            if "result" in sent:
+                self.expect(sent["result"]["roll"] == first["roll"], 5, f"saw another attempt's result: {sent}")
+
+        lanes = lanes_of(tries)
+        weights = np.array([sum(end - start for start, end in sent["samples"]) for sent in tries])
+        results = {"roll call": self.roll_call(tries, lanes)}
+        for group in model.groups(step, *self.shape):
+            results |= group.result(lanes, weights)
+        digest = model.apply(self.state, step, results)
+        wrong = [event for event in applies if event["digest"] != digest]
+        self.expect(not wrong, 1, f"step {step}: {len(wrong)} of {len(applies)} got a wrong result: {wrong[:1]}")
+        self.receipts(step, first["epoch"], tries)
+        self.verdict.counts["replayed"] += sum(event["replayed"] for event in applies)
+        return not wrong
+
+    def roll_call(self, tries, lanes):
+        result = np.concatenate([lanes.sum(0), np.zeros(self.slots, np.int64)])
+        for sent in tries:
+            result[model.LANES + self.slot_of[sent["by"]]] += sent["by"] << ATTEMPT_BITS | sent["attempt"]
+        return result
+
+    def offers(self, step):
+        """Whoever is offered a step must have the state after the one before, in every byte."""
+        whole = None
+        for sent in self.tries_of.get(step, []) if self.state else []:
+            same = sent["chain"] == self.state["chain"]
+            if sent["whole"] is not None:
+                whole = whole or model.whole_digest(self.state)
+                same &= sent["whole"] == whole
+                self.verdict.counts["whole states"] += 1
+            self.expect(same, 3, f"offered step {step} with a wrong state: {sent}")
+
+    def receipts(self, step, epoch, tries):
+        for start, end in (run for sent in tries for run in sent["samples"]):
+            self.used.extend(bytes(max(0, end - len(self.used))))
+            self.expect(not any(self.used[start:end]), 2, f"step {step}: samples {start}..{end} were used before")
+            self.used[start:end] = b"\1" * (end - start)
+        summed, cursors = {id(sent) for sent in tries}, set()
+        for sent in self.tries_of[step]:
+            if receipt := sent.get("receipt"):
+                self.expect(id(sent) in summed, 1, f"a receipt for a try that wasn't summed: {sent}")
+                self.expect(receipt["epoch"] == epoch, 5, f"a receipt with another epoch than its result: {sent}")
+                self.expect(receipt["samples"] == sent["samples"], 2, f"a receipt for other samples: {sent}")
+                cursors.add(tuple(receipt["cursor"]))
+        for fresh, owed in cursors:
+            claimed, ends = bytearray(b"\1") * fresh, self.notes[owed]
+            for start, end in zip(ends[::2], ends[1::2], strict=True):
+                claimed[start:end] = bytes(end - start)
+            self.expect(claimed.rstrip(b"\0") == self.used.rstrip(b"\0"), 2, f"step {step}: the cursor is wrong")
+        # Somebody else was offered this step and is not in it, so these were sent before a resize.
+        if {sent["by"] for sent in self.tries_of[step]} - {sent["by"] for sent in tries}:
+            self.verdict.counts["carried"] += sum(sent["attempt"] == 0 for sent in tries)
+
+    def early_results(self, step, tries):
+        """What `wait` handed out counts, even if the step was then refused."""
+        seen = {
+            (sent.get("membership", {}).get("epoch"), sent["result"]["roll"], sent["result"]["probe"])
+            for sent in tries
+            if "result" in sent
+        }
+        for epoch, roll, probe in seen:
+            if summed := self.contributors(step, epoch, roll):
+                right = model.draw(self.roll_call(summed, lanes_of(summed)).tobytes())
+                self.expect(probe == right, 1, f"step {step}: `wait` gave a wrong result")
+        for sent in tries:
+            if "result" in sent:
+                own = sent["by"] << ATTEMPT_BITS | sent["attempt"]
+                self.expect(own in self.notes[sent["result"]["roll"]], 1, f"a result without its own part: {sent}")
+                self.verdict.counts["results of refused tries"] += "refused" in sent
+
+    def mismatches(self, step, tries):
+        mistakes = [sent for sent in tries if "mistake" in sent]
+        causes = [
+            (step, seen["epoch"], [seen["rank"]], sent["mistake"]["tensor"], sent["mistake"]["kind"])
+            for sent in mistakes
+            if (seen := sent.get("membership"))
+        ]
+        for sent in tries:
+            if error := sent.get("mismatch"):
+                told = tuple(error[key] for key in ("step", "epoch", "ranks", "tensor", "kind"))
+                self.expect(told in causes, 4, f"the error {told} is about none of the mistakes {causes}")
+        for sent in mistakes:
+            # Where a fault voided the attempt first, a refusal is a right answer too.
+            self.verdict.counts["mistakes named"] += "mismatch" in sent
+
+
+def lanes_of(tries):
+    rows = [model.lanes_of(sent["by"], sent["step"], sent["attempt"], sent["samples"], sent["chain"]) for sent in tries]
+    return np.array(rows, np.int64)
+
+
+def check(events, notes) -> Verdict:
+    return Checker(events, notes).run()
+
+
+if __name__ == "__main__":
+    verdict = check(*record.read(Path(sys.argv[1])))
+    for promise, what in verdict.violations[:20]:
+        print(f"promise {promise}: {what}")
+    print(json.dumps({"violations": len(verdict.violations), **verdict.counts}))
+    sys.exit(bool(verdict.violations) or not verdict.counts["steps"])

@@ -1,0 +1,191 @@
+"""A training program that records all that it sends and gets. Run it under `instep run`.
+
+Besides its gradients, every try submits a roll call: its identity in a slot of its own, and zeros elsewhere. So each
+result says by itself which tries of which workers went into it.
+"""
+
+import argparse
+import functools
+import os
+import random
+import time
+from pathlib import Path
+
+import numpy as np
+
+import instep
+
+from . import model
+from .record import Recorder
+
+ATTEMPT_BITS = 16
+MISTAKES = ["shape", "dtype", "op", "missing", "extra", "twice"]
+
+
+@functools.lru_cache(maxsize=4096)
+def tag(worker: str) -> int:
+    return model.draw(worker)
+
+
+def runs(samples) -> list[list[int]]:
+    """[3, 4, 9] as [[3, 5], [9, 10]]."""
+    found = []
+    for sample in samples:
+        if found and found[-1][1] == sample:
+            found[-1][1] += 1
+        else:
+            found.append([sample, sample + 1])
+    return found
+
+
+class Trainer:
+    def __init__(self, args):
+        self.args = args
+        self.record = Recorder(args.record)
+        self.slot = args.first_slot + int(os.environ.get("LOCAL_RANK", 0))
+        self.state = model.new_state(os.urandom(5).hex(), args.bytes)
+        self.joining = True
+        self.began = time.monotonic()
+
+    def roll(self, result):
+        slots = result[model.LANES :]
+        return {"roll": self.record.note(slots[slots != 0].tolist()), "probe": model.draw(result.tobytes())}
+
+    def members(self, members):
+        return self.record.note([tag(member) for member in members])
+
+    def apply(self, update):
+        self.began = time.monotonic()
+        self.joining |= update.replayed
+        digest = model.apply(self.state, update.step, update)
+        self.record.write(
+            "apply",
+            step=update.step,
+            epoch=update.epoch,
+            replayed=update.replayed,
+            digest=digest,
+            **self.roll(update["roll call"]),
+        )
+
+    def run(self):
+        args = self.args
+        batch = {"global_batch": args.global_batch} if args.global_batch else {"batch": 8}
+        with instep.join(self.state, self.apply, **batch) as job:
+            self.record.worker = tag(job.worker)
+            self.record.write(
+                "join", name=job.worker, tensors=args.tensors, bytes=args.bytes, slots=args.slots, slot=self.slot
+            )
+            number = attempt = 0
+            for step in job.steps():
+                self.joining |= step.number != number + 1
+                number, attempt = step.number, attempt + 1 if step.number == number else 0
+                try:
+                    self.step(step, attempt)
+                except instep.Refused:
+                    self.record.write("refused")
+                except instep.MismatchError as error:
+                    ranks = sorted(error.ranks)
+                    self.record.write(
+                        "mismatch",
+                        step=error.step,
+                        epoch=error.epoch,
+                        tensor=error.tensor,
+                        ranks=ranks,
+                        kind=error.kind,
+                    )
+                if random.random() < args.aside:
+                    with job.aside():
+                        time.sleep(random.random())
+
+    def step(self, step, attempt):
+        number, chain, samples = step.number, self.state["chain"], runs(step.samples)
+        whole = model.whole_digest(self.state) if self.joining or number % 32 == 1 else None
+        self.record.write(
+            "try", step=number, attempt=attempt, samples=samples, chain=chain, whole=whole, joining=self.joining
+        )
+        if self.joining:
+            self.began, self.joining = time.monotonic(), False
+        lanes = model.lanes_of(self.record.worker, number, attempt, samples, chain)
+        roll = np.zeros(model.LANES + self.args.slots, np.int64)
+        roll[: model.LANES] = lanes
+        roll[model.LANES + self.slot] = self.record.worker << ATTEMPT_BITS | attempt
+        handle = step.submit("roll call", roll, "sum")
+        work = [
+            (name, tensor, group.op)
+            for group in model.groups(number, self.args.tensors, self.args.bytes)
+            for name, tensor in group.contribution(lanes).items()
+        ]
+        random.shuffle(work)
+        if model.draw("mistake", number) % 60 == 0 and attempt == 0:
+            self.maybe_err(step, work)
+
+        # In most steps nobody looks, so that all can be carried. In the rest one or two do, or everyone.
+        share = [0, 0, 0, 0, 0, 0, 1.5 / self.args.slots, 1][model.draw("look", number) % 8]
+        look = random.choice(["membership", "wait"]) if random.random() < share else None
+        for quarter in range(4):
+            time.sleep(max(0, self.began + self.args.compute_ms * (quarter + 3) / 6000 - time.monotonic()))
+            for name, tensor, op in work[quarter::4]:
+                step.submit(name, tensor, op)
+            if quarter == 1 and look:
+                if look == "wait":
+                    self.record.write("result", **self.roll(handle.wait()))
+                self.look(step)
+
+        if receipt := step.commit():
+            self.record.write(
+                "receipt",
+                step=receipt.step,
+                epoch=receipt.epoch,
+                rank=receipt.rank,
+                members=self.members(receipt.members),
+                samples=runs(receipt.samples),
+                cursor=[
+                    receipt.cursor.next,
+                    self.record.note([n for r in receipt.cursor.owed for n in (r.start, r.stop)]),
+                ],
+            )
+        else:
+            self.record.write("refused")
+
+    def look(self, step):
+        seen = step.membership
+        self.record.write("membership", epoch=seen.epoch, rank=seen.rank, members=self.members(seen.members))
+        return seen
+
+    def maybe_err(self, step, work):
+        """One rank gets one tensor wrong."""
+        seen = self.look(step)
+        if len(seen.members) < 3 or seen.rank != step.number % len(seen.members):
+            return
+        kind, (name, tensor, op) = random.choice(MISTAKES), work[0]
+        work[:1] = {
+            "shape": [(name, tensor.reshape(-1), op)],
+            "dtype": [(name, tensor.astype(np.int32 if tensor.dtype == np.float32 else np.float32), op)],
+            "op": [(name, tensor, "min" if op == "sum" else "sum")],
+            "missing": [],
+            "extra": [work[0], ("stray", tensor, op)],
+            "twice": [work[0], work[0]],
+        }[kind]
+        self.record.write("mistake", kind=kind, tensor="stray" if kind == "extra" else name)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--record", type=Path, required=True, help="this host's folder, on a disk that no fault hits")
+    parser.add_argument("--slots", type=int, required=True, help="the most workers that the job will have")
+    parser.add_argument("--first-slot", type=int, default=0, help="this host's; LOCAL_RANK is added")
+    parser.add_argument("--tensors", type=int, default=400)
+    parser.add_argument("--bytes", type=int, default=4 << 20)
+    parser.add_argument("--compute-ms", type=float, default=300)
+    parser.add_argument("--global-batch", type=int)
+    parser.add_argument("--aside", type=float, default=0, help="the chance of stepping aside after a step")
+    trainer = Trainer(parser.parse_args())
+    try:
+        trainer.run()
+    except Exception as error:
+        trainer.record.write("error", error=repr(error))
+        raise
+
+
+if __name__ == "__main__":
+    main()
