@@ -177,3 +177,12 @@ fn a_checkpoint_that_landed_on_another_history_is_passed_over() {
     (1..=2).for_each(|disk| start.connect(disk, holdings(8, &[9], &[9])));
     assert_eq!(start.settle(), Some(9));
 }
+
+#[test]
+fn a_ledger_that_never_opened_an_attempt_cant_say_that_it_was_void() {
+    let mut start = Start::new(Some(record(0, 2)), None);
+    start.connect(9, holdings(0, &[1], &[]));
+    assert_eq!(start.settle(), None);
+    start.connect(1, holdings(0, &[1], &[1]));
+    assert_eq!(start.settle(), Some(1));
+}

@@ -322,7 +322,7 @@ impl Survey {
         } else if let Some(last) = chain.first().filter(|last| !self.is_logged(last)) {
             // If too few keepers are here, only a ledger that shows no sign of having gone back can vouch for its end.
             let refuted = last.shards().any(|shard| self.was_never_saved(&shard));
-            if !refuted && last.step > ledger_end.next() {
+            if !refuted && (last.step > ledger_end.next() || last.attempt.index > cx.record.attempt.index) {
                 return Err(lost(format!(
                     "a host that holds the log of step {}, which may have been committed",
                     last.step
