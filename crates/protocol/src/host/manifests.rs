@@ -20,6 +20,7 @@ pub struct Manifests {
 }
 
 impl Manifests {
+    /// Saves the record's manifest, unless that is done. One that failed is tried again with every call.
     pub fn follow(&mut self, cx: &mut Context) {
         if let Some(manifest) = cx.record.snapshot.clone().filter(|manifest| Some(manifest.id) != self.saved) {
             self.saved = Some(manifest.id);
@@ -27,16 +28,12 @@ impl Manifests {
         }
     }
 
-    pub fn save_again(&mut self, cx: &mut Context) {
-        self.saved = None;
-        self.follow(cx);
-    }
-
     pub fn handle_saved(&mut self, cx: &mut Context, step: Step, saved: bool) {
         if saved {
             self.failing = None;
             cx.out.push_back(Action::Trim { before: cx.record.keep_from.min(step) });
         } else {
+            self.saved = None;
             self.failing = Some((self.failing.map_or(cx.now, |(since, _)| since), step));
         }
     }

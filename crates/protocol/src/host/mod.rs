@@ -396,6 +396,9 @@ impl Host {
     /// A piece is synced, or could not be.
     pub fn handle_saved(&mut self, key: PieceKey, to: Sink, saved: bool) {
         self.cx.disk_failing |= to == Sink::Disk && !saved;
+        if to == Sink::Disk && saved {
+            self.manifests.follow(&mut self.cx);
+        }
         match key.kind {
             PieceKind::Shard | PieceKind::Seal => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id.hash == key.origin) {
@@ -411,7 +414,7 @@ impl Host {
 
     pub fn handle_disk_probed(&mut self, works: bool) {
         if works && std::mem::take(&mut self.cx.disk_failing) {
-            self.manifests.save_again(&mut self.cx);
+            self.manifests.follow(&mut self.cx);
         }
     }
 
