@@ -19,6 +19,8 @@ pub struct Peer {
     pub connected: Time,
     pub heard: Time,
     pub beat: Heartbeat,
+    /// Pings since its last heartbeat. Only a host that takes us for its leader sends heartbeats.
+    pub bare_pings: u32,
     /// `None` until it has sent one to this leader on this link.
     pub roster: Option<Roster>,
     /// The last epoch that changed its crew.
@@ -38,6 +40,13 @@ impl Peer {
 
     pub fn can_keep(&self, now: Time) -> bool {
         !self.beat.disk_failing && now >= self.shunned_until
+    }
+
+    /// Counts a ping to the leader, and returns whether the host must have been won over by a deposed one.
+    pub fn has_strayed(&mut self) -> bool {
+        const SEVERAL: u32 = 3;
+        self.bare_pings = (self.bare_pings + 1) % SEVERAL;
+        self.bare_pings == 0
     }
 
     pub fn take_roster(&mut self, now: Time, mut roster: Roster) {
@@ -66,6 +75,7 @@ impl Fleet {
             connected: now,
             heard: now,
             beat: Heartbeat::default(),
+            bare_pings: 0,
             roster: None,
             changed: Epoch(0),
             applied: None,
@@ -89,7 +99,7 @@ impl Fleet {
     pub fn begin_term(&mut self, now: Time) {
         for peer in self.peers.values_mut() {
             (peer.heard, peer.roster, peer.applied, peer.changed) = (now, None, None, Epoch(0));
-            (peer.beat, peer.goodbye) = (Heartbeat::default(), None);
+            (peer.beat, peer.bare_pings, peer.goodbye) = (Heartbeat::default(), 0, None);
         }
     }
 

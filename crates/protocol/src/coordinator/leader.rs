@@ -87,7 +87,7 @@ impl Leader {
         self.liveness.handle_heard(cx.now, host, silence);
         let Some(peer) = cx.fleet.get_mut(host) else { return };
         match message {
-            ToLeader::Heartbeat(beat) => peer.beat = beat,
+            ToLeader::Heartbeat(beat) => (peer.beat, peer.bare_pings) = (beat, 0),
             ToLeader::Roster(roster) => peer.take_roster(cx.now, roster),
             ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
             ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::fleet::Fleet;
+use self::fleet::{Fleet, Peer};
 use self::leader::Leader;
 use self::survey::Survey;
 use crate::clock::{AwakeClock, ms};
@@ -223,6 +223,9 @@ impl Coordinator {
         match (&mut self.role, message) {
             (Role::Surveying(survey), ToLeader::Holdings(holdings)) => survey.hear(self.cx.now, host, *holdings),
             (Role::Leading(_), ToLeader::Ahead) => self.step_down(format!("host {host} knows more than our record")),
+            (Role::Leading(_), ToLeader::Ping) if self.cx.fleet.get_mut(host).is_some_and(Peer::has_strayed) => {
+                self.welcome(vec![host], true);
+            }
             (Role::Leading(leader), message) => {
                 leader.handle_message(&mut self.cx, host, silence, message);
                 self.drive(false);
