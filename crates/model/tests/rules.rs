@@ -82,9 +82,21 @@ fn all_lose_power_after_a_removal() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn a_host_is_lost_around_a_takeover() {
-    holds(steps(1, Faults { crashes: 1, ..TAKEOVER }), &[Sight::CommitFenced, Sight::SamplesOwed]);
+#[ignore = "millions of states"]
+fn a_removed_host_misses_its_verdict() {
+    holds(steps(1, Faults { reconnects: 1, ..SILENCE }), &[Sight::SamplesOwed]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_host_is_removed_around_a_takeover() {
+    holds(steps(1, Faults { silences: 1, ..TAKEOVER }), &[Sight::CommitFenced, Sight::SamplesOwed]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_deposed_leader_welcomes_a_host_again() {
+    holds(steps(1, Faults { reconnects: 1, ..TAKEOVER }), &[Sight::CommitFenced]);
 }
 
 #[test]
