@@ -21,8 +21,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 pub struct Control {
     machine: Coordinator,
     now: Time,
-    /// A leader's reads are never answered, so it learns that it was deposed as late as it can: from an append.
     reading: Option<u64>,
+    /// It has asked for a survey's checkpoint, and leads once it has read that back. A leader's other reads are never
+    /// answered, so it learns that it was deposed as late as it can: from an append.
+    pub confirming: bool,
 }
 
 #[derive(Hash)]
@@ -31,8 +33,8 @@ pub enum Input {
     Closed(HostId),
     Message(HostId, Keyed<ToLeader>),
     Appended(bool),
-    /// Time passes, and only these hosts are heard.
-    Wait(Vec<HostId>),
+    /// Time passes, and only these hosts are heard. The ledger's items, if its reads are answered.
+    Wait(Vec<HostId>, Option<Keyed<Vec<Keyed<Item>>>>),
     /// As `Wait`, for a standby that sees the ledger stand still. `warm`: it has seen a leader's pulse first.
     Watch {
         heard: Vec<HostId>,
@@ -50,7 +52,7 @@ impl Control {
     pub fn new(process: Process) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
         let config = Config { address, copies: PAIR as u32, shared_ledger: true, seed, ..Config::default() };
-        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None }
+        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, confirming: false }
     }
 
     pub fn is_leader(&self) -> bool {
@@ -60,6 +62,11 @@ impl Control {
     fn drain(&mut self) -> Vec<Output> {
         let mut outputs = Vec::new();
         while let Some(action) = self.machine.poll() {
+            match &action {
+                Action::Append { item, .. } => self.confirming = matches!(item, Item::Checkpoint(_)),
+                Action::Send(_, ToHost::Welcome { .. }) => self.confirming = false,
+                _ => {}
+            }
             match action {
                 // These only explain a wait, or look for a mismatch where there is none.
                 Action::Send(_, ToHost::Ping | ToHost::Holdup(_) | ToHost::Inquire(_)) => {}
@@ -70,6 +77,13 @@ impl Control {
             }
         }
         outputs
+    }
+
+    /// Returns whether there was one.
+    fn answer_read(&mut self, items: &[Keyed<Item>], pulse: u64) -> bool {
+        let Some(from) = self.reading.take() else { return false };
+        self.machine.handle_page(self.now, ledger::page(items, from, pulse));
+        true
     }
 
     fn wait(&mut self, heard: &[HostId], mut each_tick: impl FnMut(&mut Self)) -> Vec<Output> {
@@ -96,12 +110,17 @@ impl Machine for Control {
             Input::Closed(host) => self.machine.handle_closed(self.now, host),
             Input::Message(host, message) => self.machine.handle_message(self.now, host, ToLeader::clone(&message)),
             Input::Appended(landed) => self.machine.handle_appended(self.now, landed),
-            Input::Wait(heard) => return self.wait(&heard, |_| {}),
+            Input::Wait(heard, items) => {
+                return self.wait(&heard, |control| {
+                    if let Some(items) = items.as_ref().filter(|_| control.is_leader()) {
+                        control.answer_read(items, 0);
+                    }
+                });
+            }
             Input::Watch { heard, items, warm } => {
                 let mut pulse = 0;
                 return self.wait(&heard, |control| {
-                    if let Some(from) = control.reading.take() {
-                        control.machine.handle_page(control.now, ledger::page(&items, from, pulse));
+                    if control.answer_read(&items, pulse) {
                         pulse = u64::from(warm);
                     }
                 });

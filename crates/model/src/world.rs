@@ -187,14 +187,14 @@ impl World {
                 let landed = self.answers[link].take()?;
                 self.feed_control(stage, link, control::Input::Appended(landed));
             }
-            Move::Wait(link) => self.feed_control(stage, link, control::Input::Wait(self.heard(None))).then_some(())?,
+            Move::Wait(link) => self.wait(stage, link, None).then_some(())?,
             Move::Takeover { by, warm } => {
                 *if warm { &mut self.faults.warm_takeovers } else { &mut self.faults.cold_takeovers } -= 1;
                 self.watch(stage, by, warm).then_some(())?;
             }
             Move::Silence(link, host) => {
                 self.faults.silences -= 1;
-                self.feed_control(stage, link, control::Input::Wait(self.heard(Some(host)))).then_some(())?;
+                self.wait(stage, link, Some(host)).then_some(())?;
             }
             Move::Crash(host) => {
                 (self.faults.crashes, self.crashed[host]) = (self.faults.crashes - 1, true);
@@ -228,6 +228,11 @@ impl World {
 
     fn heard(&self, silent: Option<usize>) -> Vec<HostId> {
         self.alive().filter(|(host, _)| Some(*host) != silent).map(|(_, site)| site.id).collect()
+    }
+
+    fn wait(&mut self, stage: &Stage, link: Link, silent: Option<usize>) -> bool {
+        let items = self.controls[link].confirming.then(|| self.ledger.items.clone());
+        self.feed_control(stage, link, control::Input::Wait(self.heard(silent), items))
     }
 
     fn watch(&mut self, stage: &Stage, link: Link, warm: bool) -> bool {

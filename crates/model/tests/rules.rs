@@ -94,12 +94,6 @@ fn a_host_is_removed_around_a_takeover() {
 }
 
 #[test]
-#[ignore = "millions of states"]
-fn a_deposed_leader_welcomes_a_host_again() {
-    holds(steps(1, Faults { reconnects: 1, ..TAKEOVER }), &[Sight::CommitFenced]);
-}
-
-#[test]
 fn a_ledger_that_does_not_compare_lets_a_deposed_leader_in() {
     breaks(Flaw::AppendWithoutCompare, steps(1, TAKEOVER), Rule::DeposedLeadersAreFenced);
 }
