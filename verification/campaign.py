@@ -61,8 +61,10 @@ class Burst:
 
     def kill(self, machines, count=1):
         victims = self.chance.sample([m for m in machines if m], count) if any(machines) else []
-        if not self.signal([pid for machine in victims for pid in machine.pids()], SIGKILL):
+        if not any(machine.processes for machine in victims):
             return []
+        for machine in victims:
+            machine.freeze()
         for machine in victims:
             machine.kill()
         return victims

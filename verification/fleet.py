@@ -52,7 +52,12 @@ class Machine:
     def pids(self) -> list[int]:
         return [process.pid for process in self.processes if process.poll() is None] + self.workers()
 
+    def freeze(self):
+        """A machine dies all at once, so none of its processes may live to see another's end."""
+        send(self.pids(), signal.SIGSTOP)
+
     def kill(self):
+        self.freeze()
         send(self.pids(), signal.SIGKILL)
         for process in self.processes:
             process.wait()
