@@ -98,7 +98,8 @@ impl Fetcher {
     async fn piece(&self, key: PieceKey, len: u64, keepers: &Keepers, hash: Option<u64>) -> Option<Bytes> {
         let patience = HEDGE.0 + Duration::from_millis(len / HEDGE.1);
         let mut sources: Vec<BoxFuture<'_, Option<Bytes>>> = Vec::new();
-        for disk in self.disks.iter().cloned() {
+        for disk in self.disks.iter() {
+            let disk = disk.clone();
             sources.push(async move { tokio::task::spawn_blocking(move || disk.read(key).ok()?).await.ok()? }.boxed());
         }
         // A keeper that has restarted has another id and perhaps another address, but the same disk.
