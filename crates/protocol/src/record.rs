@@ -207,7 +207,11 @@ impl Record {
 
     /// Whether this record knows something that `other` should and doesn't.
     pub fn is_ahead_of(&self, other: &Self) -> bool {
-        self.head.index > other.head.index || (self.committed > other.committed && self.head.index >= other.floor)
+        // Two records of one length that differ are a fork, which only another survey can settle.
+        let forked = self.head.index == other.head.index && self.head != other.head;
+        forked
+            || self.head.index > other.head.index
+            || (self.committed > other.committed && self.head.index >= other.floor)
     }
 
     /// The seal of the open attempt. The leader and every host make the same one.
