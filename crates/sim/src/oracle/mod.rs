@@ -70,6 +70,8 @@ pub struct Entrant {
     pub state: Option<State>,
     pub tensors: Vec<(Key, Bytes)>,
     pub mistaken: bool,
+    /// What it has submitted may depend on something that it saw of an earlier attempt.
+    pub tied: bool,
 }
 
 /// An attempt, as its workers saw it.
@@ -124,6 +126,7 @@ impl Oracle {
             mismatch: None,
         });
         let (who, rank) = (entrant.id, rank.0 as usize);
+        demand!(!entrant.tied, Epochs, "{} carries what it saw of another attempt into epoch {epoch}", name(&who));
         let same = (seen.step, seen.epoch, &seen.members, &seen.after) == (step, epoch, members, &opening.after);
         demand!(same, Epochs, "{} sees attempt #{} unlike the others", name(&who), attempt.index);
         demand!(members.get(rank) == Some(&who), Epochs, "{} doesn't have rank {rank} of epoch {epoch}", name(&who));

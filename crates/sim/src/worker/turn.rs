@@ -79,7 +79,7 @@ impl Worker {
 
     /// Puts the turn, with all that it has submitted, into its attempt.
     fn enter(&mut self, world: &mut World) {
-        let Some(Turn { opening, mistaken, .. }) = &self.turn else { return };
+        let Some(Turn { opening, mistaken, tied, .. }) = &self.turn else { return };
         let arena = &mut world.arenas[self.pid];
         arena.attempt = opening.attempt;
         let entrant = Entrant {
@@ -88,6 +88,7 @@ impl Worker {
             state: self.drifted.is_none().then(|| self.state.clone()),
             tensors: arena.tensors.iter().map(|(signature, data)| (Key::of(signature), data.clone())).collect(),
             mistaken: *mistaken,
+            tied: *tied,
         };
         let judged = world.oracle.enters(opening, &self.members, entrant);
         world.check(judged);
