@@ -54,6 +54,7 @@ pub struct Attempt {
     unsaved: (usize, usize),
     seal: Option<Arc<Commit>>,
     voted: bool,
+    severed: bool,
     complaints: Vec<Trouble>,
 }
 
@@ -111,6 +112,7 @@ impl Attempt {
             unsaved: (0, 0),
             seal: None,
             voted: false,
+            severed: false,
             complaints: Vec::new(),
         })
     }
@@ -235,10 +237,16 @@ impl Attempt {
     /// A round that doesn't follow the last means that messages were lost with a link. The leader voids the attempt
     /// for that, and until then nothing more of it is summed.
     pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, plan: RoundPlan) {
-        if index as usize == self.rounds.len() && self.seal.is_none() && self.announced.is_none() {
+        if index as usize == self.rounds.len() && self.seal.is_none() && self.announced.is_none() && !self.severed {
             self.announced = Some((keys, plan));
             self.report(cx);
         }
+    }
+
+    /// A withdrawal may have been lost with the old link, and no later round would show that. The leader voids the
+    /// attempt for the new link, and until then no further round is taken.
+    pub fn sever(&mut self) {
+        self.severed = true;
     }
 
     pub fn handle_withdraw(&mut self, cx: &mut Context, index: u32) {

@@ -335,6 +335,7 @@ impl Host {
         if self.cx.record.is_ahead_of(&record) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
+        self.attempt.iter_mut().for_each(Attempt::sever);
         let old = std::mem::replace(&mut self.cx.record, record);
         if old.floor != self.cx.record.floor {
             // Steps were given up, and some may be in our workers' states.
