@@ -84,6 +84,8 @@ struct Seen {
     entrants: Vec<Option<Entrant>>,
     results: FxHashMap<Key, Bytes>,
     refused: bool,
+    /// The ledger has gone back since it opened, perhaps with the entry that voided it, whose news may still travel.
+    reopened: bool,
     mismatch: Option<Box<Mismatch>>,
 }
 
@@ -123,6 +125,7 @@ impl Oracle {
             entrants: vec![None; members.len()],
             results: FxHashMap::default(),
             refused: false,
+            reopened: false,
             mismatch: None,
         });
         let (who, rank) = (entrant.id, rank.0 as usize);
@@ -163,6 +166,6 @@ impl Oracle {
     /// What only the ledger knew may be decided anew: epochs in which nothing was applied, and attempts' refusals.
     pub fn ledger_goes_back(&mut self) {
         self.rewound = true;
-        self.attempts.values_mut().for_each(|seen| seen.refused = false);
+        self.attempts.values_mut().for_each(|seen| seen.reopened = true);
     }
 }

@@ -84,7 +84,11 @@ impl Oracle {
     fn admit(&mut self, application: &Application) -> Result<usize, Violation> {
         let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
         demand!(step == self.applied().next() && step == seen.step, Saved, "step {step} is applied out of turn");
-        demand!(!seen.refused, Saved, "step {step} is committed by an attempt that a member was refused");
+        demand!(
+            !seen.refused || seen.reopened,
+            Saved,
+            "step {step} is committed by an attempt that a member was refused"
+        );
         let onward = self.log.last().is_none_or(|last| {
             last.epoch < epoch || (last.epoch == epoch && self.attempts[&last.attempt].members == seen.members)
         });
