@@ -1,0 +1,86 @@
+# The simulator, and what it found
+
+## The problem
+Recovery has more orders of events than tests with real processes can visit, and the machines in `crates/protocol`
+had never run. `crates/sim` runs the real coordinator, host and exchange on a virtual clock, with modelled shells,
+workers, disks, ledger, store and links. A seed fixes the cluster, the subset of 28 kinds of fault, and every delay.
+
+```
+cargo run --profile sim -p instep-sim -- --seeds 100000      # on all cores
+cargo run --profile sim -p instep-sim -- --trace 29          # one seed's story; --messages for everything
+```
+100,000 seeds were 5.7 million steps, 1.0 billion events and 987,000 virtual seconds, and took 130 s on ten threads of a
+busy machine: 13 ms a run.
+
+## Choices
+- **The oracle hears only workers,** and looks at the disks for "saved". Gradients are fresh random numbers, so a
+  contribution from any other turn shows in the sum.
+- **Workers are a model,** since the library blocks and maps memory. It must be changed along with `job.rs` and `turn.rs`.
+- **Each run has some kinds of fault,** not all. Half the runs also bring faults on just after a save or an append.
+- **A state is a few words that claim to be large,** which gives snapshots of several slices at no cost.
+
+## Can it fail?
+Each of these was broken on purpose, and 500 seeds were run.
+| broken | seeds that failed | the first of them |
+| --- | --- | --- |
+| a tied step is carried | 244 | promise 5 |
+| a host votes before its sync | 239 | promise 2 |
+| a lost worker's samples are not owed | 190 | promise 2 |
+| a mismatch is never pronounced | 37 | promise 4 |
+| the audit always agrees | 10 | promise 3 |
+| reports of an old attempt count | 9 | progress |
+
+## Bugs
+Seeds are those of the commit before each fix; any change to the machines or the simulator reshuffles them. So the rare
+cold starts have scripts in `crates/protocol/tests/cold_start.rs`, the gap has one in `supply.rs`, and the rest rely on
+the sweep. No wrong sum was found. Every lost step needed a ledger that had gone back.
+
+Wrong answers, and data at risk:
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 29 | A cold leader committed a step that disks had and the store lacked, marked as stored | the store refutes it |
+| 2713 | With `--copies 1` a lone drifted worker's state became the snapshot | slices have two copies |
+| 12186, 8760 | A survey that heard only an empty host made the next one take a reported step for void | a newer snapshot resets that test |
+| 183665, 176782 | A step whose keepers were away was dropped, though the ledger had never opened its attempt | wait for them |
+| 32887, 39820, 42736 | One keeper's old disk made a reported step look unsaved | it takes most keepers; see the limits |
+| 14677, 46300 | A late checkpoint landed at its position in a restored ledger, on another history | checkpoints are chained, and a survey's is read back |
+| 178920 | Two surveys ended at one index, and workers were refused a step that committed | hosts refuse a fork |
+| 8420 | A full disk failed the manifest and trimmed the log anyway; then the ledger was lost | trim once the manifest is safe |
+| 186144 | Steps were committed while a failed manifest waited for the next probe | retry with every write |
+| 260085 | A host missed a round's withdrawal with its link, and cut the next one unlike its peers | no rounds on a new link |
+| 36933 | `--accept-data-loss` used an epoch's number again | skip past all that were seen |
+
+Jobs that stood still:
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 33966, 57589, 27771 | Fetching a snapshot cleared the gap that it was fetched for, so it was never loaded | gaps stay until passed |
+| 648, 986 | The leader died just after recording snapshot 0, and no disk counted as its witness | a slice does |
+| 638 | Seals without a manifest passed for a new job, and every later survey ignored them | a seal beyond the next step always counts |
+| 14677 | A record with a higher index beat one with more steps, and the leader stepped down for ever | steps come first |
+| 178920 | A deposed leader won the hosts over, and the real one never welcomed them again | three bare pings bring a welcome |
+| 683, 3233 | No snapshot was taken while the veterans' hosts were shunned | fall back on others |
+| 4145 | An idle job repaired twenty times a second; a member leaving below the minimum was never released | both conditions |
+| 4636 | A snapshot's order was lost with a link, and its deadline was 20 s | give up on reconnection |
+| 42283, 43115 | The last snapshot waited for a worker that had left before applying its step | ask only those who will |
+| 383, 2078 | The job waited without saying `DataLost` when its members were silent, or newcomers | only veterans count |
+| 3262, 42572 | `--accept-data-loss` hung on a newcomer, and on a founder that had loaded a later step | ignore the one, restart the other |
+
+The simulator's own mistakes: a pause that was extended reordered held events; users' mistakes outlived the storm, so
+that progress was demanded in the middle of faults; refusals and epochs were forgiven at the moment that a ledger went
+back, though news of them was still on its way; and a snapshot that only the ledger knew of made the log look spare.
+
+## Limits of the faults
+Some histories can't be told from innocent ones, so they are not injected (`nemesis/losses.rs`):
+- Without a store, a ledger goes back only while one machine with the newest seal can answer.
+- No run has an old ledger, an old disk and the loss of a piece's last copy together. Such a job can go back in silence.
+- A replica drifts only among three or more members, and no other fault comes until it is healed.
+
+Any other loss of a last copy must end in `DataLost`, and the run then goes on with `--accept-data-loss`.
+
+## Open
+- Seed 284237: with the ledger lost and two disks replaced at `--copies 3`, the survey waits for "most of the 4 hosts that
+  kept" the step. Nothing goes back, but the simulator counts it as a failure of progress.
+- The ledger compares only positions. Comparing the hash of the entry before would make stray appends impossible,
+  where now they are only detected.
+- Not modelled: passing shards on to listeners, workers that run a second loop, a joiner with another model, several
+  agents on one machine, and fleets above seven hosts.
