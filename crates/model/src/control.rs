@@ -5,9 +5,9 @@
 use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator};
-use instep_protocol::message::{Hello, ToHost, ToLeader};
+use instep_protocol::message::{Hello, Report, ToHost, ToLeader};
 use instep_protocol::record::Item;
-use instep_protocol::{HostId, Time};
+use instep_protocol::{AttemptId, HostId, Time};
 
 use crate::PAIR;
 use crate::keyed::{Keyed, Machine};
@@ -16,6 +16,7 @@ use crate::ledger::{self, Process};
 const TICK: Duration = Duration::from_millis(50);
 /// Longer than every timeout that the model's faults start.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+const LONGEST_LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug)]
 pub struct Control {
@@ -88,10 +89,13 @@ impl Control {
 
     fn wait(&mut self, heard: &[HostId], mut each_tick: impl FnMut(&mut Self)) -> Vec<Output> {
         let end = self.now + LONGEST_WAIT;
+        assert!(self.now < LONGEST_LIFE, "a timer keeps firing, so the search would have no end");
+        // It is dropped unread, and so is a sign of life and nothing else.
+        let sign = ToLeader::Report(AttemptId::default(), Report::Vote { digest: 0 });
         let mut outputs = Vec::new();
         while outputs.is_empty() && self.now < end {
             self.now += TICK;
-            heard.iter().for_each(|host| self.machine.handle_message(self.now, *host, ToLeader::Ping));
+            heard.iter().for_each(|host| self.machine.handle_message(self.now, *host, sign.clone()));
             self.machine.handle_tick(self.now);
             each_tick(self);
             outputs = self.drain();
