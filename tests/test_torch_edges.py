@@ -16,6 +16,16 @@ def line():
     return model, torch.optim.SGD(model.parameters(), lr=1)
 
 
+def test_what_on_apply_writes_to_a_buffer_is_kept():
+    model, optimizer = line()
+    model.register_buffer("steps", torch.zeros(()))
+    with instep.torch.join(model, optimizer, batch=1, on_apply=lambda _: model.steps.add_(1)) as job:
+        for step in job.steps(until=3):
+            model(torch.ones(3)).backward()
+            step.commit()
+    assert model.steps == 3
+
+
 def train_until_told():
     model = torch.nn.Linear(3, 1)
     try:

@@ -24,6 +24,7 @@ class Step:
         self._step = step
         self._training = training
         self._gradients = gradients
+        self._submitted = False
         self.number = step.number
         self.samples = step.samples
         self.submit = step.submit
@@ -43,10 +44,13 @@ class Step:
 
         Either way, it leaves no gradients behind, and the buffers are the job's.
         """
-        self._training.check_untouched()
-        self._gradients.finish(self._step)
-        self._training.buffers.submit(self._step)
-        self._training.buffers.reset()
+        # After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
+        if not self._submitted:
+            self._training.check_untouched()
+            self._gradients.finish(self._step)
+            self._training.buffers.submit(self._step)
+            self._training.buffers.reset()
+            self._submitted = True
         try:
             with _with_advice():
                 return self._step.commit()

@@ -86,7 +86,10 @@ class Training:
             if self._scheduler is not None:
                 self._scheduler.step()
             if self._on_apply is not None:
+                # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
+                self.buffers.reset()
                 self._on_apply(update)
+                self.buffers.adopt()
             self._optimizer.zero_grad(set_to_none=True)
         self._as_left = self._marks()
 
