@@ -39,6 +39,10 @@ impl Exchanging {
     fn host(&self, place: usize) -> HostId {
         self.team.membership.crews[place].host.id
     }
+
+    fn place_of(&self, host: HostId) -> Option<usize> {
+        self.team.membership.crews.iter().position(|crew| crew.host.id == host)
+    }
 }
 
 impl Agent {
@@ -89,14 +93,21 @@ impl Agent {
         match &mut self.exchanging {
             Some(exchanging) if head.attempt == self.begun => {
                 exchanging.still = Duration::ZERO;
-                let place = exchanging.team.membership.crews.iter().position(|crew| crew.host.id == from);
+                let place = exchanging.place_of(from);
                 let taken = place.map(|place| exchanging.exchange.handle_chunk(place, head, chunk.payload));
                 if taken != Some(Ok(())) {
                     world.check(broken(Promise::Contract, format!("an honest chunk is refused: {taken:?}")));
                 }
             }
             _ if head.attempt.index >= self.begun.index => self.early.push(chunk),
-            _ => {}
+            // The real shell drops these itself. Here the exchange must, or the oracles see what comes of it.
+            Some(exchanging) => {
+                if let Some(place) = exchanging.place_of(from) {
+                    world.count("chunks of old attempts");
+                    exchanging.exchange.handle_chunk(place, head, chunk.payload).ok();
+                }
+            }
+            None => {}
         }
     }
 
