@@ -233,6 +233,13 @@ def test_a_drill_that_is_stopped_leaves_nothing(tmp_path, number):
     wait_until(lambda: not drill.leftovers(), "everything to be gone", timeout=10)
 
 
+def test_a_job_that_stands_still_at_the_end_fails_however_short_the_drill(tmp_path):
+    drill = Drill(tmp_path, 2, [fault("kill", "worker", 1), fault("kill", "host", 5)], hosts=1, workers_per_host=2)
+    drill.run("--coordinator-flags", "--min-workers 2", code=1)
+    assert [violation["promise"] for violation in drill.report["violations"]] == ["progress"]
+    assert "`fault[1]` never falls due" in drill.stderr
+
+
 def test_a_bad_file_names_its_key(tmp_path):
     drill = Drill(tmp_path, 1, [fault("slow", "host", 0, factor=-1)]).run(code=2)
     assert "fault[0].factor" in drill.stderr

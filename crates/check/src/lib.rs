@@ -25,6 +25,8 @@ pub use verdict::{Coverage, Promise, Verdict, Violation};
 pub struct Circumstances {
     /// When the run was over, if whoever ran it said so.
     pub ended_us: Option<u64>,
+    /// If the job was left running after that, to see whether it would commit again: until when.
+    pub watched_us: Option<u64>,
     /// Labels of workers that a fault ended, or still held at the end. Their histories may just stop.
     pub stopped: HashSet<String>,
     /// Labels of workers whose machines really lost power, so that their last records may be gone.

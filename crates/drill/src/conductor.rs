@@ -84,6 +84,9 @@ impl Conductor<'_> {
             Err(ending) => ending,
         };
         self.recorder.record(self.last_word(ending));
+        if ending == Ending::Completed && self.layout.place().1 == 1 && self.agenda.could_step() {
+            self.await_one_more_commit();
+        }
         if ending != Ending::NeverStarted {
             self.wind_down();
         }
@@ -263,6 +266,20 @@ impl Conductor<'_> {
         self.state.flawed = true;
         self.progress.warn(None, &format!("error: {message}"));
         self.recorder.record(Event::Error { message });
+    }
+
+    /// The checker calls only a long silence a hang, so a job that never got over a late fault would otherwise pass.
+    fn await_one_more_commit(&mut self) {
+        let (deadline, mut at_end) = (Instant::now() + 2 * self.patience(), None);
+        self.ask_every(WHILE_STARTING, true);
+        while Instant::now() < deadline {
+            match self.news.recv_timeout(GLANCE) {
+                Ok(News::Status(_, status)) if status.committed > *at_end.get_or_insert(status.committed) => return,
+                Ok(News::Interrupted) => return,
+                _ => {}
+            }
+        }
+        self.recorder.record(Event::StoodStill);
     }
 
     /// Lets workers leave and close their histories, which tells the checker that none of them had hung.

@@ -30,7 +30,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
         );
     }
     // A bad trace should be reported before an earlier drill's results are cleared away.
-    Agenda::new(&workload, false, "")?;
+    for fault in Agenda::new(&workload, false, "")?.idle_faults() {
+        progress.warn(None, &format!("`fault[{fault}]` never falls due in a run of {} s", workload.duration_s));
+    }
     let layout = Arc::new(lay_out(args, &workload)?);
     let mut commands = commands(args, &workload, &layout)?;
     let security = Security::new(Some(&commands.token), args.security.tls).map_err(|error| error.to_string())?;

@@ -78,6 +78,7 @@ pub struct Account {
     pub launched_us: Option<u64>,
     pub started_us: Option<u64>,
     pub ended_us: Option<u64>,
+    watched_us: Option<u64>,
     pub workers: BTreeMap<String, Worker>,
     pub faults: Vec<Fault>,
     /// Machines of the drill whose events are not here.
@@ -103,6 +104,7 @@ impl Account {
                 Event::Due { label, machine, .. } => account.add_worker(label, *t_us, Some(*machine)),
                 Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
                 Event::End => account.ended_us = account.ended_us.or(Some(*t_us)),
+                Event::StoodStill => account.watched_us = Some(*t_us),
                 Event::Fault(applied) => account.add_fault(applied, *t_us),
                 Event::Undo { id } => {
                     let fault = account.faults.iter_mut().find(|fault| fault.applied.id == *id);
@@ -178,6 +180,7 @@ impl Account {
         let end_us = self.ended_us.unwrap_or(u64::MAX - 1);
         Circumstances {
             ended_us: self.ended_us,
+            watched_us: self.watched_us,
             stopped: labels(&|worker| !worker.healthy(&(end_us..u64::MAX))),
             unsynced: labels(&|worker| worker.unsynced),
             histories_lost: self.histories_lost,

@@ -82,6 +82,8 @@ pub enum Event {
     },
     /// `duration_s` is over (or the drill was interrupted). What follows is the shutdown, which isn't scored.
     End,
+    /// The job was standing still at the end. The drill has waited until now for one more commit, in vain.
+    StoodStill,
 }
 
 /// A fault as it was really applied.

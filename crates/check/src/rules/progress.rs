@@ -46,7 +46,7 @@ fn gaps(run: &Run, verdict: &mut Verdict) {
     let histories = || run.histories.iter();
     let began_us = histories().map(|history| history.birth.at_us).min().unwrap_or(0);
     let last_word_us = histories().filter_map(|history| history.records.last()).map(|(at_us, _)| *at_us).max();
-    let ended_us = run.circumstances.ended_us.or(last_word_us).unwrap_or(0);
+    let ended_us = run.circumstances.watched_us.or(run.circumstances.ended_us).or(last_word_us).unwrap_or(0);
     let commits = run.committed().map(|(_, commit)| commit.at_us);
     // Starting a fleet takes longer than any step.
     let mut from_us = began_us + 2 * run.patience_us();

@@ -120,6 +120,17 @@ impl Agenda {
         self.world.places(Target::Leader).iter().filter(|victim| self.world.seats[victim.seat].running).count()
     }
 
+    /// Whether a worker and most control machines are under no fault.
+    pub fn could_step(&self) -> bool {
+        let most_controls = 2 * self.healthy_controls().len() > self.world.places(Target::Leader).len();
+        most_controls && !self.world.healthy(Target::Worker).is_empty()
+    }
+
+    /// The faults that have no turn left.
+    pub fn idle_faults(&self) -> impl Iterator<Item = usize> {
+        (0..self.rules.len()).filter(|&rule| self.rules[rule].turns.is_empty())
+    }
+
     /// When something next falls due, leaving out what is already waiting.
     pub fn next_due(&self, now: f64) -> Option<f64> {
         let times = self.rules.iter().filter_map(Rule::due).chain(self.chores.iter().map(|&(at, _)| at));
