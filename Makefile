@@ -53,6 +53,11 @@ bench: build tools
 	benchmarks/peers/install.sh
 	PYTHONPATH=benchmarks $(BIN)/python -m peers $(ARGS)
 
+.PHONY: planted
+# Do the simulator and the checker catch real bugs? For example ARGS='--only reshape'.
+planted: tools
+	PYTHONPATH=scripts $(PYTHON) -m planted $(ARGS)
+
 tools:
 	scripts/install-tools.sh
 

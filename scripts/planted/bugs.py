@@ -1,0 +1,110 @@
+"""The bugs, each as a few replacements of text. Nothing in the runtime knows of them."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Edit:
+    file: str
+    old: str
+    new: str
+
+
+@dataclass(frozen=True)
+class Bug:
+    name: str
+    edits: list[Edit]
+    #: The drill that gives it a chance to do harm.
+    workload: str
+    #: Who must catch it. The other may too; journal/planted-bugs.md says why it needn't.
+    caught_by: tuple[str, ...] = ("simulator", "drill")
+
+
+def never(file: str, condition: str) -> Edit:
+    return Edit(file, f"if {condition}", f"if false && ({condition})")
+
+
+SUM = "reduce/src/sum.rs"
+EXCHANGE = "reduce/src/exchange/mod.rs"
+COORDINATOR = "protocol/src/coordinator/mod.rs"
+AUDIT = "protocol/src/audit.rs"
+
+# Only the second worker of a host, and only in the first tensor of a round.
+DROPPED = [Edit(SUM, "|&(_, weight)| weight > 0", "|&(who, weight)| weight > 0 && (who, tensor) != (1, 0)")]
+# The second host's partial.
+TWICE = [Edit(SUM, "sources.extend(partials.iter()", "sources.extend(partials.iter().chain(partials.get(1))")]
+
+OLD_CHUNK = [
+    Edit("agent/src/exchange.rs", "if head.attempt == self.attempt =>", "=>"),
+    never(EXCHANGE, "head.attempt != self.team.attempt"),
+]
+# An old chunk takes the place of the true one, which then looks like a duplicate and may void the attempt in time.
+NO_COMPLAINT_OF_CHUNKS = [
+    Edit(EXCHANGE, "return self.keep(from, head, payload);", "return self.keep(from, head, payload).or(Ok(()));"),
+    Edit(EXCHANGE, "self.deliver(from, head, payload)?;", "self.deliver(from, head, payload).ok();"),
+    Edit(EXCHANGE, "self.refused.push_back((from, why));", ""),
+]
+
+EARLY_VOTE = [Edit("protocol/src/host/attempt.rs", " && self.unsaved == (0, 0)", "")]
+NO_SYNC = [Edit("storage/src/disk/writer.rs", "self.file.sync_data()?;", "")]
+# A direct write reaches the device unsynced, and the drill's devices have no cache to lose.
+NO_DIRECT_WRITES = [Edit("storage/src/disk/writer.rs", "direct::enable(&file);", "")]
+
+# A deposed leader takes its appends for landed, and doesn't look whether it is still in office.
+NO_FENCING = [
+    never(COORDINATOR, "!landed"),
+    Edit(
+        "protocol/src/coordinator/reading.rs",
+        "self.check_office(from, &page);",
+        "self.cx.out.push_back(Action::Pulse);",
+    ),
+]
+# Hosts remember how far the job has got, and a leader that they find behind steps down.
+HOSTS_OBEY_ANYONE = [
+    never("protocol/src/host/mod.rs", "self.cx.record.is_ahead_of(&record)"),
+    Edit(COORDINATOR, "|hello| survey::gives_away(hello, record)", "|_| false"),
+]
+
+OWED = [Edit("protocol/src/cursor.rs", "self.owed.push(self.next..end);", "")]
+
+# A snapshot is taken for that of the step after, so a learner never applies that step.
+BEHIND = [
+    Edit(
+        "protocol/src/host/workers.rs",
+        "Some(Feed::Load(manifest)) => {",
+        "Some(Feed::Load(manifest)) => {"
+        "let step = manifest.step.next().min(cx.record.committed);"
+        "let manifest = crate::saved::Manifest { step, ..(*manifest).clone() };",
+    )
+]
+NO_AUDITS = [
+    Edit(AUDIT, "let windows = blocks.clamp(1, WINDOWS);", "let (blocks, windows) = (0, 1);"),
+    Edit(AUDIT, "match self {\n            Self::Window => 0..0,", "match Self::Window { Self::Window => 0..0,"),
+]
+
+# Signatures with the same number of elements get the same key.
+RESHAPE = [
+    Edit(
+        "protocol/src/tensor.rs",
+        "Self(xxh3_64(encoded_signature))",
+        "let Ok(it) = crate::decode::<Signature>(encoded_signature) else { return Self(0) };"
+        "Self(xxh3_64(&crate::encode(&(&it.name, it.dtype, it.op, it.bytes()))))",
+    )
+]
+
+# A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
+BUGS = [
+    Bug("contribution-dropped", DROPPED, "churn"),
+    Bug("contribution-twice", TWICE, "churn"),
+    Bug("old-chunk", OLD_CHUNK, "late-chunks"),
+    Bug("old-chunk-bare", OLD_CHUNK + NO_COMPLAINT_OF_CHUNKS, "late-chunks"),
+    Bug("commit-before-sync", EARLY_VOTE, "blackouts"),
+    Bug("no-sync", NO_SYNC, "blackouts", ()),
+    Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
+    Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
+    Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),
+    Bug("owed-forgotten", OWED, "churn"),
+    Bug("joiner-behind", BEHIND, "churn"),
+    Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),
+    Bug("reshape", RESHAPE, "churn"),
+]

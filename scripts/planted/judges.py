@@ -1,0 +1,53 @@
+"""Runs the simulator and a drill on one build, and says what each found."""
+
+import json
+import re
+import subprocess
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from .scratch import HERE
+
+# A bug may send a machine round in circles, which must not hold up the rest or take all memory.
+TIMEOUT_S = 300
+SIMULATOR_BYTES = 8 << 30
+
+
+@dataclass(frozen=True)
+class Finding:
+    #: `None` if the judge gave no verdict, which is neither a pass nor a catch.
+    caught: bool | None
+    text: str
+
+
+def run(command: list[str | Path], log: Path) -> int | None:
+    with log.open("w") as out:
+        try:
+            return subprocess.run(command, stdout=out, stderr=out, timeout=TIMEOUT_S).returncode
+        except subprocess.TimeoutExpired:
+            return None
+
+
+def simulate(folder: Path, seeds: int, threads: int) -> Finding:
+    log = folder / "simulator.log"
+    run(["prlimit", f"--as={SIMULATOR_BYTES}", folder / "instep-sim", f"--seeds={seeds}", f"--threads={threads}"], log)
+    output = log.read_text()
+    if not (count := re.search(r"^(\d+) of \d+ seeds failed", output, re.MULTILINE)):
+        return Finding(None, f"no verdict; see {log}")
+    oracles = Counter(re.findall(r"^--trace \d+: (\w+):", output, re.MULTILINE))
+    names = ", ".join(name for name, _ in oracles.most_common())
+    return Finding(True, f"{count[1]} of {seeds} seeds: {names}") if oracles else Finding(False, "nothing")
+
+
+def drill(folder: Path, workload: str) -> Finding:
+    log, out = folder / f"{workload}.log", folder / workload
+    report = out / "report.json"
+    report.unlink(missing_ok=True)
+    code = run([folder / "instep", "drill", HERE / "workloads" / f"{workload}.toml", "--out", out, "--quiet"], log)
+    if code == 0:
+        return Finding(False, "nothing")
+    # Only the checker's word counts: a process that fell over, or a fault that wasn't applied, is no catch.
+    violations = json.loads(report.read_text())["violations"] if code == 1 and report.exists() else []
+    promises = dict.fromkeys(violation["promise"] for violation in violations)
+    return Finding(True, ", ".join(promises)) if promises else Finding(None, f"no verdict; see {log}")
