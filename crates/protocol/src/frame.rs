@@ -45,7 +45,7 @@ impl Header {
     /// The header that goes before `head` and `payload`.
     pub fn of(head: &[u8], payload: &[u8]) -> Self {
         // Chained through the seed, so that the two need not be adjacent and the cut between them is covered too.
-        let checksum = xxh3_64_with_seed(payload, xxh3_64_with_seed(head, payload.len() as u64));
+        let checksum = crate::saved::part_hash(xxh3_64_with_seed(head, payload.len() as u64), payload);
         Self { head_len: head.len(), payload_len: payload.len(), checksum }
     }
 

@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cursor::{Cursor, Pace};
 use crate::local::Buffer;
@@ -18,7 +17,8 @@ pub type Keepers = SmallVec<[HostId; 3]>;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, index)
+    // The same function as everywhere else, from a library that finds out at run time whether there is AVX2.
+    twox_hash::XxHash3_64::oneshot_with_seed(index, bytes)
 }
 
 /// One round's results: the tensors end to end, then a table of their encoded signatures.

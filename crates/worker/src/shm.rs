@@ -165,6 +165,26 @@ impl Arena {
     }
 }
 
+/// Copies bytes that this core won't read again. An ordinary store first reads the line that it replaces, and memory
+/// bandwidth is what a host full of workers runs out of.
+pub(crate) fn copy_past_cache(to: &mut [u8], from: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if from.len() >= 4096 && to.len() == from.len() && to.as_ptr().addr().is_multiple_of(16) {
+        use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        let ((to, to_rest), (from, from_rest)) = (to.as_chunks_mut::<16>(), from.as_chunks::<16>());
+        // SAFETY: every x86-64 has SSE2, each pointer is to 16 bytes, and `to` is aligned as checked. The fence comes
+        // before anything else touches those bytes.
+        unsafe {
+            to.iter_mut()
+                .zip(from)
+                .for_each(|(to, from)| _mm_stream_si128(to.as_mut_ptr().cast(), _mm_loadu_si128(from.as_ptr().cast())));
+            _mm_sfence();
+        }
+        return to_rest.copy_from_slice(from_rest);
+    }
+    to.copy_from_slice(from);
+}
+
 /// The first submission in bytes from [`Arena::read_queue`]: its place, its encoded signature, and the rest.
 pub fn split_submission(queue: &[u8]) -> Option<(u64, &[u8], &[u8])> {
     let (place, rest) = queue.split_first_chunk()?;

@@ -10,6 +10,7 @@ use instep_protocol::tensor::{Key, Signature};
 use rustc_hash::FxHashMap;
 
 use crate::job::{Standing, Wait, read_round};
+use crate::shm;
 use crate::{DType, Error, Job, Membership, Mismatch, Op, Receipt, Replica, Tensor};
 
 /// Tensors start on a cache line of their own.
@@ -136,7 +137,7 @@ impl<R: Replica> Job<R> {
                 data.len()
             )));
         }
-        room.copy_from_slice(data);
+        shm::copy_past_cache(room, data);
         self.publish(reserved)
     }
 

@@ -1,6 +1,7 @@
 //! One attempt as a host sees it: readiness goes up, rounds come down, and the host votes once all is saved.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::tally::Tally;
 use super::{Action, Context, Round, Sink, Source, Team};
@@ -41,6 +42,8 @@ pub struct Attempt {
     news: Progress,
     news_bytes: u64,
     urgent: bool,
+    /// Bytes until the last third of the step, if it is like the one before.
+    until_end: Option<u64>,
     last_report: Time,
     suspected: bool,
     audit: Audit,
@@ -100,6 +103,7 @@ impl Attempt {
             seats,
             news: Progress::default(),
             news_bytes: 0,
+            until_end: cx.record.log.back().map(|commit| commit.bytes() * 2 / 3),
             urgent: false,
             last_report: cx.now,
             suspected: false,
@@ -171,6 +175,7 @@ impl Attempt {
         if self.tally.submit(seat, slot, place) {
             self.news.ready.push(key);
             self.news_bytes += bytes;
+            self.until_end = self.until_end.map(|left| left.saturating_sub(bytes));
             if self.tally.slot(slot).wanted {
                 self.news.wanted.push(key);
                 self.urgent = true;
@@ -221,13 +226,18 @@ impl Attempt {
         }
     }
 
+    /// The time between reports. Whatever is reported late falls into the last round, so they quicken near the end.
+    pub fn batching(&self, cx: &Context) -> Duration {
+        cx.cadence().batching / if self.until_end == Some(0) && !self.closed { 5 } else { 1 }
+    }
+
     /// Tells the leader what has changed, if that is due.
     pub fn report(&mut self, cx: &mut Context) {
         self.start_round(cx);
         if self.tally.is_contradictory() && !std::mem::replace(&mut self.suspected, true) {
             (self.news.suspect, self.urgent) = (true, true);
         }
-        let ripe = cx.since(self.last_report) >= cx.cadence().batching || self.news_bytes >= SHARD_BYTES;
+        let ripe = cx.since(self.last_report) >= self.batching(cx) || self.news_bytes >= SHARD_BYTES;
         if self.urgent || (ripe && !self.news.ready.is_empty()) {
             (self.urgent, self.news_bytes, self.last_report) = (false, 0, cx.now);
             cx.send(ToLeader::Report(self.id, Report::Progress(std::mem::take(&mut self.news))));

@@ -261,7 +261,8 @@ impl Host {
 
     /// How often to read the workers' queues and then call [`Self::handle_tick`].
     pub fn tick_every(&self) -> Duration {
-        (self.cx.cadence().batching / 2).min(ms(40))
+        let batching = self.attempt.as_ref().map_or(self.cx.cadence().batching, |attempt| attempt.batching(&self.cx));
+        (batching / 2).min(ms(40))
     }
 
     /// The link has closed, or has been replaced by a new one.

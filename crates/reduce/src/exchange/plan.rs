@@ -31,7 +31,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { direct_up_to: 48, min_chunk: 16 << 10, window: 8 }
+        Self { direct_up_to: 48, min_chunk: 64 << 10, window: 8 }
     }
 }
 
