@@ -1,7 +1,8 @@
 //! Making TCP connections and taking them. Nobody gets one until the handshake is over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ const MAX_HANDSHAKES: u64 = 2048;
 const FAIR_CHANCE: Duration = Duration::from_millis(100);
 /// How long to leave the socket alone after `accept` fails, as it does when descriptors run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
-/// A flood of strangers gets one log line this often.
+/// A flood of strangers gets one log line this often for each reason, so that a port scan doesn't hide a wrong token.
 const COMPLAINT_GAP: Duration = Duration::from_secs(5);
 /// Frees the sockets of machines that vanished. Liveness is judged elsewhere, and far sooner.
 const KEEPALIVE: Duration = Duration::from_secs(30);
@@ -149,7 +150,7 @@ impl Listener {
     }
 
     fn back_off(&mut self, error: &io::Error) {
-        self.complaints.say(format_args!("can't take a connection on {}: {error}", self.local));
+        self.complaints.say(None, format_args!("can't take a connection on {}: {error}", self.local));
         self.paused_until = Some(Instant::now() + ACCEPT_PAUSE);
         if self.pending.keys().next().is_some_and(|(since, _)| since.elapsed() >= FAIR_CHANCE) {
             self.evict_oldest();
@@ -174,22 +175,23 @@ fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
 /// Warnings that strangers can cause, and so must not be able to fill a disk with.
 #[derive(Default)]
 struct Complaints {
-    last: Option<Instant>,
-    withheld: u64,
+    /// For each reason: when it was last logged, and how often it has been withheld since.
+    reasons: HashMap<Option<Discriminant<Error>>, (Option<Instant>, u64)>,
 }
 
 impl Complaints {
     fn turned_away(&mut self, peer: SocketAddr, why: &Error) {
-        self.say(format_args!("turned away {peer}: {why}"));
+        self.say(Some(discriminant(why)), format_args!("turned away {peer}: {why}"));
     }
 
-    fn say(&mut self, line: std::fmt::Arguments<'_>) {
-        if self.last.is_some_and(|last| last.elapsed() < COMPLAINT_GAP) {
-            self.withheld += 1;
+    fn say(&mut self, reason: Option<Discriminant<Error>>, line: std::fmt::Arguments<'_>) {
+        let (last, withheld) = self.reasons.entry(reason).or_default();
+        if last.is_some_and(|last| last.elapsed() < COMPLAINT_GAP) {
+            *withheld += 1;
             return tracing::debug!("{line}");
         }
-        self.last = Some(Instant::now());
-        match std::mem::take(&mut self.withheld) {
+        *last = Some(Instant::now());
+        match std::mem::take(withheld) {
             0 => tracing::warn!("{line}"),
             more => tracing::warn!("{line} (and {more} more since the last such line)"),
         }

@@ -84,11 +84,11 @@ impl Greeting {
 
 /// Runs one end of the handshake. The caller sets the deadline.
 pub(crate) async fn shake(mut tcp: TcpStream, side: Side, security: &Security) -> Result<(Reader, Writer), Error> {
-    let local = tcp.local_addr()?;
+    let ends = (tcp.local_addr()?, tcp.peer_addr().ok());
     let mut transcript = greet(&mut tcp, side, security).await?;
     let Some(tls) = security.tls() else {
         exchange_proofs(&mut tcp, side, security, &transcript).await?;
-        return Ok(frame(tcp.into_split(), local));
+        return Ok(frame(tcp.into_split(), ends));
     };
     let (mut stream, binding) = match side {
         Side::Dialler => tls.connect(tcp).await?,
@@ -96,14 +96,14 @@ pub(crate) async fn shake(mut tcp: TcpStream, side: Side, security: &Security) -
     };
     transcript.extend_from_slice(&binding);
     exchange_proofs(&mut stream, side, security, &transcript).await?;
-    Ok(frame(tokio::io::split(stream), local))
+    Ok(frame(tokio::io::split(stream), ends))
 }
 
 fn frame(
     (read, write): (impl AsyncRead + Send + Unpin + 'static, impl AsyncWrite + Send + Unpin + 'static),
-    local: SocketAddr,
+    (local, peer): (SocketAddr, Option<SocketAddr>),
 ) -> (Reader, Writer) {
-    (Reader::new(read, local), Writer::new(write))
+    (Reader::new(read, local, peer), Writer::new(write))
 }
 
 /// Returns both greetings, the dialler's first. The listener answers even one that it will refuse, to say why.

@@ -24,5 +24,5 @@ pub fn framed(
     read: impl AsyncRead + Send + Unpin + 'static,
     write: impl AsyncWrite + Send + Unpin + 'static,
 ) -> (Reader, Writer) {
-    (Reader::new(read, ([0, 0, 0, 0], 0).into()), Writer::new(write))
+    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None), Writer::new(write))
 }

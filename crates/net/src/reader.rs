@@ -18,6 +18,8 @@ const TRUSTED_BYTES: usize = 16 << 20;
 pub struct Reader {
     stream: Box<dyn AsyncRead + Send + Unpin>,
     local: SocketAddr,
+    /// `None` if not on TCP.
+    peer: Option<SocketAddr>,
     buffer: Vec<u8>,
     /// Where the next frame starts in `buffer`.
     start: usize,
@@ -26,8 +28,12 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(stream: impl AsyncRead + Send + Unpin + 'static, local: SocketAddr) -> Self {
-        Self { stream: Box::new(stream), local, buffer: Vec::new(), start: 0, payload: None }
+    pub(crate) fn new(
+        stream: impl AsyncRead + Send + Unpin + 'static,
+        local: SocketAddr,
+        peer: Option<SocketAddr>,
+    ) -> Self {
+        Self { stream: Box::new(stream), local, peer, buffer: Vec::new(), start: 0, payload: None }
     }
 
     /// This end's address, which tells a host by what address the other end reaches it. `0.0.0.0:0` if not on TCP.
@@ -37,6 +43,16 @@ impl Reader {
 
     /// The next frame's head and payload. The payload is an allocation of its own. Cancel-safe.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<(T, Bytes), Error> {
+        let outcome = self.next_frame().await;
+        // Callers take any error for the end of the connection, which is routine. These are not.
+        if let Err(error @ (Error::Frame(_) | Error::Decode(_))) = &outcome {
+            let peer = self.peer.map_or("a local process".into(), |peer| peer.to_string());
+            tracing::warn!("hung up on {peer}: {error}");
+        }
+        outcome
+    }
+
+    async fn next_frame<T: DeserializeOwned>(&mut self) -> Result<(T, Bytes), Error> {
         let header = loop {
             let unread = &self.buffer[self.start..];
             match Header::parse(unread)? {
