@@ -152,7 +152,7 @@ impl Control {
     fn tick(&mut self) {
         let now = Instant::now();
         for serial in self.locals.keys().copied().collect::<Vec<_>>() {
-            self.read_queue(serial);
+            self.read_queue(serial, None);
         }
         for (serial, local) in &mut self.locals {
             local.unpin();
@@ -163,9 +163,10 @@ impl Control {
         self.machine.handle_tick(now - self.origin);
     }
 
-    fn read_queue(&mut self, serial: Serial) {
+    fn read_queue(&mut self, serial: Serial, said: Option<&ToAgent>) {
         let Some(local) = self.locals.get_mut(&serial) else { return };
-        if local.read_queue(serial, &mut self.machine, &mut self.scratch).is_none() {
+        let agrees = said.is_none_or(|said| local.header_agrees_with(said, self.machine.open_attempt()));
+        if !agrees || local.read_queue(serial, &mut self.machine, &mut self.scratch).is_none() {
             local.kill("it has scribbled on its shared memory");
             self.forget(serial);
         }
@@ -204,7 +205,7 @@ impl Control {
                 self.tidings.send(Tiding::Attached(introduction.launch)).ok();
             }
             Event::Worker(serial, message) => {
-                self.read_queue(serial);
+                self.read_queue(serial, Some(&message));
                 self.machine.handle_worker(now, serial, message);
             }
             Event::Gone(serial) => self.forget(serial),

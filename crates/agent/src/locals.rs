@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Outbox};
 use instep_protocol::host::Host;
-use instep_protocol::local::{Buffer, Introduction, ToWorker};
+use instep_protocol::local::{Buffer, Introduction, ToAgent, ToWorker};
 use instep_protocol::{AttemptId, HostId, Serial, WorkerId, encode};
 use instep_worker::Reception;
 use instep_worker::heap::{Heap, Region};
@@ -157,6 +157,16 @@ impl Local {
         });
         machine.handle_submissions(serial, submissions).ok()?;
         rest.is_empty().then_some(())
+    }
+
+    /// A worker that waits for something of the open attempt has that attempt in its header.
+    pub fn header_agrees_with(&self, message: &ToAgent, open: Option<AttemptId>) -> bool {
+        match message {
+            ToAgent::Wait(attempt, _) | ToAgent::Close { attempt, .. } if open == Some(*attempt) => {
+                self.arena.header().attempt.load(Ordering::Acquire) == attempt.hash
+            }
+            _ => true,
+        }
     }
 
     pub fn is_awake(&mut self, now: Instant) -> bool {

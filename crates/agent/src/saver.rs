@@ -36,6 +36,7 @@ impl Piece {
         Some(Self { key, bytes: Bytes::from_owner(Lent { arena, place, len }), hash: Some(hash) })
     }
 
+    /// Asked after the write, since a worker may scribble during it. A bad slice is in no manifest, and is never read.
     fn is_sound(&self) -> bool {
         self.hash.is_none_or(|hash| part_hash(self.key.index.into(), &self.bytes) == hash)
     }
@@ -107,7 +108,7 @@ impl Saver {
                         Some(permits) => permits.acquire().await.ok(),
                         None => None,
                     };
-                    desk.post(Event::Saved(key, to, piece.is_sound() && put(&store, &piece).await));
+                    desk.post(Event::Saved(key, to, put(&store, &piece).await && piece.is_sound()));
                 };
                 self.puts.push((key, Task(self.data.spawn(put))));
             }
@@ -151,12 +152,12 @@ fn write(disk: &Disk, pieces: &mpsc::Receiver<Piece>, desk: &Desk) {
             bytes += piece.bytes.len();
             batch.push(piece);
         }
-        let (sound, scribbled): (Vec<_>, Vec<_>) = batch.into_iter().partition(Piece::is_sound);
-        let outcome = disk.write(&sound.iter().map(|piece| (piece.key, &piece.bytes[..])).collect::<Vec<_>>());
+        let outcome = disk.write(&batch.iter().map(|piece| (piece.key, &piece.bytes[..])).collect::<Vec<_>>());
         if let Err(error) = &outcome {
             tracing::warn!("{error}");
         }
-        sound.iter().for_each(|piece| desk.post(Event::Saved(piece.key, Sink::Disk, outcome.is_ok())));
-        scribbled.iter().for_each(|piece| desk.post(Event::Saved(piece.key, Sink::Disk, false)));
+        batch
+            .iter()
+            .for_each(|piece| desk.post(Event::Saved(piece.key, Sink::Disk, outcome.is_ok() && piece.is_sound())));
     }
 }

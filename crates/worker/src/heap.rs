@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::shm::{HEAP_BYTES, Mapping};
@@ -14,6 +14,8 @@ const TOO_LARGE_TO_KEEP: u64 = 256 << 20;
 #[derive(Debug)]
 pub struct Heap {
     memory: Mapping,
+    /// The same file, opened again. `None` without `/proc`.
+    read_only: Option<OwnedFd>,
     /// Start to length. The lowest gap that fits is taken, so the same few pages serve step after step.
     free: Mutex<BTreeMap<u64, u64>>,
 }
@@ -21,11 +23,14 @@ pub struct Heap {
 impl Heap {
     pub fn create() -> io::Result<Arc<Self>> {
         let memory = Mapping::create("instep-results", HEAP_BYTES)?;
-        Ok(Arc::new(Self { memory, free: Mutex::new(BTreeMap::from([(0, HEAP_BYTES)])) }))
+        let read_only =
+            std::fs::File::open(format!("/proc/self/fd/{}", memory.file().as_raw_fd())).ok().map(Into::into);
+        Ok(Arc::new(Self { memory, read_only, free: Mutex::new(BTreeMap::from([(0, HEAP_BYTES)])) }))
     }
 
+    /// What workers are given. They can't write through it, so that none can spoil the results that the others read.
     pub fn file(&self) -> BorrowedFd<'_> {
-        self.memory.file()
+        self.read_only.as_ref().map_or(self.memory.file(), AsFd::as_fd)
     }
 
     fn free(&self) -> MutexGuard<'_, BTreeMap<u64, u64>> {
@@ -124,6 +129,14 @@ impl AsRef<[u8]> for Filled {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_file_that_workers_get_takes_no_writes() {
+        let heap = Heap::create().unwrap();
+        let file = || heap.file().try_clone_to_owned().unwrap();
+        assert!(rustix::io::write(file(), b"a log line for a descriptor that was once another's").is_err());
+        assert!(Mapping::open(file(), true).is_err() && Mapping::open(file(), false).is_ok());
+    }
 
     #[test]
     fn a_region_is_reused_only_after_its_last_holder_lets_go() {
