@@ -1,6 +1,5 @@
 //! A worker's life between steps: joining, catching up, resting and leaving. A step itself is in `turn`.
 
-use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +16,7 @@ use crate::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Link, Message};
 use crate::notice::Notice;
 use crate::shm::Mapping;
 use crate::turn::{Fate, Turn};
-use crate::{Batch, Cursor, Epoch, Error, Image, Offer, Options, Replica, Samples, Tensor, Update};
+use crate::{Batch, Cursor, Epoch, Error, Image, Offer, Options, Replica, Samples, Tensor, Update, tell_user};
 
 /// How often a wait looks for Ctrl-C, and how often it says what it is waiting for.
 const POLL: Duration = Duration::from_millis(100);
@@ -90,8 +89,7 @@ impl Wait {
         match holdup {
             _ if waited < options.timeout => {
                 self.spoken = Instant::now();
-                // One write, so that the lines of many workers don't mingle.
-                std::io::stderr().write_all(format!("instep: {text}\n").as_bytes()).ok();
+                tell_user(&text);
                 Ok(())
             }
             Some(Holdup { data_lost: true, .. }) => Err(Error::DataLost(format!(
@@ -343,10 +341,8 @@ impl<R: Replica> Job<R> {
         self.failed_replays = if self.standing == Standing::Proven { 0 } else { self.failed_replays + 1 };
         self.standing = Standing::Wrong;
         if self.failed_replays < FAILED_REPLAYS {
-            eprintln!(
-                "instep: the state of worker {} after step {} is not the job's; loading it anew",
-                self.name, self.applied
-            );
+            let Self { name, applied, .. } = self;
+            tell_user(&format!("the state of worker {name} after step {applied} is not the job's; loading it anew"));
             return Ok(());
         }
         Err(Error::StateMismatch(format!(

@@ -1,8 +1,8 @@
 //! The library that a training process links: shared memory and one local socket. It never touches the network.
 //!
 //! Start at [`Job::join`]. The agent's side of the shared memory is here too, in [`shm`] and [`heap`],
-//! so that the layout and all
-//! `unsafe` have one home.
+//! so that the layout and all `unsafe` have one home.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
 
 mod api;
 mod chores;
@@ -25,3 +25,8 @@ pub use self::image::{Array, Image};
 pub use self::job::Job;
 pub use self::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Reception, socket_address};
 pub use self::turn::{Handle, Reserved};
+
+/// One write, so that the lines of many workers don't mingle. Unlike `eprintln!`, it doesn't panic on a full disk.
+fn tell_user(line: &str) {
+    std::io::Write::write_all(&mut std::io::stderr(), format!("instep: {line}\n").as_bytes()).ok();
+}

@@ -16,8 +16,8 @@ use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::shm::{Arena, Mapping};
+use crate::{Error, tell_user};
 
 /// Names the agent's socket: a path, or `@` and an abstract name.
 pub const AGENT_VARIABLE: &str = "INSTEP_AGENT";
@@ -64,7 +64,7 @@ impl Voice {
             self.arena.header().beat.fetch_add(1, Ordering::Relaxed);
             if wait_for(&self.socket, PollFlags::RDHUP, BEAT) {
                 if die_with_agent && !self.closed.load(Ordering::Acquire) {
-                    eprintln!("instep: this worker's agent is gone, and so is the worker");
+                    tell_user("this worker's agent is gone, and so is the worker");
                     rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL).ok();
                 }
                 return;
