@@ -48,6 +48,8 @@ pub enum ToAgent {
     /// A replay found its state to be wrong.
     Drifted,
     Rest(Rest),
+    /// It has had its notice, and is held in a step.
+    Noticed,
 }
 
 /// An epoch's workers, host by host.

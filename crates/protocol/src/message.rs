@@ -177,6 +177,8 @@ pub struct Roster {
     pub epoch: Epoch,
     pub alive: BTreeSet<Serial>,
     pub resting: Vec<(Serial, Rest)>,
+    /// Members that are to leave at the next boundary.
+    pub going: Vec<Serial>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     pub pace: Pace,

@@ -212,7 +212,7 @@ impl<R: Replica> Job<R> {
 
     /// Waits for the verdict. If the step is committed, applies it and returns its receipt.
     pub fn commit(&mut self) -> Result<Option<Receipt>, Error> {
-        let mut wait = Wait::new("the verdict on its step");
+        let (mut wait, mut told_of_notice) = (Wait::new("the verdict on its step"), false);
         while self.catch_news()?.fate.is_none() {
             if let Some(turn) = self.turn.as_mut().filter(|turn| turn.closed.is_none()) {
                 let last = self.notice.is_given() || self.until.is_some_and(|until| until <= turn.opening.step);
@@ -222,6 +222,9 @@ impl<R: Replica> Job<R> {
                     hashes: self.state.hashes(),
                     last,
                 })?;
+            }
+            if self.notice.is_given() && !std::mem::replace(&mut told_of_notice, true) {
+                self.link.voice.say(&ToAgent::Noticed)?;
             }
             self.block(&mut wait)?;
         }

@@ -8,7 +8,7 @@ use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::membership::{Crew, HostInfo, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
-use crate::{Time, WorkerId};
+use crate::{Step, Time, WorkerId};
 
 /// The least time between two epochs that only admit.
 const JOIN_EVERY: Duration = ms(500);
@@ -17,6 +17,8 @@ const GATHERING: Duration = ms(3_000);
 const GATHERING_EMBEDDED: Duration = ms(60_000);
 /// How long an operator's proposal waits for a commit before it voids the attempt.
 const OPERATOR_WAIT: Duration = ms(2_000);
+/// How long members with notice wait for a step that is computed and can't be saved.
+const NOTICE_WAIT: Duration = ms(3_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
@@ -26,6 +28,8 @@ pub struct Admission {
     /// When the oldest of those was asked for.
     asked: Option<Time>,
     last_join: Option<Time>,
+    /// Since when members with notice have been held by the saving of this step, over all its attempts.
+    detained: Option<(Step, Time)>,
 }
 
 impl Admission {
@@ -98,6 +102,23 @@ impl Admission {
             self.add_joins(cx, liveness, &mut proposal, |_| true);
         }
         (!proposal.is_empty()).then_some(proposal)
+    }
+
+    /// Members with notice leave at a boundary, and with every disk full or the store away none is coming.
+    pub fn release(&mut self, cx: &Context, saving: bool) -> Option<Proposal> {
+        let record = &cx.record;
+        let going = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.roster.as_ref()?)));
+        let going = going.flat_map(|(host, roster)| roster.going.iter().map(move |&serial| WorkerId { host, serial }));
+        let leave: BTreeSet<_> = going.filter(|worker| saving && record.membership.contains(*worker)).collect();
+        if leave.is_empty() {
+            return None;
+        }
+        self.detained.take_if(|(step, _)| *step != record.committed);
+        let (_, since) = *self.detained.get_or_insert((record.committed, cx.now));
+        (cx.since(since) >= NOTICE_WAIT.max(ms(record.typical_ms.into()) * 3)).then(|| {
+            let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
+            Proposal { changes: record.epoch(), leave, reason, ..Proposal::default() }
+        })
     }
 
     fn add_operators(&mut self, cx: &Context, proposal: &mut Proposal) {

@@ -201,7 +201,10 @@ impl Leader {
             return Some(Body::Propose(proposal));
         }
         let body = self.troubles.decide(cx).or_else(|| self.snapshots.decide(cx)).or_else(|| self.wind_down(cx));
-        body.or_else(|| self.admission.between_commits(cx, &self.liveness).map(Body::Propose))
+        let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
+        let mut proposal =
+            || self.admission.between_commits(cx, &self.liveness).or_else(|| self.admission.release(cx, saving));
+        body.or_else(|| proposal().map(Body::Propose))
     }
 
     fn conclude_attempt(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {

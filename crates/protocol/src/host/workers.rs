@@ -166,6 +166,7 @@ impl Host {
                 }
                 (worker.reached, worker.present) = (step, true);
             }
+            ToAgent::Noticed => worker.going = true,
             ToAgent::Drifted => {
                 worker.heal();
                 worker.opened = None;
@@ -284,7 +285,8 @@ impl Host {
         }
         // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
         while worker.sent != Some(cx.record.committed) {
-            let has_room = worker.sent.is_none_or(|sent| sent.0 < worker.reached.0 + supply::depth(&cx.record));
+            let has_room =
+                worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
             match supply.next(cx, worker.sent).filter(|_| has_room && !away) {
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
@@ -366,13 +368,15 @@ impl Host {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
-            worker.sent.is_some() && worker.reached.0 + 2 * supply::depth(&cx.record) >= cx.record.committed.0
+            worker.sent.is_some()
+                && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.record.committed.0
         };
         let founder = learners().find(|(_, worker)| cx.record.snapshot.is_none() && worker.sent.is_none());
         Roster {
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),
+            going: crew.iter().copied().filter(|serial| self.workers.get(serial).is_some_and(|it| it.going)).collect(),
             candidates,
             pace,
             coming,

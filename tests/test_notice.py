@@ -1,0 +1,70 @@
+"""A preemption notice is obeyed even when the step can't be saved, so that no boundary is coming."""
+
+import os
+import resource
+import signal
+
+import pytest
+
+import exact_sums
+import instep
+from harness import INSTEP, await_flag, log, wait_until
+from harness.cluster import command_for
+
+
+def survive_full_disks(host) -> None:
+    """Starts it again with SIGXFSZ ignored, so that a write beyond its limit fails instead of killing it."""
+    host.kill()
+    host.command = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *host.command]
+    host.start()
+
+
+def fill_disk(host, full: bool) -> None:
+    resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0 if full else resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+
+
+@pytest.mark.parametrize("obstacle", ["full disks", "no store"])
+def test_notice_is_obeyed_while_nothing_can_be_saved(cluster, obstacle):
+    cluster.coordinator(min_workers=2, patience=30, store=cluster.store() if obstacle == "no store" else None)
+    hosts = [cluster.host(exact_sums.train, workers=2) for _ in range(2)]
+    for host in hosts:
+        survive_full_disks(host)
+    cluster.wait_committed(cluster.wait_members(4)["committed"] + 5)
+
+    def obstruct(on: bool) -> None:
+        if obstacle == "no store":
+            os.rename(*[cluster.dir / "store", cluster.dir / "unmounted"][:: 1 if on else -1])
+        for host in hosts:
+            if obstacle == "full disks" and host.running:
+                fill_disk(host, on)
+
+    obstruct(True)
+    stuck = cluster.wait_status(lambda status: status["since_commit_ms"] > 1000, "the job to stall")
+    os.kill(hosts[0].children()[0], signal.SIGTERM)
+    hosts[1].terminate()
+    wait_until(lambda: [len(host.children()) for host in hosts] == [1, 0], "three workers to end", timeout=30)
+    cluster.finish(hosts[1])
+    assert cluster.status()["committed"] == stuck["committed"]
+
+    obstruct(False)
+    cluster.host(exact_sums.train)
+    cluster.wait_committed(stuck["committed"] + 5)
+    cluster.flag("stop")
+    cluster.finish()
+    exact_sums.check(cluster)
+
+
+def idle_without_stderr():
+    os.dup2(os.open("/dev/full", os.O_WRONLY), 2)
+    with instep.join({"weight": 0}, lambda update: None, batch=1):
+        log("joined")
+        await_flag("never")
+
+
+def test_a_worker_that_cannot_write_its_last_words_still_dies_with_its_agent(cluster):
+    socket = str(cluster.dir / "agent")
+    agent = cluster.spawn("agent", [INSTEP, "run", "--attach", socket, "--workers", "1", "--dir", f"{socket}.dir"])
+    worker = cluster.spawn("worker", command_for(idle_without_stderr), {"INSTEP_AGENT": socket})
+    cluster.wait_events("joined")
+    agent.kill()
+    assert worker.wait(20) == -signal.SIGKILL
