@@ -174,7 +174,7 @@ impl Record {
 
     pub fn commit_of(&self, step: Step) -> Option<&Arc<Commit>> {
         let back = self.committed.0.checked_sub(step.0)? as usize;
-        self.log.get(self.log.len().checked_sub(back + 1)?)
+        self.log.iter().nth_back(back).filter(|commit| commit.step == step)
     }
 
     /// Whether replaying the log takes the state after `step` to the newest.
@@ -321,7 +321,7 @@ impl Record {
 impl Entry {
     /// The record's head once this entry is applied.
     pub fn id(&self) -> AttemptId {
-        AttemptId { index: self.parent.index + 1, hash: xxh3_64(&encode(self)) }
+        AttemptId { index: self.parent.index.saturating_add(1), hash: xxh3_64(&encode(self)) }
     }
 }
 

@@ -38,7 +38,7 @@ impl RoundPlan {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.payload + self.table
+        self.payload.saturating_add(self.table)
     }
 }
 
@@ -138,7 +138,7 @@ impl Commit {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.rounds.iter().map(RoundPlan::bytes).sum()
+        self.rounds.iter().map(RoundPlan::bytes).fold(0, u64::saturating_add)
     }
 }
 

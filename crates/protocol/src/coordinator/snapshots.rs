@@ -17,6 +17,8 @@ use crate::saved::{Keepers, Manifest, Slice};
 use crate::{HostId, JobId, Serial, Step, Time, WorkerId};
 
 const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
+/// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
+const MOST_SLICES: u64 = 4096;
 /// A snapshot is due when the log is twice the state and this old, which keeps a learner's replay short...
 const USUAL_AGE: Duration = ms(4_000);
 /// ...and in any case at this age or this many steps, which bounds the record.
@@ -181,7 +183,7 @@ impl Snapshots {
         let (id, new_job) = (cx.random(), JobId(cx.random()));
         let mut ring = Ring::new(sources.iter().map(|(host, _)| host), id);
         let slice_bytes = (self.state_bytes / ring.len() as u64).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
-        let count = self.state_bytes.div_ceil(slice_bytes).max(1) as u32;
+        let count = self.state_bytes.div_ceil(slice_bytes).clamp(1, MOST_SLICES) as u32;
         // Two copies at least, since comparing them is what keeps a drifted replica out of a snapshot.
         let copies = cx.config.copies.max(2);
         let slices: Vec<_> = (0..count).map(|_| Slice { hash: 0, keepers: ring.place(copies) }).collect();

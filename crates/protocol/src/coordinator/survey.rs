@@ -102,7 +102,7 @@ impl Survey {
             let seals = held.seals.iter().map(|seal| seal.attempt.index);
             seals.chain(held.manifests.iter().map(|manifest| manifest.index))
         });
-        let index = seen.chain([record.head.index, cx.record.head.index]).max().unwrap_or(0) + INDEX_GAP;
+        let index = seen.chain([record.head.index, cx.record.head.index]).max().unwrap_or(0).saturating_add(INDEX_GAP);
         if record.floor == u64::MAX {
             record.floor = index;
         }

@@ -131,8 +131,9 @@ impl Attempt {
         let members = record.membership.crews.iter().flat_map(|crew| &crew.members);
         let mut deal = [0; 3];
         for (other, member) in members.enumerate() {
-            deal[(other.cmp(rank) as i8 + 1) as usize] +=
-                record.pace.quota(member.batch, other as u64, record.deal.hands.len() as u64);
+            let samples = &mut deal[(other.cmp(rank) as i8 + 1) as usize];
+            *samples =
+                record.pace.quota(member.batch, other as u64, record.deal.hands.len() as u64).saturating_add(*samples);
         }
         Opening {
             attempt: self.id,
@@ -312,7 +313,9 @@ impl Attempt {
 
     pub fn handle_shard(&mut self, cx: &mut Context, round: u32, shard: u32, hash: u64) {
         let buffer = self.buffer(round);
-        let running = &mut self.rounds[round as usize];
+        let Some(running) = self.rounds.get_mut(round as usize).filter(|running| running.unfinished > 0) else {
+            return;
+        };
         running.unfinished -= 1;
         self.digest = self.digest.wrapping_add(hash);
         let keepers = &running.plan.keepers[shard as usize];

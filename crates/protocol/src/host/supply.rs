@@ -59,7 +59,7 @@ impl Supply {
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
         self.asked.insert(from);
-        for step in (from.0 + 1..=from.0 + depth(&cx.record)).map(Step) {
+        for step in (1..=depth(&cx.record)).map(|ahead| Step(from.0.saturating_add(ahead))) {
             let Some(commit) = cx.record.commit_of(step).cloned() else { break };
             if !self.steps.contains_key(&step) && cx.now >= self.retry_at {
                 self.steps.insert(step, (commit.clone(), false));
@@ -70,7 +70,11 @@ impl Supply {
             Some(state) => {
                 self.steps.get(&state.next()).filter(|(_, here)| *here).map(|(commit, _)| Feed::Apply(commit.clone()))
             }
-            None => self.image.as_ref().filter(|(_, here)| *here).map(|(manifest, _)| Feed::Load(manifest.clone())),
+            // Always forwards, or a record whose log doesn't follow its snapshot would have it loaded for ever.
+            None => {
+                let image = self.image.as_ref().filter(|(manifest, here)| *here && Some(manifest.step) > state);
+                image.map(|(manifest, _)| Feed::Load(manifest.clone()))
+            }
         }
     }
 
