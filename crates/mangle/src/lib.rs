@@ -1,0 +1,41 @@
+//! One target for each place where bytes come from outside. A target takes any input, and panics if instep does, or
+//! if it believes what it shouldn't. `fuzz/` runs them under libFuzzer, and `tests/` for a moment with fixed seeds.
+#![forbid(unsafe_code)]
+
+mod edit;
+mod files;
+mod job;
+mod wire;
+
+use self::job::Channel;
+
+pub struct Target {
+    pub name: &'static str,
+    pub attack: fn(&[u8]),
+    /// Sound inputs to start from. There are none if the input is a list of edits to something sound.
+    pub specimens: fn() -> Vec<Vec<u8>>,
+}
+
+pub const TARGETS: &[Target] = &[
+    Target { name: "handshake", attack: wire::handshake, specimens: wire::greetings },
+    Target { name: "frames", attack: wire::frames, specimens: wire::streams },
+    Target { name: "chunks", attack: wire::chunks, specimens: Vec::new },
+    Target { name: "messages", attack: wire::messages, specimens: job::traffic },
+    Target { name: "to-leader", attack: |input| job::attack(Channel::ToLeader, input), specimens: Vec::new },
+    Target { name: "to-host", attack: |input| job::attack(Channel::ToHost, input), specimens: Vec::new },
+    Target { name: "socket", attack: |input| job::attack(Channel::Socket, input), specimens: Vec::new },
+    Target { name: "queue", attack: |input| job::attack(Channel::Queue, input), specimens: Vec::new },
+    Target { name: "saved", attack: |input| job::attack(Channel::Saved, input), specimens: Vec::new },
+    Target { name: "segment", attack: files::segment, specimens: Vec::new },
+    Target { name: "ledger", attack: files::ledger, specimens: Vec::new },
+    Target { name: "image", attack: files::image, specimens: files::images },
+    Target { name: "workload", attack: files::workload, specimens: files::workloads },
+];
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    thread_local! {
+        static RUNTIME: tokio::runtime::Runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime");
+    }
+    RUNTIME.with(|runtime| runtime.block_on(work))
+}
