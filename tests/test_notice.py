@@ -45,6 +45,7 @@ def test_notice_is_obeyed_while_nothing_can_be_saved(cluster, obstacle):
     wait_until(lambda: [len(host.children()) for host in hosts] == [1, 0], "three workers to end", timeout=30)
     cluster.finish(hosts[1])
     assert cluster.status()["committed"] == stuck["committed"]
+    assert len(list(hosts[0].dir.glob("pieces/log-*"))) in range(1, 8), "failed writes have left segments behind"
 
     obstruct(False)
     cluster.host(exact_sums.train)

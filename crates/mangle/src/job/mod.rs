@@ -5,7 +5,8 @@
 
 mod host;
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
@@ -38,12 +39,15 @@ pub enum Channel {
     Saved,
 }
 
+/// Every message as it was sent.
+type Traffic = Vec<(Channel, Vec<u8>)>;
+
+/// With no channel to edit, it only records.
 #[derive(Default)]
 struct Mangler {
     channel: Option<Channel>,
     edits: Vec<Edit>,
-    /// Every message as it was sent.
-    seen: Vec<(Channel, Vec<u8>)>,
+    seen: Traffic,
     passed: usize,
 }
 
@@ -114,13 +118,13 @@ impl Job {
 
     fn command(&mut self, command: Command) {
         if let Some(command) = self.mangler.pass(Channel::ToLeader, &command) {
-            self.mangler.seen.push((Channel::Saved, encode(&self.coordinator.handle_command(self.now, command))));
+            self.mangler.pass(Channel::ToHost, &self.coordinator.handle_command(self.now, command));
         }
     }
 
     fn settle(&mut self) {
         for _ in 0..MOST_ROUNDS {
-            let actions: VecDeque<_> = std::iter::from_fn(|| self.coordinator.poll()).collect();
+            let actions: Vec<_> = std::iter::from_fn(|| self.coordinator.poll()).collect();
             let mut busy = !actions.is_empty();
             actions.into_iter().for_each(|action| self.perform(action));
             for agent in &mut self.agents {
@@ -169,7 +173,7 @@ impl Job {
 const FLEETS: [&[u32]; 2] = [&[1], &[2, 1]];
 
 /// Every message of each fleet's job when nothing is edited.
-static SOUND: std::sync::LazyLock<[Vec<(Channel, Vec<u8>)>; 2]> = std::sync::LazyLock::new(|| {
+static SOUND: LazyLock<[Traffic; 2]> = LazyLock::new(|| {
     FLEETS.map(|crews| {
         let job = Job::run(crews, Mangler::default());
         let record = job.coordinator.record();
@@ -191,6 +195,6 @@ pub fn attack(channel: Channel, input: &[u8]) {
 }
 
 pub fn traffic() -> Vec<Vec<u8>> {
-    let distinct: std::collections::BTreeSet<_> = SOUND[1].iter().map(|(_, bytes)| bytes.clone()).collect();
+    let distinct: BTreeSet<_> = SOUND[1].iter().map(|(_, bytes)| bytes.clone()).collect();
     distinct.into_iter().collect()
 }

@@ -53,8 +53,9 @@ impl Supply {
     pub fn next(&mut self, cx: &mut Context, state: Option<Step>) -> Option<Feed> {
         let newest = cx.record.snapshot.clone()?;
         let replays = state.filter(|&state| {
-            let shortcut =
-                cx.record.finished || self.has_gap(state, newest.step) || newest.step.0 > state.0 + WORTH_LOADING;
+            let shortcut = cx.record.finished
+                || self.has_gap(state, newest.step)
+                || newest.step.0.saturating_sub(state.0) > WORTH_LOADING;
             cx.record.replays_from(state) && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
@@ -207,6 +208,18 @@ mod tests {
         }
         let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
         assert_eq!(fetches as u64, 2 * depth(&cx.record));
+    }
+
+    #[test]
+    fn a_snapshot_that_the_log_does_not_follow_is_loaded_only_once() {
+        let mut cx = Host::new(Hello { host: HostInfo::default(), job: None, sealed: None }).cx;
+        let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
+        (cx.record.snapshot, cx.record.committed) = (Some(snapshot.clone()), Step(9));
+        let mut supply = Supply::default();
+        supply.next(&mut cx, None);
+        supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
+        assert!(matches!(supply.next(&mut cx, None), Some(Feed::Load(_))));
+        assert!(supply.next(&mut cx, Some(Step(3))).is_none());
     }
 
     #[test]
