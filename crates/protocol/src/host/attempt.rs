@@ -103,7 +103,7 @@ impl Attempt {
             seats,
             news: Progress::default(),
             news_bytes: 0,
-            until_end: cx.record.log.back().map(|commit| commit.bytes() * 2 / 3),
+            until_end: cx.record.log.back().map(|commit| commit.bytes() / 3 * 2),
             urgent: false,
             last_report: cx.now,
             suspected: false,
