@@ -14,7 +14,6 @@ use instep_protocol::cursor::{Cursor, Pace, Samples};
 use instep_protocol::local::Opening;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::Manifest;
-use instep_protocol::tensor::Key;
 use instep_protocol::{AttemptId, Epoch, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -68,7 +67,8 @@ pub struct Entrant {
     pub samples: Samples,
     /// `None` if a fault has changed it.
     pub state: Option<State>,
-    pub tensors: Vec<(Key, Bytes)>,
+    /// By encoded signature, not by key: a key that confused two signatures would confuse the oracle too.
+    pub tensors: Vec<(Vec<u8>, Bytes)>,
     pub mistaken: bool,
     /// What it has submitted may depend on something that it saw of an earlier attempt.
     pub tied: bool,
@@ -82,7 +82,7 @@ struct Seen {
     after: Cursor,
     /// By rank.
     entrants: Vec<Option<Entrant>>,
-    results: FxHashMap<Key, Bytes>,
+    results: FxHashMap<Vec<u8>, Bytes>,
     refused: bool,
     /// The ledger has gone back since it opened, perhaps with the entry that voided it, whose news may still travel.
     reopened: bool,
@@ -145,10 +145,10 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn submits(&mut self, opening: &Opening, key: Key, data: Bytes) {
+    pub fn submits(&mut self, opening: &Opening, signature: Vec<u8>, data: Bytes) {
         let seen = self.attempts.get_mut(&opening.attempt);
         if let Some(entrant) = seen.and_then(|seen| seen.entrants.get_mut(opening.rank.0 as usize)?.as_mut()) {
-            entrant.tensors.push((key, data));
+            entrant.tensors.push((signature, data));
         }
     }
 

@@ -1,8 +1,8 @@
 //! Promise 1: a result has one contribution from each member, and the same bits for everyone.
 
 use bytes::Bytes;
-use instep_protocol::AttemptId;
 use instep_protocol::tensor::{DType, Op, Signature};
+use instep_protocol::{AttemptId, encode};
 
 use super::{Oracle, Promise, Violation, broken, demand};
 
@@ -13,14 +13,14 @@ impl Oracle {
             return broken(Promise::Sums, format!("#{} has results although nobody computed it", attempt.index));
         };
         for (signature, result) in tensors {
-            let (key, name, step) = (signature.key(), &signature.name, seen.step);
-            if let Some(first) = seen.results.get(&key) {
+            let (encoded, name, step) = (encode(signature), &signature.name, seen.step);
+            if let Some(first) = seen.results.get(&encoded) {
                 demand!(first == result, Sums, "members get different bits for {name:?} in step {step}");
                 continue;
             }
             let parts = seen.entrants.iter().map(|entrant| {
                 let entrant = entrant.as_ref()?;
-                let (_, data) = entrant.tensors.iter().find(|(submitted, _)| *submitted == key)?;
+                let (_, data) = entrant.tensors.iter().find(|(submitted, _)| *submitted == encoded)?;
                 Some((&data[..], entrant.samples.len()))
             });
             let Some(parts) = parts.collect::<Option<Vec<_>>>() else {
@@ -30,7 +30,7 @@ impl Oracle {
                 );
             };
             demand!(is_combined(signature, &parts, result), Sums, "{name:?} is not the members' sum in step {step}");
-            seen.results.insert(key, result.clone());
+            seen.results.insert(encoded, result.clone());
         }
         Ok(())
     }

@@ -86,7 +86,7 @@ impl Worker {
             id: self.id,
             samples: opening.samples.clone(),
             state: self.drifted.is_none().then(|| self.state.clone()),
-            tensors: arena.tensors.iter().map(|(signature, data)| (Key::of(signature), data.clone())).collect(),
+            tensors: arena.tensors.clone(),
             mistaken: *mistaken,
             tied: *tied,
         };
@@ -141,7 +141,7 @@ impl Worker {
             Move::Tie => turn.tied = true,
             Move::Submit(signature) => {
                 let (encoded, data) = (encode(&signature), script::gradient(world, &signature));
-                world.oracle.submits(&turn.opening, Key::of(&encoded), data.clone());
+                world.oracle.submits(&turn.opening, encoded.clone(), data.clone());
                 world.arenas[self.pid].tensors.push((encoded, data));
             }
             Move::Wait(_) | Move::Commit | Move::Abandon if turn.fate.is_some() => {
