@@ -1,0 +1,55 @@
+# Planted bugs
+
+The problem: the simulator and the drills pass, and that means nothing until they are seen to fail. `make planted` puts
+one bug at a time into a copy of the sources, builds it, runs seeds 0 to 999 of the simulator and one drill of 8 to 14 s,
+and fails unless the bug is caught and the code as it is passes. It took 5 minutes, and its drills need root.
+
+The bugs are replacements of text (`scripts/planted/bugs.py`). Switches in the runtime would save the builds, but would
+ship with it, and patch files go stale when a neighbouring line changes. A test checks that each replacement still fits.
+
+## The outcome
+A name that ends in `-bare` is the same bug with the runtime's second line of defence removed too. The control passed all
+1,000 seeds and all four drills.
+
+| bug | what is changed | seeds that fail | what the checker says |
+| --- | --- | --- | --- |
+| `contribution-dropped` | a host's second worker is left out of a round's first tensor | 856, sums | promise 1: not the mean of its members |
+| `contribution-twice` | the second host's partial is added twice | 809, sums | promise 1 |
+| `old-chunk` | neither the agent nor the exchange looks at a chunk's attempt | 5, an honest chunk is refused | promise 1 |
+| `old-chunk-bare` | and duplicates are dropped in silence | 4, sums | promise 1 |
+| `commit-before-sync` | a host votes without waiting for its writes | 470, a step is reported unsaved | the job hung after a blackout |
+| `no-sync` | the disk is never synced | out of its sight | the job hung, **in one run of two** |
+| `no-sync-bare` | and writes go through the page cache | out of its sight | the job hung, in both runs |
+| `no-fencing` | a deposed leader takes its appends for landed, and never checks its office | 19, saved steps | **nothing** |
+| `no-fencing-bare` | and hosts follow a leader that is behind them | 68, saved steps, sums, epochs | promises 1, 2, 3 and 5: a step is offered again after its receipt |
+| `owed-forgotten` | a lost worker's samples are not owed | 356, the cursor | promise 2, with the samples' range |
+| `joiner-behind` | a snapshot is taken for that of the next step | 727, a joiner's state | a worker failed under no fault |
+| `joiner-behind-bare` | and no state is hashed | 721, a joiner's state | promises 2 and 3, naming the joiner |
+| `reshape` | shapes with the same number of elements get one key | 48, not all submitted it | promise 4, naming worker and tensor |
+
+## What masks what
+- **Fencing.** In the drill, the leader that wakes is told by the first host's greeting that it lacks steps, and steps down,
+  so no worker sees anything. The simulator finds orders of events in which that is not enough.
+- **A joiner behind** is stopped by the hashes that replay checks. It gets `StateMismatch` and never a wrong step, so the
+  checker reports only that a healthy worker failed.
+- **An old chunk** makes the true one a duplicate, which can void the attempt, but the step often commits first. Result
+  digests are no defence: the owner sends the same wrong sum to everyone.
+- **A lost step** makes the runtime wait rather than compute it again, so the checker sees a hang and not promise 2.
+
+## What was missed at first
+| who | missed | why, and what changed |
+| --- | --- | --- |
+| simulator | `old-chunk`: 0 seeds | Its own shell dropped old chunks, so the real exchange never saw one. Now it hands them over. |
+| simulator | `reshape`: 3 seeds, and only as stuck jobs | The oracle told tensors apart by the runtime's keys, and so shared the bug. Now it compares whole signatures. |
+| drill | any hang that began in its last 20 s (found by reading) | That covered every short drill, and the blackout of `make demo`. On one machine it now waits for one more commit after its end. |
+
+## What is still weak
+- **A missing sync behind direct writes.** The drill's power loss drops the page cache and the open journal transaction,
+  but its devices have no cache. We take the miss to mean that another file's sync had saved the metadata. The simulator
+  has its own disks, so nothing catches `no-sync` reliably, and `make planted` doesn't demand it.
+- **`commit-before-sync`** is exposed for milliseconds, so its drill first fills every disk and then cuts the power.
+- **`old-chunk`** needs a link that holds chunks back while a worker dies. Its drill does that nine times, and few seeds do.
+- On many machines, a hang that begins in the last 20 s still passes.
+
+One bug was dropped. With the ledger's hash chain removed as well as fencing, the simulator gave no verdict and took 50 GB
+in two minutes. It has no bound on a run's events, so the script limits its memory.
