@@ -52,9 +52,9 @@ pub struct Extent {
 
 impl Extent {
     /// How many shards a round is cut in. They are summed on different threads and saved by different hosts, so more
-    /// are quicker, until the chunks that each is cut in, one a host, are too small to be worth their messages.
-    pub fn shards_for(payload: u64, hosts: usize) -> u32 {
-        let size = (hosts as u64 * (64 << 10)).max(payload / 8).clamp(512 << 10, SHARD_BYTES).next_multiple_of(PAGE);
+    /// are quicker, until each is too small to be worth its syncs.
+    pub fn shards_for(payload: u64) -> u32 {
+        let size = (payload / 8).clamp(512 << 10, SHARD_BYTES).next_multiple_of(PAGE);
         payload.div_ceil(size).max(1) as u32
     }
 

@@ -220,8 +220,7 @@ impl Negotiation {
 
     fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>) {
         let (payload, table) = sizes(catalogue, &keys).unwrap_or_default();
-        let keepers =
-            (0..Extent::shards_for(payload, self.seats.len())).map(|_| self.ring.place(cx.config.copies)).collect();
+        let keepers = (0..Extent::shards_for(payload)).map(|_| self.ring.place(cx.config.copies)).collect();
         let plan = RoundPlan { payload, table, keepers };
         let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
         self.rounds.push(plan.clone());
