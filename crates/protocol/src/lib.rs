@@ -31,14 +31,3 @@ pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postcard::Error> {
     postcard::from_bytes(bytes)
 }
-
-/// The other side of a trade-off, chosen by an environment variable for as long as both are being measured.
-#[macro_export]
-macro_rules! trial {
-    ($variable:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($variable).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -78,7 +78,7 @@ impl Opening {
     ///
     /// The worker alone decides this, between two of its own calls, so looking and carrying can't race.
     pub fn carries_into(&self, next: &Self, tied: bool) -> bool {
-        crate::trial!("TRIAL_CARRY", 1) == 1 && !tied && self.step == next.step && self.samples == next.samples
+        !tied && self.step == next.step && self.samples == next.samples
     }
 }
 

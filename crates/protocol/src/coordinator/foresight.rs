@@ -43,7 +43,6 @@ impl Foresight {
         let mut tails: Vec<u64> = self.tails.iter().copied().collect();
         tails.sort_unstable();
         // A little too much costs a little. Too little, and the moment to announce it never comes.
-        (tails.len() >= 3 && crate::trial!("TRIAL_FORESEE", 1) == 1)
-            .then(|| (&self.keys[..], tails[tails.len() / 2] * 9 / 8))
+        (tails.len() >= 3).then(|| (&self.keys[..], tails[tails.len() / 2] * 9 / 8))
     }
 }

@@ -112,9 +112,7 @@ impl Liveness {
         let mut scares: Vec<Duration> = self.scares.iter().map(|(_, silence)| *silence).collect();
         scares.sort_unstable();
         let noise = scares.iter().rev().nth(SEVERAL - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
-        let usual = ms(crate::trial!("TRIAL_PATIENCE_MS", 300) - 50)
-            + Cadence::of(cx.record.membership.crews.len()).heartbeat * 3 / 2
-            - ms(25);
+        let usual = PATIENCE + Cadence::of(cx.record.membership.crews.len()).heartbeat * 3 / 2 - ms(25);
         usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
     }
 

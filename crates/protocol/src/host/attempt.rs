@@ -232,12 +232,6 @@ impl Attempt {
         cx.cadence().batching / if self.until_end == Some(0) && !self.closed { 5 } else { 1 }
     }
 
-    /// One message for every tensor of every worker, as the naive design sends.
-    pub fn report_now(&mut self, cx: &mut Context) {
-        self.urgent = true;
-        self.report(cx);
-    }
-
     /// Tells the leader what has changed, if that is due.
     pub fn report(&mut self, cx: &mut Context) {
         self.start_round(cx);

@@ -123,13 +123,9 @@ impl Host {
     ) -> Result<(), Scribble> {
         let attempt = self.attempt.as_mut().ok_or(Scribble)?;
         let seat = attempt.seat_of(serial).ok_or(Scribble)?;
-        submissions.into_iter().try_for_each(|(place, signature)| {
-            attempt.handle_submission(&mut self.catalogue, seat, place, signature)?;
-            if crate::trial!("TRIAL_REPORT_EACH", 0) == 1 {
-                attempt.report_now(&mut self.cx);
-            }
-            Ok(())
-        })
+        submissions
+            .into_iter()
+            .try_for_each(|(place, signature)| attempt.handle_submission(&mut self.catalogue, seat, place, signature))
     }
 
     /// All that the worker submitted before it sent this must have been handed in.

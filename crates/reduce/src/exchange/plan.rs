@@ -31,11 +31,7 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self {
-            direct_up_to: instep_protocol::trial!("TRIAL_DIRECT_UP_TO", 48) as usize,
-            min_chunk: instep_protocol::trial!("TRIAL_CHUNK_KIB", 64) << 10,
-            window: 8,
-        }
+        Self { direct_up_to: 48, min_chunk: 64 << 10, window: 8 }
     }
 }
 
