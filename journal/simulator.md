@@ -77,9 +77,12 @@ Some histories can't be told from innocent ones, so they are not injected (`neme
 
 Any other loss of a last copy must end in `DataLost`, and the run then goes on with `--accept-data-loss`.
 
+One `DataLost` is allowed with nothing lost (seed 284237 found it): the ledger has gone back, there is no store, and half
+the disks that kept the newest step are gone. The first version of that exception excused any `DataLost` in such a run,
+and any steps given up after it. Now the leader must give that very reason, about a step no older than the last one
+applied, and `--accept-data-loss` must then cost no step.
+
 ## Open
-- Seed 284237: with the ledger lost and two disks replaced at `--copies 3`, the survey waits for "most of the 4 hosts that
-  kept" the step. Nothing goes back, but the simulator counts it as a failure of progress.
 - The ledger compares only positions. Comparing the hash of the entry before would make stray appends impossible,
   where now they are only detected.
 - Not modelled: passing shards on to listeners, workers that run a second loop, a joiner with another model, several

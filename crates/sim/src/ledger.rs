@@ -117,7 +117,8 @@ impl World {
                 self.oracle.manifests.extend(record.snapshot.clone());
                 if self.accepts_data_loss && record.floor == record.head.index {
                     self.count("runs that gave steps up");
-                    self.oracle.gives_up_after(record.committed);
+                    let judged = self.oracle.gives_up_after(record.committed, self.may_go_back);
+                    self.check(judged);
                 }
             }
         }

@@ -107,7 +107,8 @@ impl Cluster {
             return Ok(());
         }
         let status = self.leader().map(|leader| leader.machine.status());
-        let lost = status.as_ref().is_some_and(|status| status.data_lost) && self.may_have_lost_data();
+        let claim = status.as_ref().filter(|status| status.data_lost).and_then(|status| status.waiting_for.as_deref());
+        let lost = claim.is_some_and(|reason| self.may_have_lost_data() || self.may_doubt(reason));
         self.progress.lost_since = lost.then(|| self.progress.lost_since.unwrap_or(now));
         if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) && !self.world.accepts_data_loss {
             self.accept_data_loss();
@@ -139,6 +140,7 @@ impl Cluster {
     fn accept_data_loss(&mut self) {
         trace!(self.world, Story, "an operator accepts the loss of data");
         self.world.count("runs that waited with DataLost");
+        self.world.may_go_back = self.may_have_lost_data();
         (self.world.accepts_data_loss, self.nemesis.troubled_until) = (true, self.world.now);
         for seat in 0..self.world.seats.len() {
             self.kill_control(seat, false);

@@ -84,6 +84,8 @@ pub struct World {
     /// What an operator has done once the storm was over.
     pub stopped: bool,
     pub accepts_data_loss: bool,
+    /// The loss was real. If it was only suspected, accepting it must cost no step.
+    pub may_go_back: bool,
 
     pub oracle: Oracle,
     pub violation: Option<Violation>,
@@ -112,6 +114,7 @@ impl World {
             shelves: Shelves::new((1..=machines as u32).map(Disk::new).collect(), scenario.store),
             stopped: false,
             accepts_data_loss: false,
+            may_go_back: false,
             oracle: Oracle::new(&scenario),
             violation: None,
             tally: Tally::default(),

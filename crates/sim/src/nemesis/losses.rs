@@ -81,28 +81,34 @@ impl Cluster {
         };
         let seals = shelves.disks.iter().flat_map(|disk| disk.shelf.everything().seals);
         let newest = seals.max_by_key(|seal| (seal.step, seal.attempt)).filter(|_| oracle.rewound);
-        self.nemesis.went_too_far
-            || newest.is_some_and(|seal| seal.shards().any(is_unknowable) || self.could_have_gone_on(seal.step))
+        self.nemesis.went_too_far || newest.is_some_and(|seal| seal.shards().any(is_unknowable))
     }
 
-    /// Whether half the disks that were keeping the newest step, or the one that its seal proves, are
-    /// gone. Their hosts could have committed more steps by themselves, and with no store nothing would show it.
-    fn could_have_gone_on(&self, newest: Step) -> bool {
-        let disks = &self.world.shelves.disks;
+    /// Whether `reason` is the one wait that docs/promises.md allows although nothing is lost: the ledger has gone
+    /// back, there is no store, and half the disks that kept the step which it names are gone. Their hosts could have
+    /// committed more steps by themselves, and nothing would show it.
+    pub fn may_doubt(&self, reason: &str) -> bool {
+        let World { shelves, oracle, scenario, .. } = &self.world;
+        let named = reason.split_once("hosts that kept step ").and_then(|(_, rest)| rest.split_once(':'));
+        let step = named.and_then(|(step, _)| step.parse().ok()).map(Step);
+        let Some(step) = step.filter(|step| *step >= oracle.applied() && oracle.rewound && !scenario.store) else {
+            return false;
+        };
+        let disks = &shelves.disks;
         let held: Vec<_> = disks.iter().map(|disk| disk.shelf.everything()).collect();
         let seals = || held.iter().flat_map(|held| &held.seals);
-        let logged = seals().filter(|seal| seal.step.next() >= newest).map(|last| {
+        let logged = seals().filter(|seal| seal.step == step).map(|last| {
             let shards = seals().filter(|seal| seal.epoch == last.epoch).flat_map(|seal| seal.shards());
             BTreeSet::from_iter(shards.flat_map(|shard| shard.keepers).map(|keeper| keeper.disk))
         });
-        let snapshots = held.iter().flat_map(|held| &held.manifests).filter(|manifest| manifest.step.next() >= newest);
+        let snapshots = held.iter().flat_map(|held| &held.manifests).filter(|manifest| manifest.step == step);
         let sliced = snapshots.map(|manifest| {
             BTreeSet::from_iter(manifest.slices.iter().flat_map(|slice| &slice.keepers).map(|keeper| keeper.disk))
         });
         let half_gone = |keepers: BTreeSet<u32>| {
             !keepers.is_empty() && 2 * disks.iter().filter(|disk| keepers.contains(&disk.id)).count() <= keepers.len()
         };
-        !self.world.scenario.store && logged.chain(sliced).any(half_gone)
+        logged.chain(sliced).any(half_gone)
     }
 
     fn replace_disk(&mut self, machine: usize, rest: Shelf) {

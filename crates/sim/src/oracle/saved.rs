@@ -125,12 +125,14 @@ impl Oracle {
     }
 
     /// An operator has let the job go back, which voids the promise for the later steps alone.
-    pub fn gives_up_after(&mut self, step: Step) {
+    pub fn gives_up_after(&mut self, step: Step, has_cause: bool) -> Result<(), Violation> {
+        demand!(has_cause || step >= self.applied(), Saved, "steps after {step} are given up, though none is lost");
         for applied in self.log.split_off((step.0 as usize).min(self.log.len())) {
             let entrants = self.attempts[&applied.attempt].entrants.iter().flatten();
             entrants.flat_map(|entrant| entrant.samples.iter()).for_each(|sample| _ = self.consumed.remove(&sample));
         }
         self.states.truncate(if step == Step(0) { 0 } else { step.0 as usize + 1 });
+        Ok(())
     }
 
     /// Pieces were let go, and what is left must still give the newest step.
