@@ -54,8 +54,9 @@ def test_a_killed_job_says_that_its_snapshot_lacks_committed_steps(cluster):
     assert step < chronicle.newest_receipt(cluster) and "but only as a log" in said
 
 
-def test_slices_are_gathered_from_many_disks_and_a_missing_one_is_named(cluster):
-    start(cluster, args={"ballast": BALLAST}, copies=2, min_workers=6, patience=60)
+@pytest.mark.parametrize("copies", [1, 2])
+def test_slices_are_gathered_from_many_disks_and_a_missing_one_is_named(cluster, copies):
+    start(cluster, args={"ballast": BALLAST}, copies=copies, min_workers=6, patience=60)
     stop_and_check(cluster)
     assert export(cluster, *dirs(*cluster.hosts))[0] == chronicle.newest_receipt(cluster)
 
@@ -65,7 +66,9 @@ def test_slices_are_gathered_from_many_disks_and_a_missing_one_is_named(cluster)
     assert "no sound copy of slice" in result.stderr
     if result.returncode == 0:
         assert "but only as a log" in result.stderr
+        assert export(cluster, *dirs(cluster.hosts[0]))[0] < chronicle.newest_receipt(cluster)
     else:
+        assert result.returncode == 1
         assert (cluster.dir / "state.safetensors").read_bytes() == whole
 
 
