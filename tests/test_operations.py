@@ -9,6 +9,7 @@ import numpy as np
 
 import instep
 from harness import await_flag, flagged, host_name, local_rank, log, wait_until
+from harness.cluster import INSTEP
 from harness.obstacles import Valve, frozen_thread
 
 
@@ -175,6 +176,44 @@ def test_a_resize_is_in_the_ledger_and_outlives_its_coordinator(cluster):
     cluster.coordinators[0].start()
     cluster.wait_status(lambda status: status["steps"], "a step under the new leader")
     assert goes_on(cluster, 3)["max_workers"] == 3
+
+
+def insisting(cluster, verb, *arguments):
+    """Starts a command that no commit is coming for, and gives the leader time to take it."""
+    cluster.flag("dawdle")
+    stuck_on(cluster, "the compute of rank")
+    command = cluster.spawn(verb, [INSTEP, verb, "--join", cluster.addresses(), *map(str, arguments)])
+    time.sleep(0.7)
+    return command
+
+
+def test_a_resize_is_asked_again_of_a_coordinator_that_restarts(cluster):
+    start(cluster)
+    resize = insisting(cluster, "resize", "--max-workers", 3)
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    cluster.finish(resize)
+    assert cluster.status()["max_workers"] == 3
+
+
+def test_a_stop_is_asked_again_of_the_standby_that_takes_over(cluster):
+    etcd = cluster.etcd(1)
+    cluster.coordinator(etcd=etcd, patience=600)
+    start(cluster, etcd=etcd)
+    leader = cluster.leader()
+    stop = insisting(cluster, "stop")
+    leader.kill()
+    cluster.finish(stop)
+    assert sum("an operator stopped" in note["reason"] for note in cluster.status()["epochs"]) == 1
+    cluster.flag("go")
+    cluster.finish()
+
+
+def test_a_change_that_the_ledger_does_not_take_is_no_success(cluster):
+    start(cluster, etcd=cluster.etcd(1))
+    cluster.etcd_members[0].pause()
+    said = operate(cluster, "resize", "--max-workers", 3, "--timeout", 1, succeeds=False)
+    assert "isn't known to be in the ledger" in said
 
 
 def test_nonsense_is_refused_and_changes_nothing(cluster):

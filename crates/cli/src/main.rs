@@ -35,7 +35,7 @@ enum Command {
     /// Make a worker, or all of a host's, leave at the next step boundary.
     Evict(operate::Evict),
     /// End the job at the next step boundary, with a final snapshot.
-    Stop(operate::Target),
+    Stop(operate::Steering),
     /// Write the newest snapshot of the state as safetensors, with its step and cursor.
     Export(export::Args),
     /// Rehearse a bad day: run a workload's fleet and faults, check the promises, and write a report.

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Instant;
 
 use anyhow::{Context, anyhow, bail};
 use instep_coordinator::{Figures, timeline};
@@ -43,10 +44,37 @@ impl Target {
         let Answer::Status(status) = self.ask(Command::Status)? else { bail!("the leader's answer makes no sense") };
         Ok(*status)
     }
+}
 
+/// Which job to change, and how long to try.
+#[derive(clap::Args)]
+pub struct Steering {
+    #[command(flatten)]
+    target: Target,
+    /// Give up if the change isn't in the ledger by then.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout: u64,
+}
+
+impl Steering {
+    /// Succeeds only once the change is in the ledger, whichever leader puts it there.
     fn propose(&self, command: Command) -> anyhow::Result<ExitCode> {
-        let Answer::Accepted(what) = self.ask(command)? else { bail!("the leader's answer makes no sense") };
-        println!("{what}");
+        let began = Instant::now();
+        let mut answer = self.target.ask(command)?;
+        while let Answer::Pending(demand) = &answer {
+            let outcome = self.target.ask(Command::Insist(demand.clone()));
+            if !matches!(outcome, Ok(Answer::Met(_))) && began.elapsed().as_secs() >= self.timeout {
+                let why = outcome.err().map_or("`instep status` says what the job waits for".into(), |e| e.to_string());
+                bail!("the change isn't known to be in the ledger, and may yet take effect\nhint: {why}");
+            }
+            match outcome {
+                Ok(newer) => answer = newer,
+                Err(error) if matches!(error.downcast_ref(), Some(instep_coordinator::Error::NoLeader(_))) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let Answer::Met(demand) = answer else { bail!("the leader's answer makes no sense") };
+        println!("{}", demand.change);
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -78,7 +106,7 @@ pub struct Timeline {
 #[derive(clap::Args)]
 pub struct Resize {
     #[command(flatten)]
-    target: Target,
+    steering: Steering,
     /// No step runs with fewer workers.
     #[arg(long, value_name = "N", required_unless_present = "max_workers")]
     min_workers: Option<u32>,
@@ -90,7 +118,7 @@ pub struct Resize {
 #[derive(clap::Args)]
 pub struct Evict {
     #[command(flatten)]
-    target: Target,
+    steering: Steering,
     /// A worker, or a host by its name, id or address, as `instep status` shows them.
     whom: String,
 }
@@ -132,13 +160,13 @@ pub fn timeline(args: Timeline) -> anyhow::Result<ExitCode> {
 }
 
 pub fn resize(args: Resize) -> anyhow::Result<ExitCode> {
-    args.target.propose(Command::Resize { min_workers: args.min_workers, max_workers: args.max_workers })
+    args.steering.propose(Command::Resize { min_workers: args.min_workers, max_workers: args.max_workers })
 }
 
 pub fn evict(args: Evict) -> anyhow::Result<ExitCode> {
-    args.target.propose(Command::Evict(args.whom))
+    args.steering.propose(Command::Evict(args.whom))
 }
 
-pub fn stop(target: Target) -> anyhow::Result<ExitCode> {
-    target.propose(Command::Stop)
+pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {
+    steering.propose(Command::Stop)
 }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Listener};
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
+use instep_protocol::demand::Demand;
 use instep_protocol::message::{Answer, Command, Hello, Holdings, Query, ToLeader};
 use instep_protocol::{HostId, decode, encode};
 use instep_storage::{Appended, Ledger, Store};
@@ -14,6 +15,9 @@ use tokio::time::MissedTickBehavior;
 
 use crate::Error;
 use crate::links::{self, Link};
+
+/// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
+const HOLD: Duration = Duration::from_millis(500);
 
 pub(crate) enum Event {
     Hello(Hello, Link),
@@ -53,6 +57,9 @@ pub struct Shell {
     /// Work that is skipped while the last of its kind still runs.
     pulsing: Option<JoinHandle<()>>,
     trimming: Option<JoinHandle<()>>,
+    /// Operators are told at once, since a job on one machine takes its coordinator along when it stops.
+    held: Vec<(Demand, Instant, oneshot::Sender<Answer>)>,
+    embedded: bool,
     origin: Instant,
     page: Option<String>,
 }
@@ -60,16 +67,17 @@ pub struct Shell {
 impl Shell {
     pub fn new(config: Config, ledger: Ledger, store: Option<Store>) -> Self {
         let (desk, events) = mpsc::unbounded_channel();
-        let (machine, links) = (Coordinator::new(config), FxHashMap::default());
         Self {
-            machine,
+            embedded: config.embedded,
+            machine: Coordinator::new(config),
             ledger,
             store,
-            links,
+            links: FxHashMap::default(),
             desk: Desk(desk),
             events,
             pulsing: None,
             trimming: None,
+            held: Vec::new(),
             origin: Instant::now(),
             page: None,
         }
@@ -90,6 +98,7 @@ impl Shell {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            self.answer_held();
             while let Some(action) = self.machine.poll() {
                 self.perform(action);
             }
@@ -100,6 +109,13 @@ impl Shell {
             if let Err(error) = outcome {
                 return error;
             }
+        }
+    }
+
+    fn answer_held(&mut self) {
+        let met = |demand: &Demand| self.machine.is_leader() && demand.is_met(self.machine.record());
+        for (demand, _, reply) in self.held.extract_if(.., |(demand, since, _)| met(demand) || since.elapsed() > HOLD) {
+            reply.send(if met(&demand) { Answer::Met(demand) } else { Answer::Pending(demand) }).ok();
         }
     }
 
@@ -134,11 +150,17 @@ impl Shell {
             }
             Event::Message(..) | Event::Closed(..) => {}
             Event::Command(command, reply) => {
-                let mut answer = self.machine.handle_command(now, command);
-                if let Answer::Status(status) = &mut answer {
-                    status.page.clone_from(&self.page);
+                // Where another leader may follow, the operator first needs the demand, to insist on it there.
+                let hold = self.embedded || matches!(command, Command::Insist(_));
+                match self.machine.handle_command(now, command) {
+                    Answer::Pending(demand) if hold => self.held.push((demand, Instant::now(), reply)),
+                    mut answer => {
+                        if let Answer::Status(status) = &mut answer {
+                            status.page.clone_from(&self.page);
+                        }
+                        reply.send(answer).ok();
+                    }
                 }
-                reply.send(answer).ok();
             }
             Event::Page(page) => {
                 let items = page

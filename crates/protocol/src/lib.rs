@@ -6,6 +6,7 @@ pub mod catalogue;
 mod clock;
 pub mod coordinator;
 pub mod cursor;
+pub mod demand;
 pub mod frame;
 pub mod host;
 pub mod ids;

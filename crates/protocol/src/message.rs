@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::Audit;
 use crate::cursor::Pace;
+use crate::demand::Demand;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
 use crate::piece::PieceKey;
@@ -47,6 +48,8 @@ pub enum Command {
     Stop,
     /// The traces of some steps from this one on.
     Timeline(Step),
+    /// Makes a demand again, unless it is met. The leader that took it may be gone.
+    Insist(Demand),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,11 +61,14 @@ pub enum Answer {
         hosts: Vec<HostInfo>,
         store: Option<String>,
     },
-    Accepted(String),
+    /// The demand is in the ledger.
+    Met(Demand),
     Refused(String),
     /// Ask the leader, if there is one.
     NotLeader(Option<String>),
     Timeline(crate::trace::Timeline),
+    /// The demand is only in a leader's memory so far.
+    Pending(Demand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

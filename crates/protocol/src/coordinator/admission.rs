@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Context;
 use super::liveness::Liveness;
 use crate::clock::ms;
+use crate::demand::{Change, Demand};
 use crate::membership::{Crew, HostInfo, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
 use crate::{Step, Time, WorkerId};
@@ -34,40 +35,49 @@ pub struct Admission {
 
 impl Admission {
     pub fn handle_command(&mut self, cx: &mut Context, command: Command) -> Answer {
-        let accepted = match command {
+        let change = match command {
             Command::Resize { min_workers, max_workers } => {
                 let now = self.limits.unwrap_or(cx.record.limits);
                 let (min_workers, max_workers) =
                     (min_workers.unwrap_or(now.min_workers), max_workers.unwrap_or(now.max_workers));
-                if min_workers == 0 || min_workers > max_workers {
-                    return Answer::Refused(format!(
-                        "no job can have at least {min_workers} and at most {max_workers} workers"
-                    ));
-                }
-                self.limits = Some(Limits { min_workers, max_workers });
-                "the limits change at the next step boundary".into()
+                Change::Resize(Limits { min_workers, max_workers })
             }
             Command::Evict(whom) => {
                 let named = find(cx, &whom);
                 if named.is_empty() {
                     return Answer::Refused(format!("no worker or host is called {whom:?}"));
                 }
-                for worker in &named {
-                    cx.send(worker.host, ToHost::Evict(vec![worker.serial]));
-                }
-                self.evict.extend(&named);
-                format!("{} worker(s) leave at the next step boundary", named.len())
+                Change::Evict(named)
             }
-            Command::Stop => {
-                self.stop = true;
-                "the job ends at the next step boundary".into()
-            }
+            Command::Stop => Change::Stop,
+            Command::Insist(demand) => return self.take(cx, demand),
             Command::Status | Command::Snapshot | Command::Timeline(_) => {
                 return Answer::Refused("not a proposal".into());
             }
         };
+        self.take(cx, Demand { change, made: cx.record.epoch() })
+    }
+
+    fn take(&mut self, cx: &mut Context, demand: Demand) -> Answer {
+        match &demand.change {
+            &Change::Resize(limits @ Limits { min_workers, max_workers }) => {
+                if min_workers == 0 || min_workers > max_workers {
+                    return Answer::Refused(format!(
+                        "no job can have at least {min_workers} and at most {max_workers} workers"
+                    ));
+                }
+                self.limits = Some(limits);
+            }
+            Change::Evict(workers) => {
+                for worker in workers {
+                    cx.send(worker.host, ToHost::Evict(vec![worker.serial]));
+                }
+                self.evict.extend(workers);
+            }
+            Change::Stop => self.stop = true,
+        }
         self.asked.get_or_insert(cx.now);
-        Answer::Accepted(accepted)
+        Answer::Pending(demand)
     }
 
     /// The changes that ride on a commit. `proposal` has the departures so far.

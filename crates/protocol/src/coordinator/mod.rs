@@ -249,6 +249,7 @@ impl Coordinator {
     pub fn handle_command(&mut self, now: Time, command: Command) -> Answer {
         self.cx.now = self.clock.advance(now);
         let Context { record, fleet, config, .. } = &self.cx;
+        let proposing = matches!(&self.appending, Some((Item::Entry(entry), _)) if entry.body.proposal().is_some());
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (Role::Leading(_), Command::Snapshot) => match record.snapshot.clone() {
@@ -259,6 +260,10 @@ impl Coordinator {
                 None => Answer::Refused("the job has no state yet".into()),
             },
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.traces.page(from)),
+            (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
+            // It may be in the entry that is on its way, and must not make a second epoch.
+            (Role::Leading(_), Command::Insist(demand)) if proposing => Answer::Pending(demand),
+            (Role::Surveying(_), Command::Insist(demand)) => Answer::Pending(demand),
             (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
             (Role::Surveying(_), _) => Answer::Refused("the leader is still asking the hosts what they hold".into()),
             (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.leader_address()),
