@@ -38,6 +38,11 @@ fn plain_job(hosts: usize, elements: u64) -> Job {
     Job::new(&vec![1; hosts], vec![signature(DType::F32, Op::Mean, elements)], &mut Rng::with_seed(1))
 }
 
+/// Cuts a tensor of 64 KiB among up to four hosts, whatever the default is.
+fn small_chunks() -> Tuning {
+    Tuning { min_chunk: 16 << 10, ..Tuning::default() }
+}
+
 fn whole(job: &Job) -> Fleet<'_> {
     Fleet::new(job, Tuning::default(), job.tensors.len(), SHARD_BYTES)
 }
@@ -148,7 +153,7 @@ fn small_shards_have_one_owner_each_and_hosts_take_turns() {
 #[test]
 fn a_silent_host_is_awaited_by_all_and_nothing_finishes() {
     let job = plain_job(4, 1 << 14);
-    let mut fleet = whole(&job);
+    let mut fleet = Fleet::new(&job, small_chunks(), job.tensors.len(), SHARD_BYTES);
     while let Some((me, event)) = fleet.events.pop() {
         if me != 2 {
             fleet.handle(me, event);
@@ -162,7 +167,7 @@ fn a_silent_host_is_awaited_by_all_and_nothing_finishes() {
 #[test]
 fn a_chunk_of_the_wrong_length_is_refused_even_if_it_came_before_its_round() {
     let job = plain_job(2, 1 << 14);
-    let mut exchange = Exchange::new(job.team(0, Tuning::default()));
+    let mut exchange = Exchange::new(job.team(0, small_chunks()));
     let head = ChunkHead { attempt: ATTEMPT, round: 0, shard: 0, level: 0, kind: ChunkKind::Partial };
     let (short, wrong) = (Bytes::from_static(b"abc"), BadChunk::WrongLength { expected: 1 << 15, got: 3 });
     exchange.handle_chunk(1, head, short.clone()).unwrap();
