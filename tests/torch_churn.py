@@ -115,15 +115,17 @@ class Run:
             part.load_state_dict(before[name])
         model, shares = program.model, [receipt.items for receipt in self.receipts(step) if receipt.items]
         buffers = {name: buffer.clone() for name, buffer in model.named_buffers()}
-        means: dict[torch.Tensor, torch.Tensor] = {}
+        sums: dict[torch.Tensor, torch.Tensor] = {}
         statistics = (model.norm.running_mean, model.norm.running_var) if buffers else ()
         for items in shares:
             program.backward(step, torch.tensor(items))
             found = {p: p.grad.to(self.recipe.wire_dtype or p.dtype) for p in model.parameters() if p.grad is not None}
             for key, value in (found | {buffer: buffer for buffer in statistics}).items():
-                means[key] = means.get(key, 0) + value.double() * len(items) / sum(map(len, shares))
+                sums[key] = sums.get(key, 0) + value.double() * len(items)
             model.zero_grad()
             model.load_state_dict(buffers, strict=False)
+        # Divided once: a mean of bfloat16s often lies just between two, and inexact thirds would tip it either way.
+        means = {key: total / sum(map(len, shares)) for key, total in sums.items()}
         for parameter in model.parameters():
             if parameter in means:
                 parameter.grad = torch.empty_like(parameter).copy_(means[parameter])
