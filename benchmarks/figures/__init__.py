@@ -1,0 +1,1 @@
+"""One-machine figures: run named drills, and print a line for each."""
