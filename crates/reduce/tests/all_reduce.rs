@@ -177,7 +177,8 @@ fn a_chunk_of_the_wrong_length_is_refused_even_if_it_came_before_its_round() {
     assert_eq!(exchange.handle_chunk(1, head, short.clone()), Err(wrong));
     assert_eq!(exchange.handle_chunk(1, ChunkHead { shard: 1, ..head }, short.clone()), Err(BadChunk::NoSuchShard));
     let flood = (1..100).map(|round| exchange.handle_chunk(1, ChunkHead { round, ..head }, short.clone()));
-    assert_eq!(flood.filter(Result::is_ok).count(), 2 * Tuning::default().window);
+    // For each of the two hosts, a window of the next round and one of a round that was withdrawn.
+    assert_eq!(flood.filter(Result::is_ok).count(), 2 * 2 * small_chunks().window);
 }
 
 #[test]
