@@ -44,7 +44,7 @@ impl Coordinator {
             },
             snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
             snapshot: record.snapshot.as_ref().map(|snapshot| snapshot.step),
-            samples: record.cursor.next - record.cursor.owed.len(),
+            samples: record.cursor.next.saturating_sub(record.cursor.owed.len()),
             min_workers: record.limits.min_workers,
             max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),
             hosts,
