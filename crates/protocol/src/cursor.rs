@@ -15,7 +15,7 @@ impl Samples {
     }
 
     pub fn len(&self) -> u64 {
-        self.0.iter().map(|range| range.end.saturating_sub(range.start)).sum()
+        self.0.iter().map(|range| range.end.saturating_sub(range.start)).fold(0, u64::saturating_add)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -141,7 +141,7 @@ impl Deal {
     }
 
     pub fn total(&self) -> u64 {
-        self.hands.iter().map(Samples::len).sum()
+        self.hands.iter().map(Samples::len).fold(0, u64::saturating_add)
     }
 }
 
