@@ -1,0 +1,47 @@
+# How rounds are cut
+
+## The problem
+Goodput 0.90 under churn needs a calm step of about 322 ms at 300 ms of compute, and jitter alone takes 306. The first
+version took 331 to 374 ms with 512 workers on a 32-core machine. The leader's timeline put 17 to 33 ms between the last
+host's `commit` and the last vote, and the runtime used 5.7 cores.
+
+Figures are median steps of `calm.toml` from single runs of 6 to 15 s, made to choose between ideas. Runs of one build
+differ by about 2 ms on a quiet machine. [trade-offs.md](trade-offs.md) has repeated runs of the final design.
+
+## What was tried
+| change | one 32-core machine | 32 four-core VMs, with a store |
+| --- | --- | --- |
+| A round every 20 ms (`baseline`) | 352 to 374 ms, on a busy machine | 358 ms |
+| Each round half of what is still expected | | 368 ms |
+| The same, and the last round announced beforehand | | 399 ms, with no store, in a slow spell |
+| The same, but no early round above a fifth of the step | 331 ms | |
+| Chunks of at least 64 / 128 KiB, not 16 | 330 / 330 ms; 5.4 / 4.9 cores, not 5.8 | |
+| `malloc` kept from returning memory | 333 ms | no change |
+| Agent threads at nice -10; with a 0.3 ms slice; both | 330; 331; 331 ms against 332 | |
+| One data thread, not two | 331 ms against 332 | |
+| Huge pages for the arenas (`MADV_COLLAPSE`) | 331 ms, and one step of 900 | |
+| `submit` copies with non-temporal stores | **328 ms** against 332; 4.7 cores, not 5.3 | |
+| Reports every 8 ms, not 20 | **325 ms** against 331 | |
+| Kept: fifths, the announced last round, 64 KiB, non-temporal stores, reports every 4 ms in the last third | **322 ms** | see [performance](../docs/performance.md) |
+
+## Wrong guesses
+- **That fewer rounds would be quicker.** Halving gives four rounds instead of eight, but the first is 2 MiB and can't
+  start before 200 ms. On VMs it took 80 ms, and the rest queued behind it. A slow network has to be kept busy early.
+- **That announcing the last round would be the big win.** Alone it did little, because the leader learned of readiness
+  30 ms late (a 10 ms poll, 20 ms of batching, and the slowest of 32 hosts). The round before the last was then still
+  running when the step ended, and the last had grown from 470 to 760 KB. Quick reports near the end cured both.
+- **That agents were waiting for cores.** A sum of 14 MB took 6 to 9 ms, and 2 ms once the workers slept. Priority changed
+  nothing: they were waiting for memory, which 512 stand-ins saturate. That is why the non-temporal copy helped.
+- **That 250 ms stalls on 192 VMs were TCP timeouts.** Nearly every probe was answered as a duplicate, so nothing had been
+  lost; VMs had stood still. Bare TCP showed the same (median 18 ms, worst 886).
+
+## Why a guess is safe
+The leader announces the last round when three steps running had the same tensors and nobody waited. A host starts it
+when its own workers have the tensors, and declines it for good if one of them waits or all have called `commit` first.
+No shard can finish without every host, so after a decline nobody has any of it, and the leader withdraws it and
+negotiates as usual. We first meant to void the attempt instead, which is simpler, but that refuses the step of a worker
+that had read its rank, with no fault anywhere.
+
+## What is left
+With a shuffled order no tensor is ready everywhere until the very end, so the whole 4 MiB is the last round. Summing
+inside the host as tensors arrive would hide part of it, but in arrival order, and then the bits would depend on timing.
