@@ -100,23 +100,27 @@ impl Fetcher {
         let mut sources: Vec<BoxFuture<'_, Option<Bytes>>> = Vec::new();
         for disk in self.disks.iter() {
             let disk = disk.clone();
-            sources.push(async move { tokio::task::spawn_blocking(move || disk.read(key).ok()?).await.ok()? }.boxed());
+            let read = async move { tokio::task::spawn_blocking(move || disk.read(key).ok()?).await.ok()? };
+            sources.push(async move { timeout(patience * GIVE_UP, read).await.ok()? }.boxed());
         }
         // A keeper that has restarted has another id and perhaps another address, but the same disk.
         let mut hosts: Vec<&HostInfo> =
             self.peers.iter().filter(|peer| keepers.iter().any(|keeper| keeper.disk == peer.id.disk)).collect();
         let (first, rest) = (hosts.len().min(keepers.len()), crate::random() as usize);
         hosts[..first].rotate_left(rest % first.max(1));
-        sources.extend(hosts.into_iter().map(|host| self.ask(&host.address, key).boxed()));
+        for host in hosts {
+            sources.push(async move { timeout(patience * GIVE_UP, self.ask(&host.address, key)).await.ok()? }.boxed());
+        }
+        // The store has deadlines of its own. After a blackout every host asks it at once, and slow is not missing.
         sources.extend(self.store.iter().map(|store| async move { store.get(key).await.ok()? }.boxed()));
 
         let (mut sources, mut asked) = (sources.into_iter(), FuturesUnordered::new());
         loop {
-            asked.extend(sources.next().map(|source| timeout(patience * GIVE_UP, source)));
+            asked.extend(sources.next());
             tokio::select! {
                 answer = asked.next() => {
                     let is_sound = |bytes: &Bytes| bytes.len() as u64 == len && hash.is_none_or(|hash| part_hash(key.index.into(), bytes) == hash);
-                    if let Some(bytes) = answer?.ok().flatten().filter(is_sound) {
+                    if let Some(bytes) = answer?.filter(is_sound) {
                         return Some(bytes);
                     }
                 }

@@ -104,7 +104,15 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         return Some(format!("another attempt, since {why}"));
     }
     if negotiation.is_voted() {
-        return Some("a snapshot, since part of the log has no reachable copy".into());
+        let is_safe = Protection::of(cx).allows_commit(cx);
+        return Some(
+            if is_safe {
+                "the ledger, to take the commit"
+            } else {
+                "a snapshot, since part of the log has no reachable copy"
+            }
+            .into(),
+        );
     }
     let peers = || record.membership.crews.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));
