@@ -107,8 +107,8 @@ impl Conductor<'_> {
     /// A time in which anything that isn't stuck has happened, even on a crowded machine.
     fn patience(&self) -> Duration {
         let Workload { fleet, model, step, .. } = self.workload;
-        let bytes =
-            (model.bytes + model.state_bytes()) as f64 * fleet.workers() as f64 / f64::from(self.layout.place().1);
+        let peak: u32 = (0..fleet.hosts).map(|host| fleet.workers_on(host)).sum();
+        let bytes = (model.bytes + model.state_bytes()) as f64 * f64::from(peak) / f64::from(self.layout.place().1);
         Duration::from_secs_f64((15.0 + step.compute_ms / 100.0 + bytes / 2e8).min(1e6))
     }
 
@@ -249,15 +249,10 @@ impl Conductor<'_> {
     }
 
     fn account_for_held_faults(&mut self) {
-        let drawn = self.state.backlog.held().map(|(turn, during)| {
-            (format!("`fault[{}]` was still waiting for the next {during}", turn.rule), turn.nth > 0)
-        });
-        for (message, struck_before) in self.agenda.overdue().chain(drawn).collect::<Vec<_>>() {
-            // The last turn of a repeating fault may fall too close to the end.
-            if struck_before {
-                self.progress.warn(None, &format!("at the end, {message}"));
-            } else {
-                self.fail(format!("at the end, {message}"));
+        for overdue in self.agenda.overdue(self.workload.duration_s, &self.state.backlog) {
+            match overdue {
+                Ok(overtaken) => self.progress.warn(None, &overtaken),
+                Err(message) => self.fail(message),
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::args::{Args, StandIn};
 use crate::conductor::{Clock, Conductor, Ending, State};
 use crate::folders;
 use crate::layout::Layout;
-use crate::plan::Agenda;
+use crate::plan::{Agenda, note_starting_hosts};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
@@ -30,6 +30,7 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
         );
     }
     // A bad trace should be reported before an earlier drill's results are cleared away.
+    note_starting_hosts(&mut workload)?;
     for fault in Agenda::new(&workload, false, "")?.idle_faults() {
         progress.warn(None, &format!("`fault[{fault}]` never falls due in a run of {} s", workload.duration_s));
     }
@@ -180,6 +181,6 @@ fn introduce(workload: &Workload) -> String {
     format!(
         "starting {} workers on {} hosts, {ledger}{store}; {duration_s} s, seed {seed}",
         fleet.workers(),
-        fleet.hosts
+        fleet.hosts_at_start()
     )
 }

@@ -33,6 +33,10 @@ pub struct Workload {
 #[serde(deny_unknown_fields)]
 pub struct Fleet {
     pub hosts: u32,
+    /// Where a trace starts below its peak. The drill fills it in, so that those who read the workload as it was run
+    /// don't need the trace's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starting_hosts: Option<u32>,
     /// Cycled over the hosts. A file may give one number.
     #[serde(deserialize_with = "parse::one_or_many")]
     pub workers_per_host: Vec<u32>,
@@ -48,9 +52,14 @@ impl Fleet {
         self.workers_per_host[index as usize % self.workers_per_host.len()]
     }
 
+    /// Hosts at the start.
+    pub fn hosts_at_start(&self) -> u32 {
+        self.starting_hosts.unwrap_or(self.hosts)
+    }
+
     /// Workers at the start.
     pub fn workers(&self) -> u64 {
-        (0..self.hosts).map(|host| u64::from(self.workers_on(host))).sum()
+        (0..self.hosts_at_start()).map(|host| u64::from(self.workers_on(host))).sum()
     }
 }
 

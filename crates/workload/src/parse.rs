@@ -65,6 +65,7 @@ impl Workload {
             (i64::try_from(self.seed).is_err(), "seed", "must be below 2^63"),
             (!(self.duration_s > 0.0 && self.duration_s <= 1e7), "duration_s", "must be above 0, at most 10,000,000"),
             (!(1..=16_000).contains(&fleet.hosts), "fleet.hosts", "must be from 1 to 16,000"),
+            (!(1..=fleet.hosts).contains(&fleet.hosts_at_start()), "fleet.starting_hosts", "must be from 1 to `hosts`"),
             (odd_host, "fleet.workers_per_host", "must be from 1 to 4,096, or a list of such numbers"),
             (!(1..=15).contains(&fleet.coordinators), "fleet.coordinators", "must be from 1 to 15"),
             (!(1..=1_000_000).contains(&model.tensors), "model.tensors", "must be from 1 to 1,000,000"),

@@ -8,7 +8,7 @@ use super::leaders::Leaders;
 use super::random::Random;
 use super::schedule::{Due, Schedule};
 use super::world::{Victim, World};
-use super::{Action, Hold, Order, Turn};
+use super::{Action, Backlog, Hold, Order, Turn};
 
 /// One `[[fault]]` of the workload, under way.
 struct Rule {
@@ -18,6 +18,10 @@ struct Rule {
     lag: f64,
     /// What its next turn has been found waiting for.
     waiting_for: Option<String>,
+    /// The longest that one of its turns waited before it was drawn.
+    longest_wait: f64,
+    /// When each turn was drawn that then went to wait in the [`Backlog`].
+    handed_over: BTreeMap<Turn, f64>,
     /// For `same`.
     first_victims: Option<Vec<Victim>>,
 }
@@ -74,6 +78,8 @@ impl Agenda {
             turns,
             lag: 0.0,
             waiting_for: None,
+            longest_wait: 0.0,
+            handed_over: BTreeMap::new(),
             first_victims: None,
         };
         let rules: Vec<_> = workload.faults.iter().zip(schedule.turns).map(rule).collect();
@@ -149,12 +155,26 @@ impl Agenda {
         held.map(|rule| rule.fault.during).filter(|&during| during != During::Any)
     }
 
-    /// Faults that fell due and are still waiting, each with whether its rule has struck before.
-    pub fn overdue(&self) -> impl Iterator<Item = (String, bool)> {
-        self.rules.iter().filter_map(|rule| {
-            let (due, what) = (rule.turns.front()?, rule.waiting_for.as_ref()?);
-            Some((format!("{} was still waiting for {what}", describe(&rule.fault, due)), due.turn.nth > 0))
-        })
+    /// The faults that are still waiting when the run ends. Each is an error, unless the end merely overtook it: its
+    /// rule has struck before, and it has waited no longer than one gap, or twice as long as an earlier turn had to.
+    pub fn overdue(&self, end: f64, backlog: &Backlog) -> Vec<Result<String, String>> {
+        let undrawn = self.rules.iter().filter_map(|rule| {
+            let (due, what) = (rule.turns.front()?, rule.waiting_for.clone()?);
+            Some((due.turn, describe(&rule.fault, due), what, rule.due()?))
+        });
+        let drawn = backlog.held().map(|(turn, during)| {
+            let since = self.rules[turn.rule].handed_over.get(&turn).copied().unwrap_or(0.0);
+            (turn, format!("`fault[{}]`", turn.rule), format!("the next {during}"), since)
+        });
+        let judge = |(turn, fault, what, since): (Turn, String, String, f64)| {
+            let rule = &self.rules[turn.rule];
+            let waits = rule.handed_over.iter().filter_map(|(&turn, at)| Some(backlog.struck_at(turn)? - at));
+            let gap = rule.fault.every_s.map_or(0.0, |[_, most]| most).max(self.few_steps_s);
+            let fair = gap.max(2.0 * waits.fold(rule.longest_wait, f64::max));
+            let message = format!("at the end, {fault} was still waiting for {what}, after {:.1} s", end - since);
+            if turn.nth > 0 && end - since <= fair { Ok(message) } else { Err(message) }
+        };
+        undrawn.chain(drawn).map(judge).collect()
     }
 
     /// The next thing to do at `now`, when the job is in the given moments. An error is a fault that can't be applied.
@@ -230,6 +250,10 @@ impl Agenda {
         let waited = rule.waiting_for.take().is_some() || hold;
         let at = if waited && (!self.many_machines || rule.hits_control()) { now } else { due_at.max(self.clock) };
         rule.lag += at - due_at;
+        rule.longest_wait = rule.longest_wait.max(at - due_at);
+        if hold && self.many_machines {
+            rule.handed_over.insert(due.turn, at);
+        }
         rule.turns.pop_front();
         self.promised.remove(&due.turn);
         Some(drawn.map(|victims| self.apply(due.turn, &fault, victims, at)))

@@ -40,6 +40,10 @@ impl Backlog {
         Some(action)
     }
 
+    pub fn struck_at(&self, turn: Turn) -> Option<f64> {
+        self.struck_at.get(&turn).copied()
+    }
+
     pub fn held(&self) -> impl Iterator<Item = (Turn, During)> {
         self.actions.iter().filter_map(|action| match action.hold {
             Hold::Until(turn, during) => Some((turn, during)),

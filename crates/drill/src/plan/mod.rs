@@ -19,6 +19,7 @@ use instep_workload::{During, How};
 pub use agenda::Agenda;
 pub use backlog::Backlog;
 pub use blows::applied;
+pub use schedule::note_starting_hosts;
 
 /// One machine of the imitated fleet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -64,6 +64,13 @@ impl Schedule {
     }
 }
 
+/// Stand-ins and the score take the starting share of a global batch from this.
+pub fn note_starting_hosts(workload: &mut Workload) -> Result<(), String> {
+    let hosts = Schedule::of(workload)?.starting_hosts;
+    workload.fleet.starting_hosts = (hosts != workload.fleet.hosts).then_some(hosts);
+    Ok(())
+}
+
 /// A repeating fault first strikes one gap after `from_s`.
 fn times(workload: &Workload, rule: usize) -> impl Iterator<Item = f64> {
     let fault = &workload.faults[rule];

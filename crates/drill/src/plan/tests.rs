@@ -3,7 +3,7 @@
 use instep_workload::{During, Workload};
 
 use super::schedule::scale;
-use super::{Action, Agenda, Backlog, Order};
+use super::{Action, Agenda, Backlog, Order, note_starting_hosts};
 
 fn workload(faults: &[&str]) -> Workload {
     let text = format!(
@@ -82,7 +82,7 @@ fn a_held_fault_blocks_no_other_and_is_undone_counting_from_when_it_struck() {
         "do = 'kill', target = 'worker', at_s = 2",
     ]);
     assert_eq!(drain(&mut agenda, 5.0).len(), 1);
-    assert_eq!(agenda.overdue().count(), 1);
+    assert!(matches!(agenda.overdue(5.0, &Backlog::default())[..], [Err(_)]));
     assert!(agenda.poll(6.0, &[During::Round]).is_none());
     assert!(agenda.poll(7.0, &[During::Snapshot]).is_some());
     assert!(drain(&mut agenda, 8.9).is_empty());
@@ -167,4 +167,39 @@ fn a_trace_is_scaled_to_its_peak_and_sets_the_starting_size() {
     assert_eq!(count(&[agenda.boot()], |order| matches!(order, Order::Boot { workers: 1.. })), 2);
     assert_eq!(count(&drain(&mut agenda, 6.0), |order| matches!(order, Order::Boot { .. })), 2);
     assert_eq!(count(&drain(&mut agenda, 12.0), |order| *order == Order::Vanish(None)), 3);
+}
+
+#[test]
+fn with_a_trace_a_global_batch_is_shared_by_the_fleet_of_second_0() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "0,40\n60,80\n").unwrap();
+    let mut workload = workload(&[&format!("do = 'trace', target = 'host', file = {:?}", file.path())]);
+    workload.step.global_batch = Some(60);
+    note_starting_hosts(&mut workload).unwrap();
+    let as_run = Workload::parse(&workload.to_toml().unwrap(), &[]).unwrap();
+    assert_eq!((as_run.fleet.hosts, as_run.starting_share()), (4, 20.0));
+}
+
+#[test]
+fn a_repeating_fault_that_is_still_held_is_an_error_unless_the_end_overtook_it() {
+    let fault = ["do = 'pause', target = 'host', every_s = 5, back_after_s = 1, during = 'snapshot'"];
+    for many_machines in [false, true] {
+        let errors = |snapshot_at: u32, end: u32| {
+            let (mut agenda, mut backlog) =
+                (Agenda::new(&workload(&fault), many_machines, "").unwrap(), Backlog::default());
+            for now in 0..=end {
+                let (moments, now) = (if now == snapshot_at { &[During::Snapshot][..] } else { &[] }, f64::from(now));
+                std::iter::from_fn(|| agenda.poll(now, moments)).for_each(|action| backlog.push(action.unwrap()));
+                while backlog.pop(now, moments).is_some() {}
+            }
+            let overdue = agenda.overdue(f64::from(end), &backlog);
+            assert!(!overdue.is_empty());
+            overdue.iter().any(Result::is_err)
+        };
+        assert!(errors(99, 6), "it never struck");
+        assert!(!errors(5, 14), "the second turn fell due at 10 s");
+        assert!(errors(5, 16), "a whole turn is lost");
+        assert!(!errors(9, 17), "the first turn had to wait as well");
+        assert!(errors(9, 30));
+    }
 }
