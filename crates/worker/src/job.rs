@@ -356,7 +356,7 @@ impl<R: Replica> Job<R> {
         if healing && self.standing != Standing::Wrong {
             self.distrust()?;
         }
-        let image = self.link.heap.get(span.offset, span.payload).and_then(Image::parse);
+        let image = self.link.heap.lend(span.offset, span.payload).and_then(Image::parse);
         let image = image.ok_or_else(|| Error::System(format!("the snapshot of step {step} can't be read")))?;
         if self.standing == Standing::Initial && model != self.model && image.model() != self.model {
             let difference = self.state.get().view().difference(&image);
@@ -373,7 +373,7 @@ impl<R: Replica> Job<R> {
     pub(crate) fn apply(&mut self, step: Step, epoch: Epoch, rounds: &[Span], replayed: bool) -> Result<(), Error> {
         let mut tensors = Vec::new();
         for round in rounds {
-            read_round(self.link.heap, *round, |_, tensor| tensors.push(tensor))?;
+            read_round(&self.link.heap, *round, |_, tensor| tensors.push(tensor))?;
         }
         let outcome = self.state.get_mut().apply(&Update { step, epoch, replayed, tensors });
         if outcome.is_err() {
@@ -387,14 +387,14 @@ impl<R: Replica> Job<R> {
 }
 
 /// Visits each tensor of a round, with its encoded signature.
-pub(crate) fn read_round<'a>(
-    heap: &'a Mapping,
+pub(crate) fn read_round(
+    heap: &Mapping,
     round: Span,
-    mut visit: impl FnMut(&[u8], Tensor<'a>),
+    mut visit: impl FnMut(&[u8], Tensor<'static>),
 ) -> Result<(), Error> {
     let mut read = || {
         let (payload, mut table) =
-            heap.get(round.offset, round.payload + round.table)?.split_at(round.payload as usize);
+            heap.lend(round.offset, round.payload + round.table)?.split_at(round.payload as usize);
         let mut at = 0;
         while !table.is_empty() {
             let (signature, rest) = postcard::take_from_bytes::<Signature<&str>>(table).ok()?;

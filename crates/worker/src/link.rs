@@ -87,8 +87,7 @@ pub(crate) type Message = ToWorker<Span>;
 pub(crate) struct Link {
     pub voice: Arc<Voice>,
     pub worker: WorkerId,
-    /// Never unmapped, so that an array which outlives its update shows stale bytes instead of crashing.
-    pub heap: &'static Mapping,
+    pub heap: Mapping,
     /// Messages that are not handled yet, each with how many came before it.
     pub inbox: VecDeque<(u64, Message)>,
     received: u64,
@@ -123,11 +122,9 @@ impl Link {
             return Err(Error::System("the agent is of another version of instep".into()));
         };
         let unmappable = |error| Error::System(format!("can't map shared memory: {error}\nhint: is `ulimit -v` set?"));
-        let heap = Box::leak(Box::new(Mapping::open(heap, false).map_err(unmappable)?));
+        let heap = Mapping::open(heap, false).map_err(unmappable)?;
         let arena = Arena::open(arena).map_err(unmappable)?;
         let voice = Arc::new(Voice { socket, writing: Mutex::new(()), arena, closed: AtomicBool::new(false) });
-        // The arena stays mapped too, for buffers that the user was lent.
-        std::mem::forget(voice.clone());
         let beating = voice.clone();
         let thread = std::thread::Builder::new().name("instep-beat".into()).stack_size(64 << 10);
         thread

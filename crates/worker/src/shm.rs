@@ -18,6 +18,7 @@ use instep_protocol::local::ARENA_TENSORS;
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 
+const LARGEST_PAGE: usize = 64 << 10;
 pub const HEAP_BYTES: u64 = 1 << 40;
 /// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
 const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
@@ -28,6 +29,8 @@ pub struct Mapping {
     file: OwnedFd,
     base: NonNull<u8>,
     len: u64,
+    /// The user may have pointers into the bytes before this, for as long as the process lives.
+    lent: AtomicU64,
 }
 
 // SAFETY: the mapping belongs to no thread, and every write to it goes through an atomic or an `unsafe` method.
@@ -53,7 +56,12 @@ impl Mapping {
             rustix::mm::madvise(base, len as usize, Advice::LinuxDontDump).ok();
             base
         };
-        Ok(Self { file, base: NonNull::new(base.cast()).ok_or(io::ErrorKind::OutOfMemory)?, len })
+        Ok(Self {
+            file,
+            base: NonNull::new(base.cast()).ok_or(io::ErrorKind::OutOfMemory)?,
+            len,
+            lent: AtomicU64::new(0),
+        })
     }
 
     pub fn file(&self) -> BorrowedFd<'_> {
@@ -65,6 +73,17 @@ impl Mapping {
         offset.checked_add(len).filter(|end| *end <= self.len)?;
         // SAFETY: in bounds of a mapping that lives as long as `self` and whose file can't shrink.
         Some(unsafe { std::slice::from_raw_parts(self.base.as_ptr().add(offset as usize), len as usize) })
+    }
+
+    /// As `get`, but these addresses stay valid for good, so that an array which outlives its job shows zeros instead
+    /// of crashing.
+    pub(crate) fn lend(&self, offset: u64, len: u64) -> Option<&'static [u8]> {
+        let bytes = std::ptr::from_ref(self.get(offset, len)?);
+        if self.lent.load(Ordering::Relaxed) < offset + len {
+            self.lent.fetch_max(offset + len, Ordering::Relaxed);
+        }
+        // SAFETY: `drop` leaves memory at every address below `lent`.
+        Some(unsafe { &*bytes })
     }
 
     /// # Safety
@@ -88,8 +107,17 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: it is our mapping, and every slice of it borrows from `self`.
-        unsafe { rustix::mm::munmap(self.base.as_ptr().cast(), self.len as usize) }.ok();
+        // The reservations are so large that a process has room for only a hundred, so only what was lent stays, and
+        // with no memory or file behind it.
+        let kept = (*self.lent.get_mut() as usize).next_multiple_of(LARGEST_PAGE).min(self.len as usize);
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        // SAFETY: it is our mapping, and every slice of it borrows from `self` or lies in the part that is replaced,
+        // in one go. Either call fails, harmlessly, if its part is empty.
+        unsafe {
+            rustix::mm::mmap_anonymous(self.base.as_ptr().cast(), kept, access, flags).ok();
+            rustix::mm::munmap(self.base.as_ptr().add(kept).cast(), self.len as usize - kept).ok();
+        }
     }
 }
 

@@ -92,7 +92,7 @@ impl<R: Replica> Job<R> {
                 ToWorker::Void { attempt, mismatch } if attempt == ours => turn.fate = Some(Fate::Void(mismatch)),
                 ToWorker::Forgotten(attempt) if attempt == ours => turn.fate = Some(Fate::Forgotten),
                 ToWorker::Result { attempt, round } if attempt == ours => {
-                    read_round(self.link.heap, round, |signature, tensor| {
+                    read_round(&self.link.heap, round, |signature, tensor| {
                         drop(turn.results.insert(Key::of(signature), tensor))
                     })?;
                 }
@@ -168,6 +168,8 @@ impl<R: Replica> Job<R> {
         turn.next_place = end.next_multiple_of(TENSOR_ALIGN);
         let signature = postcard::to_extend(&signature, std::mem::take(&mut turn.scratch))
             .map_err(|error| Error::System(error.to_string()))?;
+        // A front may give the user pointers to them that outlive the job.
+        self.link.voice.arena.memory().lend(place, bytes);
         // SAFETY: the arena is writable, these bytes were not lent before in this turn, and `self` stays borrowed.
         let room = unsafe { self.link.voice.arena.memory().get_mut(place, bytes) };
         Ok((Reserved { turn: self.turns, place, signature }, room))
