@@ -234,6 +234,41 @@ def test_bad_arguments_to_join(arguments):
         instep.join(**{"state": {}, "apply": print, "batch": 1} | arguments)
 
 
+def test_a_name_that_updates_would_leave_out_is_an_error(job):
+    step = next(job.steps())
+    for call in (step.submit, step.broadcast, step.all_gather, lambda name, _: step.buffer(name, 3)):
+        for tensor in (ONES, 1.0):
+            with pytest.raises(instep.UsageError, match='"instep::w" can\'t be submitted'):
+                call("instep::w", tensor)
+    step.barrier()
+    assert step.all_gather("instep:w", ONES).wait().tolist() == [1, 1, 1]
+    assert step.commit()
+
+
+def test_a_job_gives_back_its_address_space_but_for_what_it_lent():
+    def held():
+        with open("/proc/self/maps") as maps, open("/proc/self/statm") as pages:
+            return maps.read().count("memfd:instep"), int(pages.read().split()[0]) * os.sysconf("SC_PAGESIZE")
+
+    mappings, size = held()
+    stale = []
+    for _ in range(3):
+        with instep.join({}, lambda update: stale.append(update["w"][1:]), batch=1) as job:
+            for step in job.steps(until=1):
+                buffer = step.buffer("w", 5000)
+                buffer.array[:] = 1
+                stale.append(buffer.array[1:])
+                buffer.submit()
+                step.commit()
+    # The thread that beats may be the last to let go.
+    deadline = time.monotonic() + 10
+    while held()[0] > mappings and time.monotonic() < deadline:
+        time.sleep(0.01)
+    assert held()[0] <= mappings and held()[1] - size < 16 << 30
+    stale[0][:] = 2
+    assert [array.sum() for array in stale] == [2 * 4999, 0, 0, 0, 0, 0]
+
+
 def test_threads_submit_at_once():
     sums = []
     with instep.join({}, lambda update: sums.append(sum(t[-1] for t in update.values())), batch=1) as job:

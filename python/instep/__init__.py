@@ -12,10 +12,10 @@ from ._errors import (
     UsageError,
 )
 from ._job import Job, join
-from ._native import __version__
+from ._native import Handle, __version__
 from ._records import Cursor, Membership, Receipt
 from ._replica import Stateful, Update
-from ._step import Buffer, Handle, Op, Step
+from ._step import Buffer, Op, Step
 
 __all__ = [
     "Buffer",

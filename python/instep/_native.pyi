@@ -1,20 +1,49 @@
 """Types of the extension module built from crates/python."""
 
-from collections.abc import Sequence
-from typing import Any, final
+from collections.abc import Callable, Sequence
+from typing import Any, Generic, TypeVar, final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._replica import Replica
+from ._step import Op
+
+T = TypeVar("T")
+S = TypeVar("S")
 
 __version__: str
 
-@final
 class Results:
-    def get(self, key: object) -> NDArray[Any]: ...
-    def names(self) -> list[str]: ...
+    def __new__(cls: type[S], step: int, epoch: int, replayed: bool) -> S: ...
+    @property
+    def step(self) -> int: ...
+    @property
+    def epoch(self) -> int: ...
+    @property
+    def replayed(self) -> bool:
+        """True if this worker is catching up on a step that others computed."""
+    def __getitem__(self, name: str, /) -> NDArray[Any]: ...
     def __len__(self) -> int: ...
+    def _names(self) -> list[str]: ...
+
+class Submitter:
+    _job: Job
+    _ticket: int
+    def __new__(cls: type[S], job: Job, ticket: int) -> S: ...
+    def submit(self, name: str, tensor: T, op: Op = "mean") -> Handle[T]:
+        """Copies the tensor and returns at once. Every member must submit the same names, in any order."""
+
+@final
+class Handle(Generic[T]):
+    """A submitted tensor."""
+
+    def __new__(cls, step: Submitter, index: int, convert: Callable[[NDArray[Any]], Any] | None) -> Handle[T]: ...
+    def wait(self) -> T:
+        """A copy of the result, of the same kind as what was submitted. Call it before `commit`.
+
+        It ties the step to its epoch, and raises `Refused` if the attempt is void.
+        """
 
 @final
 class Job:

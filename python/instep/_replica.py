@@ -17,31 +17,19 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> object: ...
 
 
-class Update(Mapping[str, Array]):
+class Update(_native.Results, Mapping[str, Array]):
     """A committed step's results by name, in sorted order: read-only NumPy views, valid during `apply`."""
 
-    __slots__ = ("_results", "epoch", "replayed", "step")
-
-    def __init__(self, results: _native.Results, step: int, epoch: int, replayed: bool) -> None:
-        self._results = results
-        self.step = step
-        self.epoch = epoch
-        self.replayed = replayed
-        """True if this worker is catching up on a step that others computed."""
-
-    def __getitem__(self, name: str) -> Array:
-        return self._results.get(name)
+    __slots__ = ()
 
     def __iter__(self) -> Iterator[str]:
-        return iter(self._results.names())
-
-    def __len__(self) -> int:
-        return len(self._results)
+        return iter(self._names())
 
 
 class Replica:
     """One worker's copy of the state."""
 
+    new_update = Update
     portable = staticmethod(_state.portable)
 
     def __init__(self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]) -> None:
@@ -58,10 +46,10 @@ class Replica:
     def current(self) -> Any:
         return self._state if isinstance(self._state, dict) else self._state.state_dict()
 
-    def apply(self, results: _native.Results, step: int, epoch: int, replayed: bool) -> None:
-        self.applied = step - 1
-        self._apply(Update(results, step, epoch, replayed))
-        self.applied = step
+    def apply(self, update: Update) -> None:
+        self.applied = update.step - 1
+        self._apply(update)
+        self.applied = update.step
 
     def restore(self, meta: str, arrays: list[Array]) -> None:
         try:

@@ -1,36 +1,21 @@
 """One try at one step: what a worker submits to it, and how it learns the verdict."""
 
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, Generic, Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 
 from . import _native
 from ._errors import UnsupportedType, UsageError, whole_number
+from ._native import Handle
 from ._records import Cursor, Membership, Receipt
-from ._tensors import Array, Convert, numpy_dtype, to_numpy
+from ._tensors import Array, numpy_dtype, to_numpy
 
 Op = Literal["mean", "sample_mean", "sum", "min", "max"]
 T = TypeVar("T")
 
-
-class Handle(Generic[T]):
-    """A submitted tensor."""
-
-    __slots__ = ("_convert", "_index", "_step")
-
-    def __init__(self, step: "Step", index: int, convert: Convert | None) -> None:
-        self._step = step
-        self._index = index
-        self._convert = convert
-
-    def wait(self) -> T:
-        """A copy of the result, of the same kind as what was submitted. Call it before `commit`.
-
-        It ties the step to its epoch, and raises `Refused` if the attempt is void.
-        """
-        result: Any = self._step._job.wait(self._step._ticket, self._index)
-        return result if self._convert is None else self._convert(result)  # type: ignore[no-any-return]
+# Updates leave out the tensors whose names start so. They are those behind `barrier` and `all_gather`.
+_INTERNAL = "instep::"
 
 
 class Buffer:
@@ -51,16 +36,17 @@ class Buffer:
         return Handle(self._step, handle, None)
 
 
-class Step:
+class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_job", "_membership", "_on_receipt", "_ticket", "number", "samples")
+    __slots__ = ("_membership", "_on_receipt", "number", "samples")
+
+    def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
+        return super().__new__(cls, job, ticket)
 
     def __init__(
         self, job: _native.Job, ticket: int, number: int, samples: list[int], on_receipt: Callable[[Receipt], None]
     ) -> None:
-        self._job = job
-        self._ticket = ticket
         self._on_receipt = on_receipt
         self._membership: Membership | None = None
         self.number = number
@@ -77,17 +63,16 @@ class Step:
             self._membership = Membership(*self._job.membership(self._ticket))
         return self._membership
 
-    def submit(self, name: str, tensor: T, op: Op = "mean") -> Handle[T]:
-        """Copies the tensor and returns at once. Every member must submit the same names, in any order."""
-        array: Any = tensor
-        convert = None
-        if type(array) is not np.ndarray or not array.dtype.isnative:
-            array, convert = to_numpy(tensor, name)
-        try:
-            return Handle(self, self._job.submit(self._ticket, name, array, op, 0), convert)
-        except (TypeError, UnicodeError):
-            _check_text(name=name, op=op)
-            raise
+    def _check_and_submit(self, name: str, tensor: T, op: Op) -> Handle[T]:
+        """What `submit` calls unless it was given a plain NumPy array under a good name."""
+        _check_name(name)
+        if type(op) is not str or not op.isascii():
+            _check_text(op=op)
+        return self._submit(name, tensor, op)
+
+    def _submit(self, name: str, tensor: T, op: Op) -> Handle[T]:
+        array, convert = to_numpy(tensor, name)
+        return Handle(self, self._job.submit(self._ticket, name, array, op, 0), convert)
 
     def submit_group(self, tensors: Mapping[str, T], op: Op = "mean") -> dict[str, Handle[T]]:
         """Submits several tensors back to back, so that they tend to share a round."""
@@ -97,13 +82,14 @@ class Step:
 
     def buffer(self, name: str, shape: int | Sequence[int], dtype: Any = "float32", op: Op = "mean") -> Buffer:
         """Room for a tensor: fill its `array`, then call its `submit`."""
-        _check_text(name=name, op=op)
+        _check_name(name)
+        _check_text(op=op)
         extents = [whole_number("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])]
         return Buffer(self, *self._job.reserve(self._ticket, name, extents, numpy_dtype(dtype), op))
 
     def broadcast(self, name: str, tensor: T, root: int = 0) -> Handle[T]:
         """The result is the tensor of rank `root`; the others give one of the same shape and type. Ties the step."""
-        _check_text(name=name)
+        _check_name(name)
         array, convert = to_numpy(tensor, name)
         root, size = whole_number("root", root), len(self.membership.members)
         if root >= size:
@@ -115,12 +101,12 @@ class Step:
 
         It waits until every member has called it, to learn those lengths, so it ties the step and may raise `Refused`.
         """
-        _check_text(name=name)
+        _check_name(name)
         array, convert = to_numpy(tensor, name)
         rows, rank = np.atleast_1d(array), self.membership.rank
         lengths = np.zeros(len(self.membership.members), np.int64)
         lengths[rank] = len(rows)
-        lengths = self.submit(f"instep::lengths of {name}", lengths, "sum").wait()
+        lengths = self._submit(f"{_INTERNAL}lengths of {name}", lengths, "sum").wait()
         start = lengths[:rank].sum()
         whole = np.zeros((lengths.sum(), *rows.shape[1:]), rows.dtype)
         whole[start : start + len(rows)] = rows
@@ -130,7 +116,7 @@ class Step:
     def barrier(self, name: str = "barrier") -> None:
         """Returns once every member has called it with this name. Ties the step, and may raise `Refused`."""
         _check_text(name=name)
-        self.submit(f"instep::barrier {name}", 0, "sum").wait()
+        self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
     def commit(self) -> Receipt | None:
         """Waits for the verdict. If the step is committed, calls `apply` and returns the receipt; otherwise `None`."""
@@ -141,6 +127,13 @@ class Step:
         receipt = Receipt(step, epoch, rank, members, samples, Cursor(fresh, [range(*ends) for ends in owed]))
         self._on_receipt(receipt)
         return receipt
+
+
+def _check_name(name: str) -> None:
+    if type(name) is not str or not name.isascii():
+        _check_text(name=name)
+    if name.startswith(_INTERNAL):
+        raise UsageError(f'"{name}" can\'t be submitted: names that start with "{_INTERNAL}" are the runtime\'s own')
 
 
 def _check_text(**arguments: object) -> None:

@@ -11,6 +11,7 @@ use numpy::npyffi::{self, NPY_ARRAY_WRITEABLE, NpyTypes, PY_ARRAY_API, npy_intp}
 use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use smallvec::SmallVec;
 
 use crate::error::{misuse, unsupported};
 
@@ -146,7 +147,7 @@ pub unsafe fn view<'py>(
     if shape.iter().fold(element.size as u64, |bytes, &extent| bytes.saturating_mul(extent)) != data.len() as u64 {
         return Err(misuse(format!("{} bytes are not {}{shape:?}", data.len(), element.numpy)));
     }
-    let mut extents: Vec<_> = shape.iter().map(|&extent| extent as npy_intp).collect();
+    let mut extents: SmallVec<[_; 4]> = shape.iter().map(|&extent| extent as npy_intp).collect();
     let descr = element.descr(py)?.clone();
     // SAFETY: the extents cover exactly `data`. Both calls take over the reference that they are given. With a base
     // that has no buffer, NumPy refuses to make a read-only view writable.

@@ -133,7 +133,7 @@ impl Job {
         })
     }
 
-    fn submit(
+    pub fn submit(
         &self,
         ticket: u64,
         name: &str,
@@ -185,7 +185,7 @@ impl Job {
     }
 
     /// A copy of the result.
-    fn wait<'py>(&self, py: Python<'py>, ticket: u64, handle: usize) -> PyResult<Bound<'py, PyAny>> {
+    pub fn wait<'py>(&self, py: Python<'py>, ticket: u64, handle: usize) -> PyResult<Bound<'py, PyAny>> {
         self.in_step(py, ticket, |session| {
             let handle = *session.handles.get(handle).ok_or_else(|| misuse("no such handle"))?;
             let result = session.wait(py, |worker| worker.wait(handle))?;

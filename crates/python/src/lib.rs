@@ -9,6 +9,7 @@ mod guarded;
 mod job;
 mod replica;
 mod results;
+mod step;
 
 use pyo3::prelude::*;
 
@@ -16,5 +17,7 @@ use pyo3::prelude::*;
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<job::Job>()?;
+    module.add_class::<step::Submitter>()?;
+    module.add_class::<step::Handle>()?;
     module.add_class::<results::Results>()
 }

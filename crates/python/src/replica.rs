@@ -83,10 +83,11 @@ impl Replica for PythonReplica {
         Python::attach(|py| {
             // Let go first, so that arrays that `apply` replaces are freed at once.
             self.leaves.clear();
-            self.kept = Results::lend(py, &update.tensors, |results| {
-                let arguments = (results, update.step.0, update.epoch.0, update.replayed);
-                self.object.call_method1(py, intern!(py, "apply"), arguments).map(drop)
-            })?;
+            let object = self.object.bind(py);
+            let results =
+                object.call_method1(intern!(py, "new_update"), (update.step.0, update.epoch.0, update.replayed))?;
+            let apply = || object.call_method1(intern!(py, "apply"), (&results,)).map(drop);
+            self.kept = results.cast::<Results>().map_err(PyErr::from)?.get().lend(py, &update.tensors, apply)?;
             Ok(())
         })
     }

@@ -42,7 +42,7 @@ class Trainer:
         self._control = Control(plan.control)
         self._schedule = Schedule(plan)
         self._gradient = Gradient(plan.tensors)
-        self._named = [(tensor.name, view) for tensor, view in zip(plan.tensors, self._gradient.views, strict=True)]
+        self._names = [tensor.name for tensor in plan.tensors]
         self._roster: tuple[int, list[str], int] = (-1, [], 0)
         self._mismatches_made = 0
 
@@ -83,7 +83,7 @@ class Trainer:
         return mistake
 
     def _backward(self, step: instep.Step, clock: Clock, mistake: Mistake | None) -> None:
-        order, named, submit = self._schedule.tensors, self._named, step.submit
+        order, names, views, submit = self._schedule.tensors, self._names, self._gradient.views, step.submit
         wrong = mistake.tensor if mistake else -1
         awaited = order[-2] if self._plan.waits and len(order) > 1 else -1
         done = 0
@@ -91,9 +91,9 @@ class Trainer:
             clock.sleep_until(due_s)
             for tensor in order[done:count]:
                 if tensor != wrong and tensor != awaited:
-                    submit(*named[tensor])
+                    submit(names[tensor], views[tensor])
                     continue
-                submissions = mistake.instead if mistake and tensor == wrong else [named[tensor]]
+                submissions = mistake.instead if mistake and tensor == wrong else [(names[tensor], views[tensor])]
                 handles = [submit(name, array) for name, array in submissions]
                 if handles and tensor == awaited:
                     self._wait(step, tensor, handles[-1])
