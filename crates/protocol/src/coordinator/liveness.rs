@@ -1,6 +1,6 @@
 //! Slow or dead: who is holding the job up, and when to go on without them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Context;
@@ -13,6 +13,9 @@ use crate::{HostId, Time, WorkerId};
 /// Silence that is tolerated beyond one heartbeat, once others are waiting.
 const PATIENCE: Duration = ms(250);
 const MOST_PATIENCE: Duration = ms(2_000);
+/// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
+/// out anything longer costs more than removing it again.
+const HICCUP: Duration = ms(800);
 /// How long a new leader waits for members to connect.
 const ARRIVAL: Duration = ms(500);
 /// The extra wait of a leader that finds most of the fleet silent.
@@ -32,6 +35,8 @@ struct Reputation {
     strikes: u32,
     last: Time,
     patience: Duration,
+    /// It was late although it had been a member for a while, so warming up is not its excuse.
+    slow: bool,
 }
 
 impl Reputation {
@@ -59,8 +64,8 @@ pub struct Census {
 pub struct Liveness {
     took_office: Time,
     reputations: BTreeMap<WorkerId, Reputation>,
-    /// Recent long silences of hosts that turned out alive.
-    scares: VecDeque<(Time, Duration)>,
+    /// The last long silence of each host that turned out alive, and when it ended.
+    scares: BTreeMap<HostId, (Time, Duration)>,
     most_silent_since: Option<Time>,
     most_waiting_since: Option<Time>,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
@@ -77,9 +82,9 @@ impl Liveness {
     pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
         self.last_heard = Some(now);
         if (PATIENCE..MOST_PATIENCE).contains(&silence) {
-            self.scares.push_back((now, silence));
-            if let Some(reputation) = self.reputations.get_mut(&whole(host)) {
-                reputation.patience = reputation.patience.max(2 * silence).min(MOST_PATIENCE);
+            self.scares.insert(host, (now, silence));
+            if let Some(reputation) = self.reputations.get_mut(&whole(host)).filter(|_| silence < HICCUP) {
+                reputation.patience = reputation.patience.max(2 * silence).min(HICCUP);
             }
         }
     }
@@ -107,9 +112,8 @@ impl Liveness {
     /// One scare is that host's own, and removing it is cheaper than waiting. Several mean a noisy fleet.
     fn patience(&mut self, cx: &Context) -> Duration {
         const SEVERAL: usize = 4;
-        self.scares.retain(|(at, _)| cx.since(*at) < MEMORY / 3);
-        self.scares.drain(..self.scares.len().saturating_sub(64));
-        let mut scares: Vec<Duration> = self.scares.iter().map(|(_, silence)| *silence).collect();
+        self.scares.retain(|_, (at, _)| cx.since(*at) < MEMORY / 3);
+        let mut scares: Vec<Duration> = self.scares.values().map(|(_, silence)| *silence).collect();
         scares.sort_unstable();
         let noise = scares.iter().rev().nth(SEVERAL - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
         let usual = PATIENCE + Cadence::of(cx.record.membership.crews.len()).heartbeat * 3 / 2 - ms(25);
@@ -228,9 +232,16 @@ impl Liveness {
         }
         for worker in cx.record.membership.crews.iter().flat_map(|crew| busy(cx, crew)) {
             // A newcomer's first step may be slow for good reason, and would be as slow the next time.
-            let strikes = self.reputations.get(&worker).map_or(0, |reputation| reputation.strikes.min(8));
-            let limit = if cx.record.newcomers.contains(&worker) { limit * (1 << strikes) } else { limit };
+            let reputation =
+                self.reputations.entry(worker).or_insert(Reputation { last: cx.now, ..Reputation::default() });
+            let is_new = cx.record.newcomers.contains(&worker);
+            reputation.slow |= !is_new;
+            let limit = if reputation.slow { limit } else { limit * (1 << reputation.strikes.min(8)) };
             if waited >= limit && proposal.leave.insert(worker) {
+                if is_new && reputation.slow {
+                    // Every try to take it back costs the rest several steps, so the tries thin out twice as fast.
+                    blamed.push(worker);
+                }
                 let whereabouts = cx.record.membership.whereabouts(worker);
                 proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
                 blamed.push(worker);
