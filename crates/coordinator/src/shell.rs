@@ -197,9 +197,9 @@ impl Shell {
                     "{note}"
                 );
             }
-            (Action::Append { position, item }, _) => spawn(async move {
+            (Action::Append { position, after, item }, _) => spawn(async move {
                 let bytes = encode(&item);
-                let outcome = persist("append to the ledger", || ledger.append(position, &bytes)).await;
+                let outcome = persist("append to the ledger", || ledger.append_after(position, after, &bytes)).await;
                 desk.post(Event::Appended(outcome == Appended::Yes));
             }),
             (Action::Read { from }, _) => {

@@ -46,7 +46,7 @@ pub enum Input {
 
 pub enum Output {
     Send(Vec<HostId>, Keyed<ToHost>),
-    Append(u64, Keyed<Item>),
+    Append(u64, Option<u64>, Keyed<Item>),
 }
 
 impl Control {
@@ -72,7 +72,9 @@ impl Control {
                 // These only explain a wait, or look for a mismatch where there is none.
                 Action::Send(_, ToHost::Ping | ToHost::Holdup(_) | ToHost::Inquire(_)) => {}
                 Action::Send(hosts, message) => outputs.push(Output::Send(hosts, Keyed::new(message))),
-                Action::Append { position, item } => outputs.push(Output::Append(position, Keyed::new(item))),
+                Action::Append { position, after, item } => {
+                    outputs.push(Output::Append(position, after, Keyed::new(item)))
+                }
                 Action::Read { from } => self.reading = Some(from),
                 _ => {}
             }

@@ -12,6 +12,7 @@ pub type Process = usize;
 pub struct Append {
     pub author: Process,
     pub position: u64,
+    pub after: Option<u64>,
     pub item: Keyed<Item>,
 }
 
@@ -42,7 +43,8 @@ impl Ledger {
     /// Lets an append arrive, and returns it with whether it was taken.
     pub fn land(&mut self, author: Process, compare: bool) -> Option<(Append, bool)> {
         let append = self.in_flight.remove(self.in_flight.iter().position(|append| append.author == author)?);
-        let taken = !compare || append.position == self.items.len() as u64;
+        let follows = || append.after.is_none() || append.after == self.items.last().map(|item| item.mark());
+        let taken = !compare || (append.position == self.items.len() as u64 && follows());
         if taken {
             self.items.edit(|items| items.push(append.item.clone()));
         }

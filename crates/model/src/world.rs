@@ -288,9 +288,9 @@ impl World {
                     let reached = hosts.iter().map(|host| host.disk as usize).filter(|host| !self.crashed[*host]);
                     reached.for_each(|host| self.wires[link][host].down.push_back(message.clone()));
                 }
-                control::Output::Append(position, item) => {
+                control::Output::Append(position, after, item) => {
                     let author = self.boots * PAIR + link;
-                    self.ledger.submit(Append { author, position: *position, item: item.clone() });
+                    self.ledger.submit(Append { author, position: *position, after: *after, item: item.clone() });
                     if stage.has(Flaw::TellBeforeAppend) {
                         self.answers[link] = Some(true);
                     }

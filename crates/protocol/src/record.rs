@@ -318,6 +318,13 @@ impl Record {
     }
 }
 
+impl Item {
+    /// The hash of its encoding, by which the next append names it.
+    pub fn mark(&self) -> u64 {
+        xxh3_64(&encode(self))
+    }
+}
+
 impl Entry {
     /// The record's head once this entry is applied.
     pub fn id(&self) -> AttemptId {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, ToLeader};
-use instep_protocol::record::Item;
+use instep_protocol::record::{Body, Item, Record};
 
 #[test]
 fn a_cold_leader_that_reads_its_own_checkpoint_stays_in_office() {
@@ -29,4 +29,31 @@ fn a_cold_leader_that_reads_its_own_checkpoint_stays_in_office() {
     coordinator.handle_page(now, Page { first: 1, items, pulse: 0 });
     coordinator.handle_appended(now, true);
     assert!(coordinator.is_leader());
+}
+
+#[test]
+fn a_standby_whose_ledger_has_its_length_but_another_history_reads_it_anew() {
+    let history = |nonce| {
+        let term = Body::Term { leader: "a".into(), nonce, limits: Default::default(), cold: true };
+        Item::Entry(Record::default().entry(term))
+    };
+    let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
+    let (mut now, mut ledger, mut claims) = (Duration::ZERO, history(1), Vec::new());
+    while now < Duration::from_secs(1) && !coordinator.is_leader() {
+        now += TICK;
+        coordinator.handle_tick(now);
+        match coordinator.poll() {
+            Some(Action::Read { from }) => {
+                let items = Vec::from_iter((from == 0).then(|| ledger.clone()));
+                coordinator.handle_page(now, Page { first: from, items, pulse: 0 });
+                ledger = history(2);
+            }
+            Some(Action::Append { position, after, .. }) => {
+                claims.push(after);
+                coordinator.handle_appended(now, (position, after) == (1, Some(ledger.mark())));
+            }
+            _ => {}
+        }
+    }
+    assert_eq!(claims, [1, 1, 2].map(|nonce| Some(history(nonce).mark())));
 }

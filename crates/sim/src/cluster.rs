@@ -5,10 +5,14 @@ use instep_protocol::WorkerId;
 use crate::agent::{self, Agent};
 use crate::control::{Control, Packet};
 use crate::nemesis::Nemesis;
+use crate::oracle::broken;
 use crate::progress::Progress;
 use crate::worker::{self, Arena, SOCKET_DELAY, Worker};
 use crate::world::{Event, Node, Pid, World, ms, trace};
-use crate::{Tally, Verbosity, Violation};
+use crate::{Promise, Tally, Verbosity, Violation};
+
+/// Every other limit is in virtual time, which a storm of messages can keep from passing.
+const MOST_EVENTS: u64 = 5_000_000;
 
 pub struct Cluster {
     pub world: World,
@@ -41,6 +45,9 @@ impl Cluster {
             let event = self.world.next_event().expect("inspections never end");
             self.dispatch(event);
             events += 1;
+            if events > MOST_EVENTS {
+                self.world.check(broken(Promise::Bounded, format!("the run takes more than {MOST_EVENTS} events")));
+            }
         }
         if self.world.violation.is_some() {
             self.controls
@@ -51,6 +58,7 @@ impl Cluster {
         }
         let World { mut tally, violation, oracle, now, .. } = self.world;
         tally.add("events", events);
+        tally.add("runs with over a tenth of the most events", u64::from(events > MOST_EVENTS / 10));
         tally.add("steps", oracle.applied().0);
         tally.add("virtual seconds", now.as_secs());
         violation.map_or(Ok(tally), Err)

@@ -142,7 +142,7 @@ impl Control {
             Action::Disconnect(host) => {
                 self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
             }
-            Action::Append { position, item } => call(world, Request::Append(position, Box::new(item))),
+            Action::Append { position, after, item } => call(world, Request::Append(position, after, Box::new(item))),
             Action::Read { from } => call(world, Request::Read(from)),
             Action::Pulse => call(world, Request::Pulse),
             Action::Compact { before } => call(world, Request::Compact(before)),

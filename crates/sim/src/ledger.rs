@@ -1,15 +1,15 @@
 //! The ledger: compare-and-append that may be slow, land twice or after its caller has died, or go back in time.
 
-use instep_protocol::Time;
 use instep_protocol::coordinator::Page;
-use instep_protocol::record::{Body, Item};
+use instep_protocol::record::{Body, Item, Record};
+use instep_protocol::{Step, Time};
 
 use crate::control::Input;
 use crate::world::{Event, Pid, World, ms, trace};
 
 #[derive(Clone)]
 pub enum Request {
-    Append(u64, Box<Item>),
+    Append(u64, Option<u64>, Box<Item>),
     Read(u64),
     Pulse,
     Compact(u64),
@@ -42,6 +42,25 @@ impl Ledger {
 
     pub fn stored(&self) -> usize {
         self.items.len() - self.first
+    }
+
+    /// Shows the record before and after each item from this position on.
+    pub fn replay(&self, from: usize, mut show: impl FnMut(&Record, &Record)) {
+        let mut record = Record::default();
+        for (position, item) in self.items.iter().enumerate() {
+            let before = (position >= from).then(|| record.clone());
+            match item {
+                Item::Entry(entry) => {
+                    // A compaction that was meant for another history can leave the next leader nothing to build on.
+                    if entry.parent.index == 0 {
+                        record = Record::default();
+                    }
+                    record.apply(entry).ok();
+                }
+                Item::Checkpoint(whole) => record.clone_from(whole),
+            }
+            before.inspect(|before| show(before, &record));
+        }
     }
 
     /// Becomes what it was when it had this length.
@@ -79,8 +98,11 @@ impl World {
             return self.after(wait, Event::Ledger(call));
         }
         let answer = match call.request {
-            Request::Append(position, item) => {
-                if position as usize == self.ledger.end() {
+            Request::Append(position, after, item) => {
+                let at_end = position as usize == self.ledger.end();
+                if at_end && after.is_some() && after != self.ledger.items.last().map(Item::mark) {
+                    self.count("appends that were meant for another history");
+                } else if at_end {
                     self.tally.add("appends that landed late", u64::from(orphan || call.stray));
                     self.land(&item, call.seat);
                 }
@@ -117,7 +139,11 @@ impl World {
                 self.oracle.manifests.extend(record.snapshot.clone());
                 if self.accepts_data_loss && record.floor == record.head.index {
                     self.count("runs that gave steps up");
-                    let judged = self.oracle.gives_up_after(record.committed, self.may_go_back);
+                    // With a step's every trace lost, an earlier attempt that is fully logged may take its place.
+                    let applied = |step: Step| self.oracle.log().get(step.0 as usize - 1).map(|it| it.attempt);
+                    let other = record.log.iter().find(|it| applied(it.step).is_some_and(|was| was != it.attempt));
+                    let kept = other.map_or(record.committed, |commit| Step(commit.step.0 - 1));
+                    let judged = self.oracle.gives_up_after(kept, self.may_go_back);
                     self.check(judged);
                 }
             }

@@ -140,7 +140,7 @@ impl Cluster {
     fn accept_data_loss(&mut self) {
         trace!(self.world, Story, "an operator accepts the loss of data");
         self.world.count("runs that waited with DataLost");
-        self.world.may_go_back = self.may_have_lost_data();
+        self.world.may_go_back = self.nemesis.went_too_far;
         (self.world.accepts_data_loss, self.nemesis.troubled_until) = (true, self.world.now);
         for seat in 0..self.world.seats.len() {
             self.kill_control(seat, false);

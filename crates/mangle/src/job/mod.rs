@@ -151,7 +151,7 @@ impl Job {
                     }
                 }
             }
-            Action::Append { position, item } => {
+            Action::Append { position, item, .. } => {
                 let landed = position == self.ledger.len() as u64;
                 self.ledger.extend(landed.then_some(item));
                 self.coordinator.handle_appended(self.now, landed);

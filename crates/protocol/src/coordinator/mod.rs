@@ -67,6 +67,8 @@ pub enum Action {
     /// Retry until the outcome is known, then call [`Coordinator::handle_appended`].
     Append {
         position: u64,
+        /// The [`Item::mark`] of the item before, which a ledger that went back and grew again doesn't have there.
+        after: Option<u64>,
         item: Item,
     },
     /// Retry until it works, then call [`Coordinator::handle_page`].
@@ -160,6 +162,10 @@ pub struct Coordinator {
     role: Role,
     /// The ledger's length.
     position: u64,
+    /// The mark of its last item.
+    newest: Option<u64>,
+    /// Where an append of ours was last refused.
+    refused_at: Option<u64>,
     checkpoint: u64,
     appending: Option<(Item, Time)>,
     /// The position that is being read from.
@@ -179,6 +185,8 @@ impl Coordinator {
             cx,
             role: Role::Standby(Watch::default()),
             position: 0,
+            newest: None,
+            refused_at: None,
             checkpoint: 0,
             appending: None,
             reading: Some(0),
@@ -300,7 +308,7 @@ impl Coordinator {
     }
 
     fn append(&mut self, item: Item) {
-        self.cx.out.push_back(Action::Append { position: self.position, item: item.clone() });
+        self.cx.out.push_back(Action::Append { position: self.position, after: self.newest, item: item.clone() });
         self.appending = Some((item, self.cx.now));
     }
 
@@ -309,9 +317,15 @@ impl Coordinator {
         self.cx.now = self.clock.advance(now);
         let Some((item, _)) = self.appending.take() else { return };
         if !landed {
-            return self.step_down("another coordinator wrote to the ledger".into());
+            self.step_down("another coordinator wrote to the ledger".into());
+            // We have read on since the first time and found nothing, so the ledger has our length but another history.
+            if self.refused_at.replace(self.position) == Some(self.position) {
+                self.remembered = Some(self.cx.record.clone());
+                self.start_over();
+            }
+            return;
         }
-        self.position += 1;
+        (self.position, self.newest) = (self.position + 1, Some(item.mark()));
         match item {
             Item::Entry(entry) => self.enact(entry),
             Item::Checkpoint(record) => {

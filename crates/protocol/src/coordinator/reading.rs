@@ -52,8 +52,8 @@ impl Coordinator {
         for (item, position) in page.items.iter().zip(page.first..) {
             match item {
                 Item::Entry(entry) => sound &= self.cx.record.apply(entry).is_ok(),
-                // An append names only its position, so one that was meant for a ledger that has since gone back
-                // can land on another history. What comes first after a compaction has nothing to be checked against.
+                // A ledger that went back may have grown past our position again, with another history.
+                // What comes first after a compaction has nothing to be checked against.
                 Item::Checkpoint(record)
                     if (position > page.first || position == from)
                         && ![record.head, record.surveyed].contains(&self.cx.record.head) =>
@@ -67,10 +67,11 @@ impl Coordinator {
             }
         }
         self.position = page.first + page.items.len() as u64;
+        self.newest = page.items.last().map(Item::mark).or(self.newest);
         if !sound && from > 0 {
-            let known = std::mem::take(&mut self.cx.record);
-            self.remembered = Some(before.unwrap_or(known));
-            (self.position, self.checkpoint, *watch) = (0, 0, Watch::default());
+            *watch = Watch::default();
+            self.remembered = Some(before.unwrap_or_else(|| self.cx.record.clone()));
+            self.start_over();
             self.cx.note("the ledger has gone back; reading it anew".into());
             return self.read(0);
         }
@@ -112,5 +113,6 @@ impl Coordinator {
     /// Our record may not be the ledger's, which is read anew.
     pub(super) fn start_over(&mut self) {
         (self.position, self.checkpoint, self.cx.record) = (0, 0, Record::default());
+        (self.newest, self.refused_at) = (None, None);
     }
 }

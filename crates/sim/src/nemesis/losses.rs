@@ -3,8 +3,8 @@
 //! With a store there are none. Without one, a disk may go unless it has the last copy of something, and in a reckless
 //! run even then. The ledger may go back only while a *witness* can speak up: a machine with the newest seal. Were all
 //! of those away too, nothing could tell an old ledger from a whole one whose later members have died. Nor
-//! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so no
-//! run has an old ledger, an old disk and the loss of a last copy together.
+//! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so a
+//! run with an old ledger and an old disk never loses a last copy of the newest step.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -62,11 +62,12 @@ impl Cluster {
         // A snapshot that only the ledger knows of goes when the ledger does, and the log before it is needed again.
         let keys = world.shelves.disks.iter().flat_map(|disk| disk.shelf.0.keys());
         let known = keys.filter(|key| key.kind == PieceKind::Manifest).map(|key| key.step).max();
-        let needed = needed.min(known.unwrap_or_default());
-        let fatal =
-            !world.scenario.store && world.shelves.last_copies(machine, rest).iter().any(|key| key.step >= needed);
+        let rewinds = world.scenario.faults.contains(&Fault::LedgerBack);
+        let needed = if rewinds { needed.min(known.unwrap_or_default()) } else { needed };
+        let newest_lost = world.shelves.last_copies(machine, rest).iter().map(|key| key.step).max();
+        let fatal = !world.scenario.store && newest_lost >= Some(needed);
         let lies = self.nemesis.has_lying_disks || !rest.0.is_empty();
-        let allowed = world.scenario.reckless && !(lies && world.scenario.faults.contains(&Fault::LedgerBack));
+        let allowed = world.scenario.reckless && !(lies && rewinds && newest_lost >= Some(world.oracle.applied()));
         self.nemesis.went_too_far |= fatal && allowed;
         !fatal || allowed
     }
@@ -133,8 +134,8 @@ impl Cluster {
         let world = &mut self.world;
         let had = world.ledger.end();
         let end = [0, world.rng.usize(..=had), had.saturating_sub(world.rng.usize(1..4))][world.rng.usize(..3)];
+        world.ledger.replay(end, |before, after| world.oracle.ledger_loses(before, after));
         world.ledger.rewind(end);
-        world.oracle.ledger_goes_back();
         // A file goes back only while its process is down. A restored etcd may find coordinators still running.
         let outage = world.rng.u32(if world.scenario.shared_ledger { 0..3 } else { 1..3 });
         if outage == 2 || world.scenario.embedded {

@@ -78,7 +78,7 @@ pub struct Nemesis {
     /// When the last fault ends.
     pub troubled_until: Time,
     /// More was destroyed than the job can survive, so it may wait with `DataLost`.
-    went_too_far: bool,
+    pub went_too_far: bool,
     /// A disk has come back under its old name without all that it had.
     has_lying_disks: bool,
     /// A machine that is spared until this step is applied: see `losses`.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use instep_protocol::cursor::{Cursor, Pace, Samples};
 use instep_protocol::local::Opening;
 use instep_protocol::mismatch::Mismatch;
+use instep_protocol::record::Record;
 use instep_protocol::saved::Manifest;
 use instep_protocol::{AttemptId, Epoch, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -84,8 +85,6 @@ struct Seen {
     entrants: Vec<Option<Entrant>>,
     results: FxHashMap<Vec<u8>, Bytes>,
     refused: bool,
-    /// The ledger has gone back since it opened, perhaps with the entry that voided it, whose news may still travel.
-    reopened: bool,
     mismatch: Option<Box<Mismatch>>,
 }
 
@@ -93,9 +92,13 @@ struct Seen {
 pub struct Oracle {
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
-    epochs: BTreeMap<Epoch, Arc<[WorkerId]>>,
-    /// The ledger has gone back, so an epoch that applied no step may be forgotten by all, and its number used again.
+    epochs: BTreeMap<Epoch, Vec<Arc<[WorkerId]>>>,
+    /// The ledger has lost at least one item.
     pub rewound: bool,
+    /// Attempts whose opening or voiding it has lost, so that a refusal may not hold.
+    reopened: FxHashSet<AttemptId>,
+    /// Memberships whose making it has lost. If one applied no step, its epoch's number may be used again.
+    unmade: FxHashSet<(Epoch, Arc<[WorkerId]>)>,
     /// Every step that any worker has applied, from step 1.
     log: Vec<Applied>,
     /// The state after each of them, from step 0 once step 1 has shown which that is.
@@ -125,7 +128,6 @@ impl Oracle {
             entrants: vec![None; members.len()],
             results: FxHashMap::default(),
             refused: false,
-            reopened: false,
             mismatch: None,
         });
         let (who, rank) = (entrant.id, rank.0 as usize);
@@ -133,8 +135,6 @@ impl Oracle {
         let same = (seen.step, seen.epoch, &seen.members, &seen.after) == (step, epoch, members, &opening.after);
         demand!(same, Epochs, "{} sees attempt #{} unlike the others", name(&who), attempt.index);
         demand!(members.get(rank) == Some(&who), Epochs, "{} doesn't have rank {rank} of epoch {epoch}", name(&who));
-        let unique = self.epochs.entry(epoch).or_insert(members.clone()) == members;
-        demand!(unique || self.rewound, Epochs, "epoch {epoch} has two memberships");
         demand!(
             seen.entrants[rank].replace(entrant).is_none(),
             Sums,
@@ -142,6 +142,20 @@ impl Oracle {
             name(&who),
             attempt.index
         );
+        self.has_members(epoch, members)
+    }
+
+    fn has_members(&mut self, epoch: Epoch, members: &Arc<[WorkerId]>) -> Result<(), Violation> {
+        let known = self.epochs.entry(epoch).or_default();
+        if known.contains(members) {
+            return Ok(());
+        }
+        known.push(members.clone());
+        let binds = |members: &&Arc<[WorkerId]>| {
+            let stepped = |step: &Applied| step.epoch == epoch && self.attempts[&step.attempt].members == **members;
+            !self.unmade.contains(&(epoch, Arc::clone(members))) || self.log.iter().any(stepped)
+        };
+        demand!(known.iter().filter(binds).count() <= 1, Epochs, "epoch {epoch} has two memberships");
         Ok(())
     }
 
@@ -163,9 +177,14 @@ impl Oracle {
         Ok(())
     }
 
-    /// What only the ledger knew may be decided anew: epochs in which nothing was applied, and attempts' refusals.
-    pub fn ledger_goes_back(&mut self) {
+    /// The ledger loses the item between these records. What that item decided, and nothing else, may be decided anew.
+    pub fn ledger_loses(&mut self, before: &Record, after: &Record) {
         self.rewound = true;
-        self.attempts.values_mut().for_each(|seen| seen.reopened = true);
+        if before.attempt != after.attempt {
+            self.reopened.extend([before.attempt, after.attempt]);
+        }
+        if before.membership != after.membership {
+            self.unmade.insert((after.epoch(), after.membership.workers().collect()));
+        }
     }
 }

@@ -85,7 +85,7 @@ impl Oracle {
         let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
         demand!(step == self.applied().next() && step == seen.step, Saved, "step {step} is applied out of turn");
         demand!(
-            !seen.refused || seen.reopened,
+            !seen.refused || self.reopened.contains(&application.attempt),
             Saved,
             "step {step} is committed by an attempt that a member was refused"
         );

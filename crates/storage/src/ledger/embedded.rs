@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Appended, Page};
 use crate::error::{Doing, Error, Result};
@@ -52,12 +53,15 @@ impl Embedded {
         })
     }
 
-    pub fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {
+    pub fn append(&self, position: u64, after: Option<u64>, entry: &[u8]) -> Result<Appended> {
         self.with(|database| {
             let change = database.begin_write()?;
             {
                 let (mut end, mut entries) = (change.open_table(END)?, change.open_table(ENTRIES)?);
-                if end.get(())?.map_or(0, |end| end.value()) != position {
+                // A compacted entry can't be compared. A coordinator never compacts its last.
+                let last = entries.last()?.map(|(_, held)| xxh3_64(held.value()));
+                let forked = after.zip(last).is_some_and(|(after, last)| after != last);
+                if forked || end.get(())?.map_or(0, |end| end.value()) != position {
                     let landed = entries.get(position)?.is_some_and(|held| held.value() == entry);
                     return Ok(if landed { Appended::Yes } else { Appended::Conflict });
                 }

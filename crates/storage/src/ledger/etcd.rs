@@ -3,13 +3,14 @@
 //! | key | meaning |
 //! | --- | --- |
 //! | `PREFIX/entry/POSITION` | one entry |
-//! | `PREFIX/end` | written with each entry, so its version is the ledger's end, whatever has been compacted |
+//! | `PREFIX/end` | the hash of the last entry. Its version is the ledger's end, whatever has been compacted |
 //! | `PREFIX/pulse` | its version is the pulse |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::endpoints::{Endpoints, Pace};
 use super::{Appended, EtcdArgs, Page};
@@ -78,10 +79,13 @@ impl Etcd {
         Ok((Page { first, entries, pulse }, end))
     }
 
-    pub async fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {
+    pub async fn append(&self, position: u64, after: Option<u64>, entry: &[u8]) -> Result<Appended> {
+        let (end, text) = (self.key("end"), |hash: u64| format!("{hash:016x}"));
+        let mut conditions = vec![Compare::version(&*end, CompareOp::Equal, position.cast_signed())];
+        conditions.extend(after.map(|hash| Compare::value(&*end, CompareOp::Equal, text(hash))));
         let txn = Txn::new()
-            .when([Compare::version(self.key("end"), CompareOp::Equal, position.cast_signed())])
-            .and_then([TxnOp::put(self.entry_key(position), entry, None), TxnOp::put(self.key("end"), "", None)])
+            .when(conditions)
+            .and_then([TxnOp::put(self.entry_key(position), entry, None), TxnOp::put(end, text(xxh3_64(entry)), None)])
             .or_else([TxnOp::get(self.entry_key(position), None)]);
         let response = self.run(Pace::Write, txn).await?;
         if response.succeeded() {

@@ -36,7 +36,7 @@ impl Page {
 pub enum Appended {
     /// The slot holds these bytes, durably.
     Yes,
-    /// The position is not the end, and its slot doesn't hold these bytes.
+    /// The ledger doesn't end as the call says, and the slot doesn't hold these bytes.
     Conflict,
 }
 
@@ -78,12 +78,18 @@ impl Ledger {
     /// Appends `entry` if `position` is exactly the end. After an error the entry may have landed, or may land later:
     /// only repeating the call settles it.
     pub async fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {
+        self.append_after(position, None, entry).await
+    }
+
+    /// As [`Self::append`], but if `after` is given, it must also be the XXH3 hash of the last entry. A ledger that went
+    /// back and grew again has the same positions, and other entries in them.
+    pub async fn append_after(&self, position: u64, after: Option<u64>, entry: &[u8]) -> Result<Appended> {
         match self.0.clone() {
             Backend::Embedded(file) => {
                 let entry = entry.to_vec();
-                unblock(move || file.append(position, &entry)).await
+                unblock(move || file.append(position, after, &entry)).await
             }
-            Backend::Etcd(etcd) => etcd.append(position, entry).await,
+            Backend::Etcd(etcd) => etcd.append(position, after, entry).await,
         }
     }
 

@@ -3,6 +3,7 @@
 use futures_util::future::join_all;
 use instep_storage::Appended::{Conflict, Yes};
 use instep_storage::{Ledger, Page};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::body;
 use crate::cluster::Etcd;
@@ -70,6 +71,14 @@ async fn keeps_its_promises(ledger: Ledger) {
         assert_eq!(ledger.append(position, entry).await.unwrap(), Yes);
     }
     assert!(ledger.read(320).await.unwrap().entries == big);
+
+    fill(&ledger, 327..328).await;
+    let [ours, another] = [327, 326].map(|position| Some(xxh3_64(&entry(position))));
+    assert_eq!(ledger.append_after(328, another, b"next").await.unwrap(), Conflict);
+    assert_eq!(ledger.append_after(329, ours, b"next").await.unwrap(), Conflict);
+    for _retry in 0..2 {
+        assert_eq!(ledger.append_after(328, ours, b"next").await.unwrap(), Yes);
+    }
 }
 
 #[tokio::test]
