@@ -265,7 +265,11 @@ impl Conductor<'_> {
 
     /// The checker calls only a long silence a hang, so a job that never got over a late fault would otherwise pass.
     fn await_one_more_commit(&mut self) {
-        let (deadline, mut at_end) = (Instant::now() + 2 * self.patience(), None);
+        // It must outlast the checker's patience, which also grows with a slow worker and with a gradient's size.
+        let Workload { faults, model, step, .. } = self.workload;
+        let slowest = faults.iter().filter_map(|fault| fault.factor).fold(1.0, f64::max);
+        let extra = Duration::from_secs_f64((step.compute_ms / 100.0 * slowest + model.bytes as f64 / 25e6).min(1e6));
+        let (deadline, mut at_end) = (Instant::now() + 2 * self.patience() + extra, None);
         self.ask_every(WHILE_STARTING, true);
         while Instant::now() < deadline {
             match self.news.recv_timeout(GLANCE) {
