@@ -45,6 +45,20 @@ With no store, the job can still go on from too early a step if the ledger is ol
 first 2 s either show nothing beyond its end, or are most of a membership that then dropped out together. When a later
 host shows a newer seal the leader stops and surveys again. A store closes the gap.
 
+The opposite error can't be avoided either. The simulator lost the ledger and two of four disks at `--copies 3`, and the
+job waited with `DataLost` although every piece had a copy. The design says that disks survive the loss of `copies - 1`,
+and the data did. But take a second history, in which the two hosts that are left were cut off, and the other two
+committed a hundred more steps before they lost their disks. With fewer hosts than copies that is allowed. The disks
+that are left are the same in both histories, and in the second, going on breaks promise 2 in silence.
+
+| what might tell them apart | why it doesn't |
+| --- | --- |
+| The replaced hosts are back, with empty disks | that proves that their evidence is gone, not that there was none |
+| `--min-workers` is more than the missing hosts had | a resize, or hosts that joined, would be in the lost entries |
+| Commit only with most of the last membership | gives up the job whenever half of a fleet is preempted at once |
+
+So the job waits, and `--accept-data-loss` costs no step if none was lost, which the simulator checks.
+
 ## Found with real processes
 The tests kill everything at random moments, and check each worker's record against a replay of the committed results.
 Each worker adds a number of its own to its gradient, so a step that is computed twice can't pass for the same step.
