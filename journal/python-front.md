@@ -52,3 +52,32 @@ data. `make build` skips wheels: one cargo call and two copies.
 A worker that was removed for being late was admitted again 11 ms later, at the very next commit, while it was still
 stuck in its old step: it was level with the job, and that was all that a candidate had to be. One slow step cost four
 epochs and two stalls. A removed worker is now no candidate until it says that it is back in its loop.
+
+## A worker that has just woken has nothing in the cache
+With 512 workers on 32 cores, calm steps took 333 to 336 ms with the Python stand-in and 322 ms with the Rust one. The
+table above hid why: it is of a hot loop, and a real backward pass sleeps between a few submissions at a time. In a
+profile of 32 workers the interpreter and the native module together took more CPU than NumPy did.
+
+So `submit` of a plain array, its handle, and `update[name]` now run no Python, and an update's index of names is built
+at the first lookup, no longer before `apply` is called. That last change moves work and saves little: it matters because
+a commit wakes all of a host's workers together.
+
+Runs one after another differed by more than the change did, on a machine with a load average of 60 to 100. So the
+versions were mixed in one job of 48 workers. These are medians of the main thread's CPU for a worker-step, in ms, from four such runs:
+
+| | before | after |
+| --- | --- | --- |
+| the backward pass: 400 submissions and the sleeps between | 4.22 to 4.53 | 3.71 to 3.86 |
+| from calling `commit` to the start of `apply` | 0.22 to 0.25 | 0.19 to 0.21 |
+| the stand-in's `apply` | 5.25 to 5.62 | 5.45 to 5.63 |
+| the whole step | 10.6 to 11.2 | 10.1 to 10.5 |
+
+What did not help, and was left out:
+- **Other NumPy passes** over 12 MiB of state that is out of the cache. Against 3.89 ms as it is: aligned to cache lines
+  3.80, one flat sum for the digest 3.75, sums along rows 4.10, a strided read first as a prefetch 4.26, blocks a quarter
+  the size 4.24. NumPy can neither fuse passes nor prefetch, and the blocks already fit in the second-level cache.
+- **Looking all tensors up at once**, to build the blocks with no Python for each tensor. `apply` went from 5.5 to 5.8
+  and 6.2 ms, probably because each view has left the cache again by the time that its block comes.
+- **Freeing views during `apply`** as soon as the user drops them saved 0.1 ms, and made two lookups of one name two objects.
+
+The effect on goodput at 512 workers was not measured here: at 128 workers on 8 shared cores, other load swamped it.
