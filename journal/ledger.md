@@ -10,6 +10,10 @@ key, `end`, and the transaction compares that key's **version**, which etcd coun
 failing branch reads the slot, so a retry learns in the same round trip that its first try had landed. That makes every
 call safe to send twice, which the next section relies on.
 
+A position is not enough for a ledger that went back and grew again: the simulator saw late appends land on another
+history. So the value of `end` is the hash of the last entry, and the same transaction compares that too. Comparing the
+entry itself would send a whole checkpoint twice. A coordinator that is refused twice at one position reads the ledger anew.
+
 `compact` with a position beyond the end does nothing: it comes from a leader whose ledger has since gone back.
 It compacts etcd's history too, as does every 4,096th pulse, since an idle job still pulses. History belongs to the
 whole etcd, so `--etcd-keep-history` is there for one that has other users.

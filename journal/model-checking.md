@@ -66,7 +66,7 @@ No rule is broken under one fault. Two guarantees are narrower than they sound:
   The first oracle forbade this, and all five pairs of a fault with a blackout broke it. On the disks, such an attempt
   looks like one that was reported, which must be kept. No step or sample is doubled or lost, and whoever heard the
   refusal is dead. Closing the gap would put a sync before every refusal. The oracle now excuses exactly the refusals
-  that the ledger has lost in a blackout, and a test requires that state to be reached.
+  that the ledger has lost in a blackout, and a test requires that state to be reached. `docs/promises.md` lists it.
 - **A cold leader may commit a step of which one copy is synced**, since a keeper that lacks it may have an old disk.
   The rule for a survey's commits is therefore "readable", not "on every keeper".
 

@@ -72,7 +72,7 @@ back, though news of them was still on its way; and a snapshot that only the led
 ## Limits of the faults
 Some histories can't be told from innocent ones, so they are not injected (`nemesis/losses.rs`):
 - Without a store, a ledger goes back only while one machine with the newest seal can answer.
-- No run has an old ledger, an old disk and the loss of a piece's last copy together. Such a job can go back in silence.
+- A run with an old ledger and an old disk loses no last copy of the newest step. Such a job can go back in silence.
 - A replica drifts only among three or more members, and no other fault comes until it is healed.
 
 Any other loss of a last copy must end in `DataLost`, and the run then goes on with `--accept-data-loss`.
@@ -82,8 +82,32 @@ the disks that kept the newest step are gone. The first version of that exceptio
 and any steps given up after it. Now the leader must give that very reason, about a step no older than the last one
 applied, and `--accept-data-loss` must then cost no step.
 
+## A second reading of the corrections
+Someone who had written none of them asked of each whether it excused more than the promises do.
+
+| correction | verdict | now |
+| --- | --- | --- |
+| held events keep their order | right: a connection doesn't reorder | |
+| mistakes end with the storm | right: those that were begun are still judged | |
+| refusals, after a ledger went back | too wide: all attempts so far, even if no entry was lost | only those that a lost entry opened or voided |
+| epochs, likewise | too wide: the rule was off for the rest of the run | only a membership that a lost entry made, and that applied no step |
+| a snapshot that only the ledger knows | too wide: it spared disks in runs whose ledger never goes back | only in the others |
+| no old ledger, old disk and last copy | too wide: it spared every piece | only those of the newest step |
+| steps given up after `DataLost` | too wide: also when only an unreported seal was in doubt | only after a real loss |
+| the model's forgotten refusals | right: exactly those that the ledger lost | |
+| the drill's last commit | with a large gradient or a slow worker it gave up before the checker would call it a hang | it waits longer |
+
+The sweep then failed once in 40,000 seeds (24644), and the oracle was wrong. A step's only disk and the ledger were lost,
+the job said `DataLost`, and once that was accepted, an earlier attempt at the step was committed. The oracle had counted
+given-up steps by number. It now counts a replaced step too, and so demands a real loss for it.
+
+A run also fails after 5,000,000 events, since all other limits are in virtual time. The mean is about 10,700.
+
+`cargo run --profile sim -p instep-sim -- --seeds 100000 --threads 7` then gave 0 failures in 224 s: 5.6 million steps,
+1.07 billion events, and three runs above a tenth of the bound. 2,034 appends were refused for naming another history.
+
 ## Open
-- The ledger compares only positions. Comparing the hash of the entry before would make stray appends impossible,
-  where now they are only detected.
+- A compaction names only a position. One that arrives after the ledger went back can drop more of it (seed 3414), which
+  the next cold leader repairs like any lost ledger.
 - Not modelled: passing shards on to listeners, workers that run a second loop, a joiner with another model, several
   agents on one machine, and fleets above seven hosts.
