@@ -31,6 +31,27 @@ def honest(tmp_path_factory):
     return events, notes
 
 
+@pytest.mark.alone
+def test_the_checker_finds_a_job_that_really_lost_its_steps(tmp_path):
+    """With no store, the loss of every disk is beyond the promises: the job starts again from nothing."""
+    fleet = campaign.Fleet(tmp_path, etcd=False, store=False, global_batch=False)
+
+    def first_steps():
+        events, _ = record.read(tmp_path / "record")
+        return {event["roll"] for event in events if event["is"] == "apply" and event["step"] == 1}
+
+    for life in (1, 2):
+        try:
+            for machine in fleet.machines:
+                machine.start()
+            assert campaign.wait_until(lambda life=life: len(first_steps()) == life, 120)
+        finally:
+            for machine in fleet.machines:
+                machine.kill()
+                machine.lose_disk(old=False)
+    assert 2 in {broken for broken, _ in check.check(*record.read(tmp_path / "record")).violations}
+
+
 def first(events, kind, **fields):
     return next(event for event in events if event["is"] == kind and fields.items() <= event.items())
 

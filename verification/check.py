@@ -4,6 +4,7 @@ It trains the model again by itself, from what the workers say they sent, and co
 that any worker was given with its own.
 """
 
+import gc
 import json
 import sys
 from collections import Counter, defaultdict
@@ -196,9 +197,11 @@ class Checker:
             if error := sent.get("mismatch"):
                 told = tuple(error[key] for key in ("step", "epoch", "ranks", "tensor", "kind"))
                 self.expect(told in causes, 4, f"the error {told} is about none of the mistakes {causes}")
-        for sent in mistakes:
-            # Where a fault voided the attempt first, a refusal is a right answer too.
-            self.verdict.counts["mistakes named"] += "mismatch" in sent
+        # These are only counted: where a fault voided the attempt first, a refusal is a right answer too.
+        for seen in (sent["membership"] for sent in mistakes if "mismatch" in sent):
+            told = {sent["by"] for sent in tries if sent.get("mismatch", {}).get("epoch") == seen["epoch"]}
+            self.verdict.counts["mistakes named"] += 1
+            self.verdict.counts["mistakes named to all"] += told == set(self.notes[seen["members"]])
 
 
 def lanes_of(tries):
@@ -211,6 +214,7 @@ def check(events, notes) -> Verdict:
 
 
 if __name__ == "__main__":
+    gc.disable()  # millions of events and no cycles
     verdict = check(*record.read(Path(sys.argv[1])))
     for promise, what in verdict.violations[:20]:
         print(f"promise {promise}: {what}")
