@@ -99,11 +99,14 @@ impl Cluster {
         let held: Vec<_> = disks.iter().map(|disk| disk.shelf.everything()).collect();
         let seals = || held.iter().flat_map(|held| &held.seals);
         // The keepers of that step, with those of as many steps of its epoch as the leader's log reaches back.
-        let epochs: BTreeSet<_> = seals().filter(|seal| seal.step == step).map(|seal| seal.epoch).collect();
-        let logged = seals().filter(|seal| epochs.contains(&seal.epoch) && seal.step <= step).map(|first| {
-            let log = seals().filter(|seal| seal.epoch == first.epoch && (first.step..=step).contains(&seal.step));
-            let shards = log.flat_map(|seal| seal.shards());
-            BTreeSet::from_iter(shards.flat_map(|shard| shard.keepers).map(|keeper| keeper.disk))
+        let logged = seals().filter(|seal| seal.step == step).flat_map(|last| {
+            let log = std::iter::successors(Some(last), |child| {
+                seals().find(|seal| seal.attempt == child.parent && seal.epoch == child.epoch && seal.step < child.step)
+            });
+            log.scan(BTreeSet::new(), |disks, seal| {
+                disks.extend(seal.shards().flat_map(|shard| shard.keepers).map(|keeper| keeper.disk));
+                Some(disks.clone())
+            })
         });
         let snapshots = held.iter().flat_map(|held| &held.manifests).filter(|manifest| manifest.step == step);
         let sliced = snapshots.map(|manifest| {
