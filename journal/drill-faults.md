@@ -63,3 +63,9 @@ The first run of the short drills had two workers replay a wrong result after a 
 a full core and 1.2 GB. Workers of one host had drifted more than twelve steps apart while replaying. The leading one's
 steps were dropped and fetched again in every pass, and a cancelled fetch's late "done" was taken for that of its
 successor, whose buffer was still blank. Each worker now keeps its own window, and a fetch that was called off is ignored.
+
+## A fault that is still held at the end
+At first any turn but a fault's first only drew a warning, so a fault that struck once and then waited for the rest of the
+run passed. Failing on every such turn is wrong as well: one that falls due just before the end has had no chance, and
+whether a run passed would depend on the seed. A later turn is now excused only if it has waited no longer than one gap,
+or twice as long as an earlier turn had to. The factor of two is a guess.

@@ -58,7 +58,8 @@ class Writer:
 
     def __init__(self, path: str, born_us: int) -> None:
         self._file = os.open(path, os.O_WRONLY | os.O_APPEND)
-        self._born = time.monotonic() - (time.time() - born_us / 1e6)
+        # Losing the core between two readings would make every time late, so the pair that is closest counts.
+        self._born = born_us / 1e6 + max(time.monotonic() - time.time() for _ in range(3))
         self._pending = bytearray()
 
     def hold(self, at: float, record: Record, *fields: Field) -> None:

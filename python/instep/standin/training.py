@@ -111,10 +111,12 @@ class Trainer:
         if receipt is None:
             raise instep.Refused
         roster = self._note_roster(receipt.epoch, receipt.rank, receipt.members)
-        since_ready_us = int((time.monotonic() - ready) * 1e6)
         identity = receipt.step, receipt.epoch, receipt.rank, roster
         samples = ranges(receipt.samples), receipt.cursor.next, receipt.cursor.owed
-        self._history.write(Record.RECEIPT, *identity, since_ready_us, *samples)
+        # One reading for both, since the checker subtracts them.
+        now = time.monotonic()
+        self._history.hold(now, Record.RECEIPT, *identity, int((now - ready) * 1e6), *samples)
+        self._history.flush()
 
     def _note_roster(self, epoch: int, rank: int, members: list[str]) -> int:
         """Returns the hash of the members, and puts them in the history if they are new and it is our turn."""
