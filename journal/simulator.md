@@ -103,8 +103,8 @@ given-up steps by number. It now counts a replaced step too, and so demands a re
 
 A run also fails after 5,000,000 events, since all other limits are in virtual time. The mean is about 10,700.
 
-`cargo run --profile sim -p instep-sim -- --seeds 100000 --threads 7` then gave 0 failures in 224 s: 5.6 million steps,
-1.07 billion events, and three runs above a tenth of the bound. 2,034 appends were refused for naming another history.
+`cargo run --profile sim -p instep-sim -- --seeds 100000 --threads 7` then gave 0 failures in 182 s: 5.6 million steps,
+1.07 billion events, and three runs above a tenth of the bound. 2,030 appends were refused for naming another history.
 
 ## Open
 - A compaction names only a position. One that arrives after the ledger went back can drop more of it (seed 3414), which
