@@ -113,6 +113,11 @@ def a_tied_try_is_carried(events, notes):
     events.insert(events.index(receipt), {**receipt, "is": "membership", "epoch": 10**6})
 
 
+def a_tied_try_is_shown_another_epoch(events, notes):
+    seen = first(events, "membership")
+    events.insert(events.index(seen), {**seen, "epoch": 10**6})
+
+
 def an_epoch_has_other_members(events, notes):
     receipt = first(events, "receipt", step=100)
     notes["other"] = [*notes[receipt["members"]], 1]
@@ -135,6 +140,7 @@ def an_epoch_has_other_members(events, notes):
         (4, the_wrong_rank_is_blamed),
         (4, a_mistake_is_summed),
         (5, a_tied_try_is_carried),
+        (5, a_tied_try_is_shown_another_epoch),
         (5, an_epoch_has_other_members),
     ],
 )

@@ -63,6 +63,9 @@ class Checker:
                 applied[worker] = event["step"]
                 self.applies_of[event["step"]].append(event)
             else:
+                if kind == "membership":
+                    tied = current[worker].get(kind, event)["epoch"]
+                    self.expect(tied == event["epoch"], 5, f"a try tied to epoch {tied} was shown another: {event}")
                 current[worker][kind] = event
             if kind == "receipt":
                 self.expect(event["step"] == applied[worker] == current[worker]["step"], 2, f"not applied: {event}")
@@ -87,7 +90,7 @@ class Checker:
         self.verdict.counts.update(steps=last, epochs=len(self.epochs), samples=self.used.count(1))
         return self.verdict
 
-    def contributors(self, step, epoch, roll):
+    def contributors(self, step, epoch, roll, early=False):
         """The tries that a result's roll call names, if they are one from each member of the epoch."""
         entries = [divmod(entry, 1 << ATTEMPT_BITS) for entry in self.notes[roll]]
         tries = [self.tries.get((worker, step, attempt)) for worker, attempt in entries]
@@ -99,7 +102,11 @@ class Checker:
         for sent in tries:
             if epoch is not None and "membership" in sent:
                 tied = sent["membership"]["epoch"]
-                self.expect(tied == epoch, 5, f"step {step}: a try tied to epoch {tied} was summed in {epoch}")
+                # The roll call is sent before any tie. So a try may be summed untied in an attempt that is then
+                # voided, be carried, and tie itself to the later epoch. It can't have seen that sum itself.
+                tied_later = early and tied > epoch and sent.get("result", {}).get("roll") != roll
+                right = tied == epoch or tied_later
+                self.expect(right, 5, f"step {step}: a try tied to epoch {tied} was summed in {epoch}")
         return tries
 
     def committed(self, step) -> bool:
@@ -177,7 +184,7 @@ class Checker:
             if "result" in sent
         }
         for epoch, roll, probe in seen:
-            if summed := self.contributors(step, epoch, roll):
+            if summed := self.contributors(step, epoch, roll, early=True):
                 right = model.draw(self.roll_call(summed, lanes_of(summed)).tobytes())
                 self.expect(probe == right, 1, f"step {step}: `wait` gave a wrong result")
         for sent in tries:
