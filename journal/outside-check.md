@@ -22,3 +22,27 @@ fault now stops all of a machine's processes before it kills them. Seeds, limits
 ## A wrong guess
 The first plan for real machines had one job, with a store. It passed 14 blackouts, which says little about hosts'
 syncs, since the store had every step and never lost power. The second job has no store.
+
+## The repeat's failure, also the test's
+The campaign on `f8d10e6` (1,214 faults) reported, twice, in seed 5: "step 237: a try tied to epoch 44 was summed in 43".
+The record shows this order. Two workers sent their roll call in epoch 43, having seen nothing of it. Two others got that
+sum from `wait`. A worker was killed, which voided the attempt. The first two were carried into epoch 44, only then read
+`membership`, were told 44, and committed in 44. That is what `docs/api.md` promises. The checker had applied a tie to a
+sum from before it.
+
+Now a result from `wait` may hold a try that is tied to a later epoch, unless that try saw this result itself. A tie to an
+earlier epoch still fails, and so does any difference in a committed step. One rule is new: a try that reads `membership`
+twice must be shown one epoch. The same records were checked again, and nothing was run a second time.
+
+## A second reading of changed tests
+By the reviewer who did the repeat, and wrote none of these.
+
+| change | as strict as before? |
+| --- | --- |
+| `d1b4585`, a machine is frozen before it is killed | Yes. Any error still fails the run. An agent that dies alone is left to `tests/test_no_hangs.py` |
+| `ef18a8a`, two tests pin the chunk size | Yes: it is the old default, and no assertion changed |
+| `6bc3ba1`, the bound on early chunks | Still an exact count, but of twice as many, since `298e10c` doubled the room on purpose |
+| `23eb73d`, the reference divides once | Yes: no tolerance changed, and the reference is closer to the exact mean |
+| `5e59fef`, which narrowed `f445c2b` | Far stricter than that. It still allows a wait that was forbidden before both, and which `docs/promises.md` now lists as a limit |
+| `0170f3f` and `f18b6f6`, the keepers in doubt | A little looser than `5e59fef`: any stretch of the epoch's log may excuse the wait, not only the leader's. That could hide a needless `DataLost`, but not a lost step, since accepting it must cost none |
+| `e833149`, seed 24644 | The oracle was wrong, not the runtime. A void attempt replaced a step only after its last copy and the ledger were destroyed, and the loss was accepted. The oracle allows that only after a real loss |
