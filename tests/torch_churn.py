@@ -47,7 +47,9 @@ def train(name: str) -> None:
     sampler = instep.torch.Sampler(job, ITEMS, seed=SEED)
     loader = DataLoader(range(ITEMS), batch_sampler=sampler, num_workers=recipe.loader_workers)
     in_company = with_all = 0
-    with job, mock.patch.object(instep.Step, "submit", autospec=True, side_effect=instep.Step.submit) as submit:
+    submit = mock.Mock(side_effect=instep.Step.submit)
+    # Through a function, since a mock of a native method is not given the step that it is called on.
+    with job, mock.patch.object(instep.Step, "submit", lambda *args, **options: submit(*args, **options)):
         for step, items in sampler.steps(loader):
             torch.save(program.state_dict(), Path(os.environ["HARNESS_DIR"]) / f"state-{step.number - 1}-{me}.pt")
             if flagged("done"):
