@@ -1,0 +1,59 @@
+# Trade-offs, measured
+
+Commit 4449c92 has the other side of each choice behind a variable; the next commit removes them. To measure again, build
+it and give its program to `python3 -m figures --program` ([docs/performance.md](../docs/performance.md)); the cases'
+names are below. The machine is a 32-core AMD EPYC VM that ran nothing else, and every run passed the checker.
+
+Calm runs had 512 workers and lasted 4 to 8 s, too short for goodput, so we compare the median step, of which 300 ms are
+compute. Figures are the median (least to greatest) of three runs. Take differences of 2 ms or less for noise.
+
+| case | what differs | step, ms | leader's cores | agents' cores |
+| --- | --- | --- | --- | --- |
+| `calm` | the defaults | 320.9 (319.8 to 321.0) | 0.15 | 4.4 |
+| `each-calm` | a report for every tensor of every worker | 326.0 (324.5 to 326.2) | 0.44 | 5.4 |
+| `unforeseen` | the last round is cut as tensors arrive | 324.3 (323.3 to 325.3) | 0.14 | 4.4 |
+| `two-level-32` | two levels among 32 hosts | 322.7 (321.7 to 323.4) | 0.15 | 4.5 |
+| `chunk-16` | least chunk 16 KiB, not 64 | 322.3 (320.8 to 324.1) | 0.15 | 6.1 |
+| `chunk-256` | least chunk 256 KiB | 324.7 (322.9 to 327.9) | 0.15 | 4.3 |
+| `two-level-64` | 64 hosts of 8, the defaults | 343.5 (341.0 to 349.5) | 0.18 | 6.5 |
+| `direct-64` | the same, exchanging directly | 343.7 (336.9 to 348.7) | 0.18 | 7.3 |
+| `store-5` | a store that takes 5 ms | 326.4 (324.8 to 327.1) | 0.15 | 4.3 |
+| `store-50` | 50 ms | 370.6 (370.0 to 371.0) | 0.14 | 3.8 |
+| `store-150` | 150 ms | 472.2 (469.6 to 473.6) | 0.12 | 3.1 |
+
+## Reports
+| negotiation workload | million reports/s | step, ms | leader's cores |
+| --- | --- | --- | --- |
+| bits, merged by host | 10.7 (8.9 to 11.4) | 18.1 | 0.38 |
+| a message each | 2.23 (2.23 to 2.33) | 83.6 | 0.87 |
+
+The naive design chokes at 2.2 million reports a second, with the leader near a full core. It does carry the main job's
+614,000, at 5 ms a step and three times the leader's load, which breaks the limit of 0.25 core. By arithmetic it could not
+carry 2,048 workers' 2.5 million. This is its kindest form: the messages still go through an agent, over loopback.
+We kept bits. Relays were not built, because the leader used 0.10 core for 192 VMs of one worker each.
+
+## Rounds, levels and chunks
+Announcing the last round beforehand saves 3 ms a step, about a point of goodput; [rounds.md](rounds.md) has the history.
+Direct exchange is no slower at 32 hosts. At 64 the two are level in time and two levels cost less CPU, so the switch stays
+at 48. Loopback has no latency, which favours the extra hop. Chunks of 16 KiB cost the agents a third more CPU, and those
+of 256 KiB cost 4 ms, so 64 stays.
+
+## Carrying gradients, and patience
+A host is lost every 6 s, in two runs of 20 s, so six stalls each.
+
+| case | loss | stall, median / worst, ms | goodput |
+| --- | --- | --- | --- |
+| `carry` (the default) | killed | 16 / 53 | 0.930, 0.914 |
+| `recompute` | killed | 305 / 349 | 0.887, 0.871 |
+| `patience-200` | vanished | 124 / 265 | 0.900, 0.915 |
+| 300 ms (the default; 13 stalls from the lumenfold runs of ab1559d) | vanished | 245 / 461 | not comparable |
+| `patience-500` | vanished | 515 / 562 | 0.856, 0.871 |
+
+Recomputing costs a whole step for each loss, so we carry. Patience is paid for in full at each silent loss. No setting
+removed a healthy worker here, but one quiet machine can't show that side. Among 192 real VMs a healthy one was removed
+after 354 ms of silence, so the default does not go down to 200.
+
+## A slow store
+The store's latency is added to every step in full, since the last round's put can't start before compute ends. By
+arithmetic a calm job then has goodput 0.92 at 5 ms, 0.81 at 50 and 0.64 at 150. So 0.90 needs a store that answers in a
+few milliseconds, or no store. A store that trails the commits was not measured.
