@@ -168,3 +168,10 @@ def test_a_browser_shows_the_job_and_takes_no_name_for_markup(cluster):
     assert "<span>&lt;img src=x&gt;</span>" in shown and "<span><img" not in shown
     assert re.search(r'<path d="M[\d. ]+L', shown) and "<title>step 12: " in shown
     assert re.search('id="stragglers">.*<td>host-1</td>.*id="epochs">.*2 joined from host-1', shown, re.DOTALL)
+
+
+def test_a_paused_host_is_still_named_once_its_peers_have_given_up_on_their_links_to_it(cluster):
+    start(cluster)
+    cluster.hosts[1].pause()
+    status = cluster.wait_status(lambda now: any(host["silent_ms"] > 2500 for host in now["hosts"]), "a long silence")
+    assert status["waiting_for"] == "a sign of life from host-1"

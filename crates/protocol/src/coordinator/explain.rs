@@ -100,9 +100,6 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if cx.since(leader.last_commit) < ms(500) {
         return None;
     }
-    if let Some(why) = leader.troubles.why_broken() {
-        return Some(format!("another attempt, since {why}"));
-    }
     if negotiation.is_voted() {
         let is_safe = Protection::of(cx).allows_commit(cx);
         return Some(
@@ -118,6 +115,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));
     if let Some(hosts) = some_of(silent.map(|(crew, _)| &*crew.host.name)) {
         return Some(format!("a sign of life from {hosts}"));
+    }
+    // After the silence, since a host that falls silent in mid-round also breaks its peers' links.
+    if let Some(why) = leader.troubles.why_broken() {
+        return Some(format!("another attempt, since {why}"));
     }
     let busy: BTreeSet<WorkerId> = record.membership.crews.iter().flat_map(|crew| liveness::busy(cx, crew)).collect();
     if let Some(first) = busy.first().filter(|_| !negotiation.is_sealed()) {
