@@ -16,3 +16,7 @@ ran nothing else. The workload is lumenfold, cut to 60 s. All six runs passed th
 The time beyond compute fell from 28 ms to 19, for a tenth more load on the leader. The stand-in got cheaper between the
 two commits as well, so not all of the gain is the runtime's. The stall of a vanished host did not improve: 184 ms
 (worst 363) before and 245 ms (worst 461) after, 13 samples each. No other workload was run on the baseline.
+
+The baseline also ran the whole 180 s of `workloads/lumenfold.toml`, on a machine that other work kept far above its 32
+cores: 246 steps checked to the bit, 32 epochs, 14 hosts vanished, no violation, and a goodput of 0.40 that measures only
+that load.

@@ -2,7 +2,8 @@
 
 ## The problem
 Goodput 0.90 under churn needs a calm step of about 322 ms at 300 ms of compute, and jitter alone takes 306. The first
-version took 331 to 374 ms with 512 workers on a 32-core machine. The leader's timeline put 17 to 33 ms between the last
+version took 352 to 374 ms with 512 workers on a busy 32-core machine (on a quiet one it is much closer: see
+[baseline.md](baseline.md)). The leader's timeline put 17 to 33 ms between the last
 host's `commit` and the last vote, and the runtime used 5.7 cores.
 
 Figures are median steps of `calm.toml` from single runs of 6 to 15 s, made to choose between ideas. Runs of one build
