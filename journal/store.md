@@ -32,3 +32,33 @@ Tested against s3s-fs, which checks signatures but never syncs; not against Amaz
 A put that is later than usual for its size (mean plus four deviations, at least 25 ms) is sent once more, and the first
 to finish counts. One copy at most, because a store that is slow from load gets slower with more. The rule is tested
 with a connection that goes silent; what it gains on a real store's tail has not been measured.
+
+Puts are early already: a shard's put starts when the shard is summed, beside its disk write, and the seal's beside the
+last round's. So a step pays one latency and not one for each round, as the figures in [trade-offs.md](trade-offs.md) show.
+
+## A store that trails
+Not waiting is one line. The rest is knowing what the store has, and what may be concluded from it.
+
+**What it has.** The leader could list the store, but that is a request for each look, on the very thing that is slow.
+Hosts could acknowledge each piece, but those messages are lost with a link. Instead a heartbeat names the step up to
+which its host owes nothing, and the leader counts a step once all the hosts of its attempt have said so. A host's word
+is only good for steps of this term, since an earlier leader may have had no store or another. So a new leader takes
+the unconfirmed log for a hole, at the price of one snapshot.
+
+**Holes.** Another keeper could put what a lost host did not, from its disk. But a lost host usually calls for a snapshot
+anyway, to restore the copies, and snapshots still wait for the store. So they are the only repair.
+
+**The bound** is the leader's: 128 steps or 256 MiB. A bound on each host's queue would limit memory too, but not the
+loss, because the steps behind a hole are in nobody's queue.
+
+**A cold leader** took any store that knew the job as proof of where the job ends. With a trailing store and no ledger
+it would have gone back without a word. The command line can't be trusted to say so, since the flag may have been dropped
+at the restart. So the manifest says that commits trail, and none does until such a manifest is in the store. The price
+is that after losing the ledger and every host the operator is asked even if nothing was lost.
+
+The simulator does not run this option; `tests/test_trailing_store.py` does, with real processes.
+
+## A store that was emptied
+It takes puts as before, so `survives` went on counting on it until the next snapshot, up to a minute later. The leader
+now gets the newest manifest every 2 s, and orders a snapshot if the store answers that it has none. That catches a wiped
+prefix. A single lost object would take a listing of the whole log each time, and is still not noticed.

@@ -56,4 +56,18 @@ after 354 ms of silence, so the default does not go down to 200.
 ## A slow store
 The store's latency is added to every step in full, since the last round's put can't start before compute ends. By
 arithmetic a calm job then has goodput 0.92 at 5 ms, 0.81 at 50 and 0.64 at 150. So 0.90 needs a store that answers in a
-few milliseconds, or no store. A store that trails the commits was not measured.
+few milliseconds, or no store.
+
+The other side is `--store-trails`, which stays as an option; [store.md](store.md) has its design. These runs had 8 hosts
+of 4 on twelve cores of a machine that was busy with other work, three of 8 s for each cell, alternating. All passed the
+checker. The cases are `waits-5`, `trails-5` and so on, and the figures are the median step in ms.
+
+| the store takes | every commit waits | it trails |
+| --- | --- | --- |
+| 5 ms | 329.1 (329.1 to 339.3) | 324.0 (318.9 to 350.7) |
+| 50 ms | 375.7 (373.7 to 378.7) | 318.8 (317.6 to 326.4) |
+| 150 ms | 475.8 (465.7 to 478.1) | 323.5 (317.7 to 325.0) |
+
+Trailing takes the store's latency out of the step altogether. At 5 ms that is within the noise, and not worth a promise;
+at 150 ms it is nearly half as many steps again. The default still waits, since on spot machines the loss of every host
+is a thing that happens.

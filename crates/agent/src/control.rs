@@ -275,7 +275,7 @@ impl Control {
     }
 
     fn begin(&mut self, attempt: AttemptId, team: Option<Team>) {
-        self.saver.next_attempt();
+        self.saver.next_attempt(|key| self.machine.still_puts(key));
         self.open = team.as_ref().map(|team| (attempt, team.step));
         // If a member is gone already, nothing will ever be ready to sum.
         let team = team.and_then(|team| {

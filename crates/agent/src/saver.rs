@@ -115,9 +115,9 @@ impl Saver {
         }
     }
 
-    /// Stops retrying the log of an attempt that is over.
-    pub fn next_attempt(&mut self) {
-        self.puts.retain(|(key, _)| key.kind == PieceKind::Slice);
+    /// Stops retrying the log of an attempt that is over, except for the pieces that are still `wanted`.
+    pub fn next_attempt(&mut self, wanted: impl Fn(PieceKey) -> bool) {
+        self.puts.retain(|(key, _)| key.kind == PieceKind::Slice || wanted(*key));
     }
 
     pub fn trim(&self, before: Step) {

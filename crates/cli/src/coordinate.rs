@@ -40,6 +40,9 @@ pub struct JobArgs {
     /// Durable storage that outlives every host: file://DIR or s3://BUCKET/PREFIX. Every commit waits for it.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    /// Don't make commits wait for the store. Losing every host then loses the steps that it has yet to take.
+    #[arg(long, requires = "store")]
+    store_trails: bool,
     /// No step runs with fewer workers.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     min_workers: u32,
@@ -76,6 +79,7 @@ impl JobArgs {
             copies: self.copies,
             patience: self.patience,
             store: self.store.clone(),
+            store_trails: self.store_trails,
             shared_ledger: ledger.is_shared(),
             embedded,
             accept_data_loss: self.accept_data_loss,

@@ -45,6 +45,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     }
     if status.leading {
         row("survives", status.survives.clone());
+        if let Some(steps) = status.store_trails_by.filter(|steps| *steps > 0) {
+            row("store", format!("trails by {}", count(steps as usize, "step")));
+        }
     }
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));

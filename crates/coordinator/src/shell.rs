@@ -18,6 +18,8 @@ use crate::links::{self, Link};
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
 const HOLD: Duration = Duration::from_millis(500);
+/// How often the leader makes sure that the store still has the newest snapshot's manifest.
+const CHECK_STORE_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) enum Event {
     Hello(Hello, Link),
@@ -28,6 +30,7 @@ pub(crate) enum Event {
     Appended(bool),
     StoreHoldings(Query, Box<Holdings>),
     ManifestStored(u64),
+    ManifestMissing(u64),
 }
 
 /// Where other tasks hand things to the shell.
@@ -57,6 +60,7 @@ pub struct Shell {
     /// Work that is skipped while the last of its kind still runs.
     pulsing: Option<JoinHandle<()>>,
     trimming: Option<JoinHandle<()>>,
+    checking: Option<JoinHandle<()>>,
     /// Operators are told at once, since a job on one machine takes its coordinator along when it stops.
     held: Vec<(Demand, Instant, oneshot::Sender<Answer>)>,
     embedded: bool,
@@ -77,6 +81,7 @@ impl Shell {
             events,
             pulsing: None,
             trimming: None,
+            checking: None,
             held: Vec::new(),
             origin: Instant::now(),
             page: None,
@@ -125,7 +130,22 @@ impl Shell {
             self.handle(event)?;
         }
         self.machine.handle_tick(self.origin.elapsed());
+        self.check_store();
         Ok(())
+    }
+
+    /// A store that was emptied goes on taking puts, so nothing else would show it. An outage proves nothing.
+    fn check_store(&mut self) {
+        let (Some(store), Some(manifest)) = (&self.store, &self.machine.record().snapshot) else { return };
+        if self.machine.is_leader() {
+            let (store, key, desk) = (store.clone(), manifest.key(), self.desk.clone());
+            spawn_unless_busy(&mut self.checking, async move {
+                if matches!(store.get(key).await, Ok(None) | Err(instep_storage::Error::Corrupt { .. })) {
+                    desk.post(Event::ManifestMissing(key.origin));
+                }
+                tokio::time::sleep(CHECK_STORE_EVERY).await;
+            });
+        }
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Error> {
@@ -176,6 +196,7 @@ impl Shell {
             Event::Appended(landed) => self.machine.handle_appended(now, landed),
             Event::StoreHoldings(query, holdings) => self.machine.handle_store_holdings(query, *holdings),
             Event::ManifestStored(snapshot) => self.machine.handle_manifest_stored(snapshot),
+            Event::ManifestMissing(snapshot) => self.machine.handle_manifest_missing(snapshot),
         }
         Ok(())
     }

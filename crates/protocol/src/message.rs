@@ -162,6 +162,8 @@ pub struct Heartbeat {
     pub silent: Vec<(Serial, Duration)>,
     /// The oldest state that a learner is catching up from.
     pub lease: Option<Step>,
+    /// It has no put outstanding for this step or any before.
+    pub put_through: Step,
     pub disk_failing: bool,
 }
 
@@ -253,6 +255,8 @@ pub enum ToHost {
     Welcome {
         record: Box<Record>,
         store: Option<String>,
+        /// Votes don't wait for the store.
+        store_trails: bool,
     },
     Entry(Entry),
     /// A host starts it once its own members have submitted the tensors, which they usually have.

@@ -102,7 +102,7 @@ pub struct Commit {
     pub window: u64,
     /// Of all shards. A seal is written before they are finished, and has none.
     pub digest: Option<u64>,
-    /// Whether the store has every shard too.
+    /// Whether the store had every shard too, before the commit.
     pub stored: bool,
 }
 
@@ -167,6 +167,8 @@ pub struct Manifest {
     pub slices: Vec<Slice>,
     /// Whether the store has every slice too.
     pub stored: bool,
+    /// Later commits don't wait for the store, so its last step may not be the job's.
+    pub trailed: bool,
 }
 
 impl Manifest {

@@ -25,6 +25,8 @@ pub struct Status {
     pub survives: String,
     /// The fewest copies on reachable hosts of any piece that is still needed.
     pub copies: u32,
+    /// How many of the committed steps the store could not rebuild. `None` unless it has a snapshot of the job.
+    pub store_trails_by: Option<u64>,
     pub data_lost: bool,
     pub finished: bool,
     pub phase: Phase,

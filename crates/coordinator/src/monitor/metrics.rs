@@ -59,6 +59,9 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
         gauge("since_commit_seconds", "Since the last commit or takeover", status.since_commit_ms as f64 / 1e3);
         gauge("copies", "The fewest copies on reachable hosts of any piece that is needed", status.copies.into());
         gauge("data_lost", "1 while a committed step can't be rebuilt", status.data_lost.into());
+        if let Some(steps) = status.store_trails_by {
+            gauge("store_trails_by", "Committed steps that the store could not rebuild", steps as f64);
+        }
         gauge("hosts", "Hosts that are connected", status.hosts.len() as f64);
         gauge("failing_disks", "Hosts that can't write to their disks", failing as f64);
         registry.register("workers", "Workers by what they are doing", workers(status));

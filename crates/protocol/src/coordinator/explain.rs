@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::leader::Leader;
-use super::liveness;
 use super::snapshots::Protection;
-use super::{Context, Coordinator, Role};
+use super::{Context, Coordinator, Role, liveness, trail};
 use crate::clock::ms;
 use crate::message::{Holdup, Stage};
 use crate::mismatch::spans;
@@ -35,6 +34,7 @@ impl Coordinator {
             waiting_for: holdup.map(|holdup| holdup.reason),
             survives: survives(&self.cx, protection),
             copies: protection.copies,
+            store_trails_by: trail::stored_step(&self.cx).map(|step| record.committed.0.saturating_sub(step.0)),
             finished: record.finished,
             phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
                 None => Phase::Idle,
@@ -103,7 +103,9 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if negotiation.is_voted() {
         let is_safe = Protection::of(cx).allows_commit(cx);
         return Some(
-            if is_safe {
+            if is_safe && trail::is_too_long(cx) {
+                "the store, which may trail no further"
+            } else if is_safe {
                 "the ledger, to take the commit"
             } else {
                 "a snapshot, since part of the log has no reachable copy"
@@ -159,12 +161,18 @@ fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
 }
 
 fn survives(cx: &Context, protection: Protection) -> String {
-    match protection {
-        _ if cx.record.snapshot.is_none() => "nothing is saved yet".into(),
-        Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
+    let on_disks = match protection {
+        _ if cx.record.snapshot.is_none() => return "nothing is saved yet".into(),
+        Protection { stored: true, .. } if !cx.config.store_trails => {
+            return "the loss of every host: the store has every committed step".into();
+        }
         Protection { copies: 0, .. } => "no loss: part of the snapshot or log has no copy on a reachable host".into(),
         Protection { copies: 1, .. } => "any crash or power loss, but not the loss of a disk".into(),
         Protection { copies, .. } => format!("any crash or power loss, and the loss of {} disk(s) on top", copies - 1),
+    };
+    match trail::stored_step(cx).filter(|_| cx.config.store_trails) {
+        Some(step) => format!("{on_disks}; without any host, only up to step {step}"),
+        None => on_disks,
     }
 }
 

@@ -10,7 +10,7 @@ use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
 use super::snapshots::{Protection, Snapshots};
 use super::troubles::Troubles;
-use super::{Action, Context};
+use super::{Action, Context, trail};
 use crate::audit::Finding;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
@@ -131,8 +131,9 @@ impl Leader {
             self.inquest.handle_tick(cx, self.census.waiting > 0 && !negotiation.is_sealed());
             self.troubles.watch_votes(cx, negotiation);
         }
-        if cx.record.snapshot.is_none() {
-            self.snapshots.found(cx);
+        match &cx.record.snapshot {
+            Some(snapshot) => cx.trail.advance(&cx.fleet, snapshot.step),
+            None => self.snapshots.found(cx),
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
@@ -181,7 +182,8 @@ impl Leader {
         let fetching = cx.fleet.awake(cx.now).any(|(peer, _)| peer.beat.lease.is_some());
         let spare = protection.stored || if idle { !fetching } else { protection.copies >= protection.wanted };
         for (host, since) in departing {
-            let done = spare && !self.snapshots.involves(host) && cx.record.membership.crew(host).is_none();
+            let saving = self.snapshots.involves(host) || cx.trail.awaits(&cx.fleet, host);
+            let done = spare && !saving && cx.record.membership.crew(host).is_none();
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
             if (done && (cx.config.embedded || cx.since(since) > ms(150))) || cx.since(since) > LINGER {
                 cx.send(host, ToHost::Dismissed);
@@ -226,6 +228,9 @@ impl Leader {
         self.snapshots.state_bytes = negotiation.audit.state_bytes;
         if !Protection::of(cx).allows_commit(cx) {
             self.snapshots.order_from_members(cx);
+            return None;
+        }
+        if trail::is_too_long(cx) {
             return None;
         }
         // When all leave together they stay members, to save the last snapshot.
@@ -314,6 +319,9 @@ impl Leader {
         }
         match &entry.body {
             Body::Commit { commit, .. } => {
+                if let Some(negotiation) = self.negotiation.as_ref().filter(|_| cx.config.store_trails) {
+                    cx.trail.expect(cx.now, commit.step, negotiation.membership.clone());
+                }
                 if let Some(negotiation) = &mut self.negotiation {
                     self.foresight.learn(std::mem::take(&mut negotiation.hindsight));
                 }

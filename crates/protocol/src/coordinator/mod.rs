@@ -15,6 +15,7 @@ mod placement;
 mod reading;
 mod snapshots;
 mod survey;
+mod trail;
 mod troubles;
 
 use std::collections::VecDeque;
@@ -26,6 +27,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::fleet::{Fleet, Peer};
 use self::leader::Leader;
 use self::survey::Survey;
+use self::trail::Trail;
 use crate::clock::{AwakeClock, ms};
 use crate::membership::Limits;
 use crate::message::{Answer, Command, Hello, Holdings, Query, ToHost, ToLeader};
@@ -50,6 +52,8 @@ pub struct Config {
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,
     pub store: Option<String>,
+    /// Commits wait for host disks alone, and puts go on behind them.
+    pub store_trails: bool,
     /// Other coordinators may use the same ledger.
     pub shared_ledger: bool,
     /// It serves one host in its own process, so there is nobody else to wait for.
@@ -58,6 +62,12 @@ pub struct Config {
     pub accept_data_loss: bool,
     /// Random, and different for every process.
     pub seed: u64,
+}
+
+impl Config {
+    fn waits_for_store(&self) -> bool {
+        self.store.is_some() && !self.store_trails
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -105,6 +115,7 @@ struct Context {
     config: Config,
     record: Record,
     fleet: Fleet,
+    trail: Trail,
     out: VecDeque<Action>,
     draws: u64,
 }
@@ -179,7 +190,8 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(config: Config) -> Self {
         let out = VecDeque::from([Action::Read { from: 0 }]);
-        let cx = Context { now: Time::ZERO, config, record: Record::default(), fleet: Fleet::default(), out, draws: 0 };
+        let (record, fleet, trail) = Default::default();
+        let cx = Context { now: Time::ZERO, config, record, fleet, trail, out, draws: 0 };
         Self {
             clock: AwakeClock::default(),
             cx,
@@ -251,6 +263,14 @@ impl Coordinator {
     pub fn handle_manifest_stored(&mut self, snapshot: u64) {
         if let Role::Leading(leader) = &mut self.role {
             leader.snapshots.handle_stored(snapshot);
+        }
+    }
+
+    /// The store answered, and has no sound manifest of this snapshot.
+    pub fn handle_manifest_missing(&mut self, snapshot: u64) {
+        let is_newest = self.cx.record.snapshot.as_ref().is_some_and(|newest| newest.id == snapshot && newest.stored);
+        if is_newest && self.cx.trail.vanished.replace(snapshot) != Some(snapshot) {
+            self.cx.note("the store has lost the newest snapshot, and counts for nothing until it has another".into());
         }
     }
 
@@ -368,6 +388,7 @@ impl Coordinator {
         let Record { term, committed, .. } = self.cx.record;
         self.cx.note(format!("leading term {term}, after step {committed}"));
         self.cx.fleet.begin_term(self.cx.now);
+        self.cx.trail = Trail::after(committed);
         self.role = Role::Leading(Box::new(Leader::new(&self.cx)));
         self.welcome(self.cx.fleet.ids().collect(), false);
     }
@@ -389,7 +410,8 @@ impl Coordinator {
         if reconnected {
             hosts.iter().for_each(|host| leader.handle_reconnected(&mut self.cx, *host));
         }
-        let welcome = ToHost::Welcome { record: Box::new(self.cx.record.clone()), store: self.cx.config.store.clone() };
+        let (store, store_trails) = (self.cx.config.store.clone(), self.cx.config.store_trails);
+        let welcome = ToHost::Welcome { record: Box::new(self.cx.record.clone()), store, store_trails };
         self.cx.out.push_back(Action::Send(hosts, welcome));
     }
 

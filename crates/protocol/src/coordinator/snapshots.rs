@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 
 use super::fleet::Peer;
 use super::placement::Ring;
-use super::{Action, Context};
+use super::{Action, Context, trail};
 use crate::clock::ms;
 use crate::membership::HostInfo;
 use crate::message::{Order, SavedSlices, ToHost};
@@ -79,9 +79,7 @@ impl Protection {
         Self {
             copies: snapshot.slices.iter().map(|slice| &slice.keepers).chain(shards).map(left).min().unwrap_or(0),
             wanted,
-            stored: cx.config.store.is_some()
-                && snapshot.stored
-                && record.log_since_snapshot().all(|commit| commit.stored),
+            stored: trail::stored_step(cx) == Some(record.committed),
         }
     }
 
@@ -133,7 +131,7 @@ impl Snapshots {
         let protection = Protection::of(cx);
         // Another snapshot from the same few hosts would be no better than the last.
         (protection.copies < protection.wanted && (protection.copies as usize) < sources(cx).len())
-            || (cx.config.store.is_some() && !protection.stored)
+            || trail::has_hole(cx)
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
     }
 
@@ -212,6 +210,7 @@ impl Snapshots {
             pace: record.pace,
             slices,
             stored,
+            trailed: cx.config.store_trails,
             ..Manifest::default()
         };
         // A step's wait, and 20 MB/s, doubled after each failure so that a slow disk gets there in the end.

@@ -146,6 +146,16 @@ impl Survey {
         self.store.as_ref().filter(|store| store.manifests.iter().any(|manifest| manifest.job == job))
     }
 
+    /// Whether the job's commits did not wait for the store, so that it proves steps but not that there are no more.
+    fn store_trailed(&self, job: JobId) -> bool {
+        let manifests = self.store.iter().flat_map(|store| &store.manifests).filter(|manifest| manifest.job == job);
+        manifests.max_by_key(|manifest| manifest.index).is_some_and(|newest| newest.trailed)
+    }
+
+    fn store_vouches(&self, job: JobId) -> bool {
+        self.store_of(job).is_some() && !self.store_trailed(job)
+    }
+
     /// Votes wait for the store, so a step that it lacks any part of was never reported, whatever the disks have.
     fn store_refutes(&self, seal: &Commit) -> bool {
         self.store_of(seal.job).filter(|_| seal.stored).is_some_and(|store| {
@@ -215,7 +225,9 @@ impl Survey {
         if let Some(reason) = self.doubt(cx, &record, job) {
             return match cx.config.accept_data_loss {
                 false => Err(Holdup { reason, data_lost: true }),
-                true if quiet < GRACE_BEFORE_LOSS => waiting("more hosts, before steps are given up"),
+                true if !cx.config.embedded && quiet < GRACE_BEFORE_LOSS => {
+                    waiting("more hosts, before steps are given up")
+                }
                 true => Ok(Record { floor: u64::MAX, ..record }),
             };
         }
@@ -224,7 +236,7 @@ impl Survey {
         let all_found = !known.membership.is_empty()
             && known.membership.crews.iter().all(|crew| found.contains(&crew.host.id.disk));
         let sure = cx.config.embedded || (all_found && record.epoch() == known.epoch());
-        if !sure && quiet < if self.store_of(job).is_some() { GRACE_WITH_STORE } else { GRACE } {
+        if !sure && quiet < if self.store_vouches(job) { GRACE_WITH_STORE } else { GRACE } {
             return waiting("more hosts, to say what they hold");
         }
         Ok(record)
@@ -236,9 +248,9 @@ impl Survey {
     fn doubt(&self, cx: &Context, record: &Record, job: JobId) -> Option<String> {
         let gone_back = cx.record.job.is_none() || record.committed > cx.record.committed.next();
         let mut remembered = self.all().filter_map(|held| held.record.as_ref()).chain(&self.remembered);
-        let vouched = self.store_of(job).is_some()
+        let vouched = self.store_vouches(job)
             || remembered.any(|known| known.job == Some(job) && known.committed.next() >= record.committed);
-        if !gone_back || vouched || cx.config.embedded {
+        if !gone_back || vouched || (cx.config.embedded && !self.store_trailed(job)) {
             return None;
         }
         let epoch = record.log.back().map(|commit| commit.epoch);

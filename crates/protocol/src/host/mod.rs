@@ -7,6 +7,7 @@
 mod action;
 mod attempt;
 mod manifests;
+mod puts;
 mod saving;
 mod supply;
 mod tally;
@@ -19,6 +20,7 @@ pub use self::action::{Action, Keep, Round, Sink, Source, Team, Wanted};
 use self::attempt::Attempt;
 pub use self::attempt::Scribble;
 use self::manifests::Manifests;
+use self::puts::Puts;
 use self::saving::Saving;
 use self::supply::Supply;
 use self::workers::Worker;
@@ -47,6 +49,8 @@ struct Context {
     record: Record,
     leader: Option<Link>,
     has_store: bool,
+    store_trails: bool,
+    puts: Puts,
     disk_failing: bool,
     out: VecDeque<Action>,
 }
@@ -111,7 +115,17 @@ impl Host {
         let (record, out) = Default::default();
         Self {
             clock: AwakeClock::default(),
-            cx: Context { now: Time::ZERO, hello, record, leader: None, has_store: false, disk_failing: false, out },
+            cx: Context {
+                now: Time::ZERO,
+                hello,
+                record,
+                leader: None,
+                has_store: false,
+                store_trails: false,
+                puts: Puts::default(),
+                disk_failing: false,
+                out,
+            },
             catalogue: Catalogue::default(),
             begun: AttemptId::default(),
             attempt: None,
@@ -145,6 +159,11 @@ impl Host {
         &self.cx.record
     }
 
+    /// Whether a put of the log is to go on although its attempt is over.
+    pub fn still_puts(&self, key: PieceKey) -> bool {
+        self.cx.puts.contains(key)
+    }
+
     /// How often to read the workers' queues and then call [`Self::handle_tick`].
     pub fn tick_every(&self) -> Duration {
         let batching = self.attempt.as_ref().map_or(self.cx.cadence().batching, |attempt| attempt.batching(&self.cx));
@@ -163,7 +182,7 @@ impl Host {
             self.last_heard = self.cx.now;
         }
         match message {
-            ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
+            ToHost::Welcome { record, store, store_trails } => self.handle_welcome(link, *record, store, store_trails),
             ToHost::Survey(query) => {
                 let record = self.cx.record.job.map(|_| Box::new(self.cx.record.clone()));
                 self.cx.out.push_back(Action::Survey { link, query, record });
@@ -218,7 +237,7 @@ impl Host {
         }
     }
 
-    fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>) {
+    fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>, store_trails: bool) {
         if self.cx.record.is_ahead_of(&record) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
@@ -230,6 +249,7 @@ impl Host {
             self.supply = Supply::default();
         }
         (self.cx.leader, self.cx.has_store, self.last_heard) = (Some(link), store.is_some(), self.cx.now);
+        self.cx.store_trails = store_trails;
         self.cx.out.push_back(Action::UseStore(store));
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
         // A job that had finished before this host first heard of it is one that the host has come to resume.
@@ -240,6 +260,7 @@ impl Host {
     fn follow_record(&mut self, was_finished: bool) {
         self.cx.hello.job = self.cx.record.job.or(self.cx.hello.job);
         self.manifests.follow(&mut self.cx);
+        self.cx.puts.follow(&self.cx.record);
         if self.begun != self.cx.record.attempt {
             self.next_attempt();
         }
@@ -288,6 +309,7 @@ impl Host {
             self.manifests.follow(&mut self.cx);
         }
         match key.kind {
+            _ if to == Sink::Store && self.cx.puts.end(key, saved) => {}
             PieceKind::Shard | PieceKind::Seal => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id.hash == key.origin) {
                     open.handle_saved(&mut self.cx, to, saved);
@@ -375,6 +397,7 @@ impl Host {
         let mut beat = Heartbeat {
             silent: silent.collect(),
             lease: self.supply.lease,
+            put_through: self.cx.puts.through(&self.cx.record),
             disk_failing: self.cx.disk_failing,
             ..Heartbeat::default()
         };
