@@ -11,6 +11,7 @@ pub mod fetch;
 mod launcher;
 mod locals;
 mod peers;
+mod relay;
 mod saver;
 mod shelf;
 

@@ -4,6 +4,7 @@ mod client;
 mod figures;
 mod links;
 mod monitor;
+mod relays;
 mod shell;
 pub mod timeline;
 

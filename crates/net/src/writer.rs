@@ -38,6 +38,11 @@ impl Frame {
         Self::new(head, Bytes::new())
     }
 
+    /// The encoded message.
+    pub fn head(&self) -> &[u8] {
+        &self.prefix[HEADER_BYTES..]
+    }
+
     /// Its size on the wire.
     pub fn bytes(&self) -> usize {
         self.prefix.len() + self.payload.len()

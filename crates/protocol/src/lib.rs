@@ -16,6 +16,7 @@ pub mod message;
 pub mod mismatch;
 pub mod piece;
 pub mod record;
+pub mod relay;
 pub mod saved;
 pub mod status;
 pub mod tensor;
