@@ -9,7 +9,7 @@ within a second.
 | --- | --- | --- |
 | A message for each tensor of each worker | workers x tensors | built to see where it chokes: [trade-offs.md](trade-offs.md) |
 | **Each host reports the keys that all its workers have, in batches** | hosts x tensors, in a few messages a step | 0.12 to 0.16 core on the main job; 8 million reports a second on 0.34 core |
-| Relays that merge reports up a tree | fewer messages | not built |
+| Relays that merge reports up a tree | fewer messages | built later: half the leader's load and no shorter step, so removed ([trade-offs.md](trade-offs.md#relays)) |
 
 The starting design expected relays beyond a hundred hosts, from 58 µs a message. We instead let larger fleets speak less
 often (`Cadence`), and measured 0.10 to 0.12 core on the leader with 192 one-worker VMs. By proportion that is about half

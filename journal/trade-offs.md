@@ -30,7 +30,34 @@ compute. Figures are the median (least to greatest) of three runs. Take differen
 The naive design chokes at 2.2 million reports a second, with the leader near a full core. It does carry the main job's
 614,000, at 5 ms a step and three times the leader's load, which breaks the limit of 0.25 core. By arithmetic it could not
 carry 2,048 workers' 2.5 million. This is its kindest form: the messages still go through an agent, over loopback.
-We kept bits. Relays were not built, because the leader used 0.10 core for 192 VMs of one worker each.
+We kept bits.
+
+## Relays
+Commit 4e7fd61 has them, behind `INSTEP_TRIAL_RELAYS=<fan-in>`, and the next commit removes them. The leader groups the
+hosts under relays, one level deep. A relay sends its children's reports, votes and heartbeats up in one frame, after at
+most 10 ms, or 1 ms if a step may be waiting; a decision comes down once for each relay. Messages are numbered and kept
+until acknowledged, so a host that is 120 ms late with a heartbeat says the rest again on its direct link, well before
+the leader's patience ends. With a fan-in of 4 and 16 hosts vanishing in 40 s, there were 24 such fallbacks, no healthy
+worker was removed, and the history passed.
+
+The runs below had one worker a host, 1 MiB of gradients and a fan-in of 16, on twelve cores of a busy machine: three of
+6 to 8 s each, alternating, all checked. They are `straight-64`, `relays-64` and so on in that commit's cases.
+
+| hosts | path | step, ms | leader's cores | agents' cores |
+| --- | --- | --- | --- | --- |
+| 64 | straight | 344.5 (344.4 to 356.0) | 0.134 | 1.9 |
+| 64 | relays | 355.6 (354.2 to 361.8) | 0.071 | 2.2 |
+| 128 | straight | 457.8 (452.1 to 489.0) | 0.137 | 2.6 |
+| 128 | relays | 477.6 (451.5 to 494.2) | 0.072 | 2.7 |
+| 256, one run | straight | 852.1 | 0.113 | 3.1 |
+| 256, one run | relays | 780.9 | 0.062 | 3.4 |
+
+Relays halve the leader's load, and the agents pay more than it saves. The step is no shorter at 64 or 128 hosts, where
+the ranges overlap. The pair at 256 favours relays, but the machine was so overloaded that it shows little. Since the
+leader is far below one core either way, half of its load is not worth 500 lines and a second path that can fail.
+
+This relay joins messages and does not intersect their readiness, so the leader still counts each host's tensors; one
+that did could save more of the other half. And loopback has no latency, which favours the extra hop.
 
 ## Rounds, levels and chunks
 Announcing the last round beforehand saves 3 ms a step, about a point of goodput; [rounds.md](rounds.md) has the history.

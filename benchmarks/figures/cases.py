@@ -27,8 +27,6 @@ CALM = Case("calm", 5)
 CALM_64 = replace(CALM, settings=fleet(64, 8))
 CALM_SMALL = replace(CALM, settings=fleet(8, 4))
 TRAILING = replace(CALM_SMALL, flags=("--coordinator-flags=--store-trails",))
-CALM_WIDE = Case("calm", 8, ("model.bytes=1048576",))
-RELAYED = replace(CALM_WIDE, environment={"INSTEP_TRIAL_RELAYS": "16"})
 NEGOTIATION = Case("negotiation", 4)
 KILLS = Case("lumenfold", 20, ("fault.0.do=kill", "fault.0.every_s=[5.8, 6.2]", "fault.0.back_after_s=60"))
 VANISHES = replace(KILLS, settings=KILLS.settings[1:])
@@ -49,8 +47,6 @@ CASES = {
     **{f"store-{ms}": replace(CALM, store_delay_ms=ms) for ms in (5, 50, 150)},
     **{f"waits-{ms}": replace(CALM_SMALL, store_delay_ms=ms) for ms in (5, 50, 150)},
     **{f"trails-{ms}": replace(TRAILING, store_delay_ms=ms) for ms in (5, 50, 150)},
-    **{f"straight-{n}": replace(CALM_WIDE, settings=(*fleet(n, 1), *CALM_WIDE.settings)) for n in (64, 128, 256)},
-    **{f"relays-{n}": replace(RELAYED, settings=(*fleet(n, 1), *RELAYED.settings)) for n in (64, 128, 256)},
     "each-calm": trial(CALM, "REPORT_EACH", 1),
     "each-negotiation": trial(NEGOTIATION, "REPORT_EACH", 1),
     "unforeseen": trial(CALM, "FORESEE", 0),

@@ -1,12 +1,10 @@
 //! A link to each coordinator, leader or not, kept up for as long as the agent runs.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use instep_net::{Frame, Outbox, Reader, Security, Writer};
 use instep_protocol::host::Link;
 use instep_protocol::message::ToLeader;
-use instep_protocol::relay;
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 
 use crate::control::{Desk, Event};
@@ -24,7 +22,7 @@ pub async fn keep_linked(link: Link, address: String, security: Security, desk: 
             Some(connection) => connection,
             None => dial(link, &address, &security, &desk).await,
         };
-        replacement = converse(link, connection, dial(link, &address, &security, &desk), &security, &desk).await;
+        replacement = converse(link, connection, dial(link, &address, &security, &desk), &desk).await;
         desk.post(Event::Unlinked(link));
         if replacement.is_none() {
             sleep(Duration::from_millis(20)).await;
@@ -61,42 +59,25 @@ async fn converse(
     link: Link,
     (mut reader, writer): (Reader, Writer),
     redial: impl Future<Output = (Reader, Writer)>,
-    security: &Security,
     desk: &Desk,
 ) -> Option<(Reader, Writer)> {
     let (outbox, queue) = Outbox::channel();
     desk.post(Event::Linked(link, outbox.clone()));
-    let heard = AtomicBool::new(false);
-    let hear = |message| {
-        desk.post(Event::Heard(link, message));
-        heard.store(true, Relaxed);
-    };
-    let talking = async {
-        if relay::fan_in(std::env::var(relay::SWITCH).ok()).is_some() {
-            crate::relay::carry((reader, writer), queue, security.clone(), hear).await;
-            return;
-        }
-        let reading = async {
-            while let Ok((message, _)) = reader.recv().await {
-                hear(message);
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = writer.drain(queue) => {}
-            () = reading => {}
-        }
-    };
-    tokio::pin!(talking, redial);
+    let writing = writer.drain(queue);
+    tokio::pin!(writing, redial);
     let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + PING_EVERY, PING_EVERY);
     pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut quiet = 0;
     loop {
         tokio::select! {
             biased;
-            () = &mut talking => return None,
+            _ = &mut writing => return None,
+            received = reader.recv() => {
+                desk.post(Event::Heard(link, received.ok()?.0));
+                quiet = 0;
+            }
             _ = pings.tick() => {
-                quiet = if heard.swap(false, Relaxed) { 1 } else { quiet + 1 };
+                quiet += 1;
                 // Not before the greeting, which the control loop sends.
                 desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
             }

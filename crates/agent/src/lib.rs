@@ -11,7 +11,6 @@ pub mod fetch;
 mod launcher;
 mod locals;
 mod peers;
-mod relay;
 mod saver;
 mod shelf;
 

@@ -4,7 +4,6 @@ mod client;
 mod figures;
 mod links;
 mod monitor;
-mod relays;
 mod shell;
 pub mod timeline;
 

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use instep_net::{Frame, Listener, Outbox, Reader, Writer};
 use instep_protocol::message::Greeting;
-use instep_protocol::relay;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -41,12 +40,6 @@ async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) 
     let (host, (outbox, queue), (open, dropped)) = (hello.host.id, Outbox::channel(), oneshot::channel());
     desk.post(Event::Hello(hello, Link { number, outbox, _open: open }));
     let read = async {
-        if relay::fan_in(std::env::var(relay::SWITCH).ok()).is_some() {
-            while let Ok((up, _)) = reader.recv().await {
-                desk.post(Event::Relayed(number, up));
-            }
-            return;
-        }
         while let Ok((message, _)) = reader.recv().await {
             desk.post(Event::Message(host, number, message));
         }

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 use instep_net::{Frame, Listener};
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
 use instep_protocol::demand::Demand;
-use instep_protocol::message::{Answer, Cadence, Command, Hello, Holdings, Query, ToLeader};
-use instep_protocol::relay::{self, Up};
+use instep_protocol::message::{Answer, Command, Hello, Holdings, Query, ToLeader};
 use instep_protocol::{HostId, decode, encode};
 use instep_storage::{Appended, Ledger, Store};
 use rustc_hash::FxHashMap;
@@ -16,7 +15,6 @@ use tokio::time::MissedTickBehavior;
 
 use crate::Error;
 use crate::links::{self, Link};
-use crate::relays::Relays;
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
 const HOLD: Duration = Duration::from_millis(500);
@@ -26,7 +24,6 @@ const CHECK_STORE_EVERY: Duration = Duration::from_secs(2);
 pub(crate) enum Event {
     Hello(Hello, Link),
     Message(HostId, u64, ToLeader),
-    Relayed(u64, Up),
     Closed(HostId, u64),
     Command(Command, oneshot::Sender<Answer>),
     Page(instep_storage::Page),
@@ -58,7 +55,6 @@ pub struct Shell {
     ledger: Ledger,
     store: Option<Store>,
     links: FxHashMap<HostId, Link>,
-    relays: Option<Relays>,
     desk: Desk,
     events: mpsc::UnboundedReceiver<Event>,
     /// Work that is skipped while the last of its kind still runs.
@@ -81,7 +77,6 @@ impl Shell {
             ledger,
             store,
             links: FxHashMap::default(),
-            relays: relay::fan_in(std::env::var(relay::SWITCH).ok()).map(Relays::new),
             desk: Desk(desk),
             events,
             pulsing: None,
@@ -136,9 +131,6 @@ impl Shell {
         }
         self.machine.handle_tick(self.origin.elapsed());
         self.check_store();
-        if let Some(relays) = &mut self.relays {
-            relays.tick(Cadence::of(self.machine.record().membership.crews.len()).heartbeat, self.machine.is_leader());
-        }
         Ok(())
     }
 
@@ -158,9 +150,6 @@ impl Shell {
 
     fn handle(&mut self, event: Event) -> Result<(), Error> {
         let now = self.origin.elapsed();
-        if let (Event::Closed(_, number), Some(relays)) = (&event, &mut self.relays) {
-            relays.close(*number);
-        }
         let is_current = |host, number| self.links.get(&host).is_some_and(|link| link.number == number);
         match event {
             Event::Hello(hello, link) => {
@@ -168,9 +157,6 @@ impl Shell {
                 // What was meant for the old link must not go to the new one.
                 while let Some(action) = self.machine.poll() {
                     self.perform(action);
-                }
-                if let Some(relays) = &mut self.relays {
-                    relays.open(link.number, hello.host.id, link.outbox.clone());
                 }
                 self.links.insert(hello.host.id, link);
                 self.machine.handle_hello(now, hello);
@@ -181,13 +167,6 @@ impl Shell {
             Event::Closed(host, number) if is_current(host, number) => {
                 self.links.remove(&host);
                 self.machine.handle_closed(now, host);
-            }
-            Event::Relayed(from, up) => {
-                for (host, number, message) in
-                    self.relays.as_mut().map(|relays| relays.receive(from, up)).unwrap_or_default()
-                {
-                    self.handle(Event::Message(host, number, message))?;
-                }
             }
             Event::Message(..) | Event::Closed(..) => {}
             Event::Command(command, reply) => {
@@ -226,9 +205,6 @@ impl Shell {
         let (ledger, desk) = (self.ledger.clone(), self.desk.clone());
         match (action, self.store.clone()) {
             (Action::Send(hosts, message), _) => {
-                if let Some(relays) = &mut self.relays {
-                    return relays.send(hosts.iter().filter_map(|host| Some(self.links.get(host)?.number)), &message);
-                }
                 let frame = Frame::of(&message);
                 hosts.iter().filter_map(|host| self.links.get(host)).for_each(|link| link.outbox.push(frame.clone()));
             }

@@ -49,7 +49,7 @@ impl Outbox {
 }
 
 impl Queue {
-    pub async fn next(&mut self) -> Option<Frame> {
+    pub(crate) async fn next(&mut self) -> Option<Frame> {
         self.frames.recv().await
     }
 

@@ -38,11 +38,6 @@ impl Frame {
         Self::new(head, Bytes::new())
     }
 
-    /// The encoded message.
-    pub fn head(&self) -> &[u8] {
-        &self.prefix[HEADER_BYTES..]
-    }
-
     /// Its size on the wire.
     pub fn bytes(&self) -> usize {
         self.prefix.len() + self.payload.len()

@@ -16,7 +16,6 @@ pub mod message;
 pub mod mismatch;
 pub mod piece;
 pub mod record;
-pub mod relay;
 pub mod saved;
 pub mod status;
 pub mod tensor;
