@@ -34,16 +34,19 @@ steps, everything is killed, and the ledger comes back old or empty together wit
 | option | why not, or why |
 | --- | --- |
 | A longer quiet | only moves the moment |
-| Wait for every last member | a lost ledger and one lost disk would stop a job that has two more copies of everything |
-| **Wait for most of the hosts that kept the newest step's log** | with three copies it survives the ledger and one disk, and a host that dropped out alone can't pass for the job |
+| Wait for most of the hosts that kept the newest step's log | our first choice, since it survives the ledger and one disk. But two of three can drop out together |
+| Let an agent that stayed up vouch for the newest step | part of that first choice. But it may have been cut off or paused while the job went on |
+| **Wait for every last member** | a lost ledger and one lost disk stop the job until an operator says so. That costs time, and the others cost steps that had receipts |
 
-The rule applies only once the disks have shown that the ledger lost steps, and not when a store or an agent that stayed
-up knows the newest step. Until it is met, workers get `DataLost` and `--accept-data-loss` overrides it.
+Keepers are only some of the members, so the first seal of each epoch and every manifest now list the members' disks. The
+rule applies once anyone has seen an attempt that the ledger never opened (at first it took two lost steps), and not with
+a store. The wait is not `DataLost`, since nothing is known to be lost. `--accept-data-loss` ends it.
 
 ## What can't be decided
-With no store, the job can still go on from too early a step if the ledger is old *and* the hosts that come back in the
-first 2 s either show nothing beyond its end, or are most of a membership that then dropped out together. When a later
-host shows a newer seal the leader stops and surveys again. A store closes the gap.
+With no store, the job can still go on from too early a step if nothing that answers shows a trace of the later ones: an
+old ledger that ends where the answering hosts' knowledge does, or a whole membership that was replaced at one stroke.
+The first looks exactly like a whole ledger whose other members died, and waiting there would stop every job that loses
+one disk in a blackout. When a later host shows a newer seal the leader stops and surveys again. A store closes the gap.
 
 The opposite error can't be avoided either. The simulator lost the ledger and two of four disks at `--copies 3`, and the
 job waited with `DataLost` although every piece had a copy. The design says that disks survive the loss of `copies - 1`,

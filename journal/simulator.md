@@ -77,10 +77,19 @@ Some histories can't be told from innocent ones, so they are not injected (`neme
 
 Any other loss of a last copy must end in `DataLost`, and the run then goes on with `--accept-data-loss`.
 
-One `DataLost` is allowed with nothing lost (seed 284237 found it): the ledger has gone back, there is no store, and half
-the disks that kept the newest step are gone. The first version of that exception excused any `DataLost` in such a run,
-and any steps given up after it. Now the leader must give that very reason, about a step no older than the last one
-applied, and `--accept-data-loss` must then cost no step.
+`DataLost` was once also allowed with nothing lost, when the ledger had gone back and half the keepers were gone, and two
+later corrections widened which keepers those were. It was allowed, too, for the rest of any run that had destroyed a
+last copy. Now the oracle looks at the disks: `DataLost`, and giving steps up, are excused only while no snapshot and log
+there give the newest step. A leader may instead wait *in doubt* ([cold-start.md](cold-start.md)), but only with no store,
+a ledger that has lost entries and taken no commit since, and a destroyed disk of the last members. That is one disk where
+it used to be half, and `--accept-data-loss` must then cost no step.
+
+The stricter oracle failed 8 of 150,000 seeds:
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 22003, 79078, 102826, 105129, 108691 | `DataLost` for the newest snapshot, while the one before was whole | the leader asks the hosts, and names that one (`salvage.rs`) |
+| 44584, 127541 | `--accept-data-loss` gave up a reported step that was fully logged, since no later seal proved it | go back from the restored record, not the ledger's |
+| 132600 | `DataLost` with every shard there, since the only disk had lost the seal | a shard is a witness too |
 
 ## A second reading of the corrections
 Someone who had written none of them asked of each whether it excused more than the promises do.
@@ -108,6 +117,7 @@ A run also fails after 5,000,000 events, since all other limits are in virtual t
 
 ## Open
 - A compaction names only a position. One that arrives after the ledger went back can drop more of it (seed 3414), which
-  the next cold leader repairs like any lost ledger.
+  the next cold leader repairs like any lost ledger. The oracle isn't told of that loss, so seed 128784 fails on the
+  number of an epoch that committed nothing being used again, which the promises allow.
 - Not modelled: passing shards on to listeners, workers that run a second loop, a joiner with another model, several
   agents on one machine, and fleets above seven hosts.

@@ -119,18 +119,39 @@ def test_a_bad_ledger_first_meets_a_host_that_left_long_ago(cluster, damage, min
     stop_and_check(cluster)
 
 
+@pytest.mark.parametrize("damage", ["old", "empty"])
+@pytest.mark.parametrize("dropped", ["killed", "paused"])
+def test_a_bad_ledger_first_meets_most_hosts_but_not_the_one_that_carried_on(cluster, damage, dropped):
+    start(cluster, 3, 1, ARGS)
+    coordinator, (*most, last) = cluster.coordinators[0], cluster.hosts
+    back_up(cluster, coordinator)
+    cluster.wait_status(lambda status: len(status["members"]) == 3, "three members")
+    for host in most:
+        host.kill() if dropped == "killed" else host.pause()
+    step_on(cluster, 30)
+    kill(coordinator, last)
+    spoil(coordinator, damage)
+    restart(coordinator)
+    for host in most:
+        host.start() if dropped == "killed" else host.resume()
+    time.sleep(5)
+    restart(last)
+    step_on(cluster, members=3)
+    stop_and_check(cluster)
+
+
 @pytest.mark.parametrize("back", [2, 1])
-def test_an_empty_ledger_needs_most_of_the_last_keepers_or_an_operators_word(cluster, back):
+def test_an_empty_ledger_needs_all_the_last_members_or_an_operators_word(cluster, back):
     start(cluster, 3, 1, ARGS, patience=60)
     coordinator = cluster.coordinators[0]
     kill(coordinator, *cluster.hosts)
     spoil(coordinator, "empty")
     restart(coordinator, *cluster.hosts[:back])
-    if back == 1:
-        assert "most of the 3 hosts" in cluster.wait_status(lambda status: status["data_lost"], "why")["waiting_for"]
-        coordinator.kill()
-        coordinator.command.append("--accept-data-loss")
-        coordinator.start()
+    why = f"{3 - back} of the last 3 member hosts"
+    assert cluster.wait_status(lambda status: why in (status["waiting_for"] or ""), why)["in_doubt"]
+    coordinator.kill()
+    coordinator.command.append("--accept-data-loss")
+    coordinator.start()
     step_on(cluster)
     stop_and_check(cluster, *cluster.hosts[:back])
 

@@ -11,6 +11,8 @@ const EPOCHS: usize = 5;
 const LONGEST_REASON: usize = 72;
 /// A host that is silent for this long is more than slow to report.
 const SILENT_MS: u64 = 1_000;
+/// Any lost host may cost one snapshot, which is no news.
+const FAILED_SNAPSHOTS: u32 = 2;
 
 pub fn screen(status: &Status) -> String {
     let figures = Figures::of(status);
@@ -33,7 +35,11 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         None => String::new(),
     };
     let snapshot = status.snapshot.map(|step| format!("; snapshot of step {step}")).unwrap_or_default();
-    row("committed", format!("step {} ({} samples){when}{snapshot}", status.committed, status.samples));
+    let committed = match status.in_doubt {
+        true => format!("not confirmed by the hosts yet; the ledger, which may be old, has step {}", status.committed),
+        false => format!("step {} ({} samples){when}{snapshot}", status.committed, status.samples),
+    };
+    row("committed", committed);
 
     let nothing = if status.leading { "nothing" } else { "a leader: only a standby answered, from the ledger" };
     row(
@@ -43,11 +49,18 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     if status.data_lost {
         row("hint", "bring it back, or see --accept-data-loss in docs/recovery.md".into());
     }
-    if status.leading {
+    if status.leading && !status.in_doubt {
         row("survives", status.survives.clone());
         if let Some(steps) = status.store_trails_by.filter(|steps| *steps > 0) {
             row("store", format!("trails by {}", count(steps as usize, "step")));
         }
+    }
+    if let Some(why) = status.snapshot_failure.as_ref().filter(|_| status.failed_snapshots >= FAILED_SNAPSHOTS) {
+        let steps = count(status.committed.0.saturating_sub(status.snapshot.unwrap_or_default().0) as usize, "step");
+        row(
+            "SNAPSHOTS",
+            format!("{} in a row failed, so the log has grown to {steps}: {why}", status.failed_snapshots),
+        );
     }
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::encode;
 use crate::tensor::{Key, Signature};
@@ -32,7 +32,7 @@ impl Catalogue {
     pub fn insert(&mut self, signature: Arc<Signature>) {
         let encoded = encode(&signature);
         let listing = Listing {
-            name_hash: xxh3_64(signature.name.as_bytes()),
+            name_hash: XxHash3_64::oneshot(signature.name.as_bytes()),
             payload: signature.padded_bytes(),
             table: encoded.len() as u64,
             used: self.attempts,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 /// Two `u32` lengths and a `u64` checksum, all little-endian.
 pub const HEADER_BYTES: usize = 16;
@@ -45,7 +45,7 @@ impl Header {
     /// The header that goes before `head` and `payload`.
     pub fn of(head: &[u8], payload: &[u8]) -> Self {
         // Chained through the seed, so that the two need not be adjacent and the cut between them is covered too.
-        let checksum = crate::saved::part_hash(xxh3_64_with_seed(head, payload.len() as u64), payload);
+        let checksum = crate::saved::part_hash(XxHash3_64::oneshot_with_seed(payload.len() as u64, head), payload);
         Self { head_len: head.len(), payload_len: payload.len(), checksum }
     }
 

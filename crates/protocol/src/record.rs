@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::cursor::{Cursor, Deal, Pace};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
@@ -216,12 +216,14 @@ impl Record {
 
     /// The seal of the open attempt. The leader and every host make the same one.
     pub fn seal(&self, rounds: Vec<RoundPlan>, window: u64, stored: bool) -> Commit {
+        let begins_epoch = self.history.back().is_some_and(|note| note.step == self.committed.next());
         Commit {
             job: self.job.unwrap_or_default(),
             step: self.committed.next(),
             epoch: self.epoch(),
             attempt: self.attempt,
             parent: self.last_committed,
+            disks: if begins_epoch { self.membership.disks() } else { Vec::new() },
             cursor: self.deal.after.clone(),
             rounds,
             window,
@@ -321,14 +323,14 @@ impl Record {
 impl Item {
     /// The hash of its encoding, by which the next append names it.
     pub fn mark(&self) -> u64 {
-        xxh3_64(&encode(self))
+        XxHash3_64::oneshot(&encode(self))
     }
 }
 
 impl Entry {
     /// The record's head once this entry is applied.
     pub fn id(&self) -> AttemptId {
-        AttemptId { index: self.parent.index.saturating_add(1), hash: xxh3_64(&encode(self)) }
+        AttemptId { index: self.parent.index.saturating_add(1), hash: XxHash3_64::oneshot(&encode(self)) }
     }
 }
 

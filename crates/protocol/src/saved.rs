@@ -17,7 +17,7 @@ pub type Keepers = SmallVec<[HostId; 3]>;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
-    // The same function as everywhere else, from a library that finds out at run time whether there is AVX2.
+    // This library finds out at run time whether there is AVX2.
     twox_hash::XxHash3_64::oneshot_with_seed(index, bytes)
 }
 
@@ -60,7 +60,7 @@ impl Extent {
 
     /// The payload of every shard but the last.
     pub fn shard_bytes(&self) -> u64 {
-        self.payload.div_ceil(self.shards.max(1).into()).max(1).next_multiple_of(PAGE)
+        self.payload.div_ceil(self.shards.max(1).into()).max(1).div_ceil(PAGE).saturating_mul(PAGE)
     }
 
     /// Whether that makes as many shards as it says, none of them too large.
@@ -71,8 +71,9 @@ impl Extent {
 
     /// The bytes of a shard. The last one takes the table along.
     pub fn shard(&self, shard: u32) -> Range<u64> {
-        let start = u64::from(shard) * self.shard_bytes();
-        start..if shard + 1 == self.shards { self.payload + self.table } else { start + self.shard_bytes() }
+        let start = u64::from(shard).saturating_mul(self.shard_bytes());
+        let last = shard + 1 == self.shards;
+        start..if last { self.payload.saturating_add(self.table) } else { start.saturating_add(self.shard_bytes()) }
     }
 }
 
@@ -96,6 +97,8 @@ pub struct Commit {
     pub attempt: AttemptId,
     /// The attempt that was committed for the step before. So a seal proves its parent's commit without a ledger.
     pub parent: AttemptId,
+    /// The members' disks, in the first step of an epoch only. They tell a lost ledger whom to wait for.
+    pub disks: Vec<u32>,
     pub cursor: Cursor,
     pub rounds: Vec<RoundPlan>,
     /// The members' hash of the audit window before this step, against which a replay is checked.
@@ -157,6 +160,8 @@ pub struct Manifest {
     pub index: u64,
     pub step: Step,
     pub epoch: Epoch,
+    /// The disks of that epoch's members.
+    pub disks: Vec<u32>,
     /// The attempt that was committed for `step`.
     pub attempt: AttemptId,
     pub cursor: Cursor,

@@ -8,6 +8,8 @@ use crate::{Epoch, Step, Term};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub committed: Step,
+    /// A cold leader has yet to hear from the hosts, so `committed` and the rest are of a ledger that may be old.
+    pub in_doubt: bool,
     pub epoch: Epoch,
     pub term: Term,
     /// Worker strings in rank order.
@@ -32,6 +34,9 @@ pub struct Status {
     pub phase: Phase,
     pub snapshotting: bool,
     pub snapshot: Option<Step>,
+    /// How many were given up since the last that was saved, and why the last one was.
+    pub failed_snapshots: u32,
+    pub snapshot_failure: Option<String>,
     /// Samples in committed steps.
     pub samples: u64,
     pub min_workers: u32,

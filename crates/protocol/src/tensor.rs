@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::Rank;
 
@@ -116,6 +116,6 @@ pub struct Key(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl Key {
     pub fn of(encoded_signature: &[u8]) -> Self {
-        Self(xxh3_64(encoded_signature))
+        Self(XxHash3_64::oneshot(encoded_signature))
     }
 }

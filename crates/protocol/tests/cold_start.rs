@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
-use instep_protocol::membership::HostInfo;
+use instep_protocol::membership::{Crew, HostInfo, Membership};
 use instep_protocol::message::{Hello, Holdings, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item, Record};
 use instep_protocol::saved::{Commit, Manifest, RoundPlan, Slice};
@@ -185,4 +185,63 @@ fn a_ledger_that_never_opened_an_attempt_cant_say_that_it_was_void() {
     assert_eq!(start.settle(), None);
     start.connect(1, holdings(0, &[1], &[1]));
     assert_eq!(start.settle(), Some(1));
+}
+
+/// All of step 1, which began an epoch of disks 1 to 4.
+fn first_step() -> Holdings {
+    let seal = Commit { disks: vec![1, 2, 3, 4], ..(*seal(1)).clone() };
+    Holdings { seals: vec![Arc::new(seal)], ..holdings(0, &[], &[1]) }
+}
+
+fn with_members(record: Record) -> Record {
+    let host = |disk| HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
+    let crews = (1..=4).map(|disk| Crew { host: host(disk), members: Vec::new() }).collect();
+    Record { membership: Arc::new(Membership { crews, ..Membership::default() }), ..record }
+}
+
+#[test]
+fn a_ledger_that_went_back_waits_for_the_one_member_that_may_have_carried_on() {
+    // The second lacks no commit but the last, and is given away by an attempt that it never opened.
+    for ledger in [None, Some(record(0, 2))] {
+        let mut start = Start::new(ledger, None);
+        (1..=3).for_each(|disk| start.connect(disk, first_step()));
+        assert_eq!(start.settle(), None);
+        let status = start.machine.status();
+        assert!(status.in_doubt && !status.data_lost);
+        assert!(status.waiting_for.unwrap().starts_with("1 of the last 4 member hosts"));
+        start.connect(4, holdings(0, &[1, 2, 3], &[1, 2, 3]));
+        assert_eq!(start.settle(), Some(3));
+    }
+}
+
+#[test]
+fn an_agent_that_stayed_up_may_have_been_cut_off_and_vouches_for_nothing() {
+    let mut start = Start::new(None, None);
+    start.connect(1, Holdings { record: Some(with_members(record(1, 20))), ..first_step() });
+    assert_eq!(start.settle(), None);
+    (2..=4).for_each(|disk| start.connect(disk, holdings(0, &[1, 2, 3], &[1, 2, 3])));
+    assert_eq!(start.settle(), Some(3));
+}
+
+#[test]
+fn a_ledger_with_no_sign_of_age_waits_for_nobody() {
+    let mut start = Start::new(Some(with_members(record(0, 10))), None);
+    let seal = Commit { attempt: record(0, 10).attempt, ..(*first_step().seals[0]).clone() };
+    let pieces = seal.shards().map(|shard| shard.key).collect();
+    start.connect(1, Holdings { seals: vec![Arc::new(seal)], pieces, ..first_step() });
+    assert_eq!(start.settle(), Some(1));
+}
+
+#[test]
+fn an_earlier_snapshot_that_is_whole_replaces_one_that_is_not() {
+    let log = [seal(1)].into();
+    let mut start = Start::new(Some(Record { log, ..record(1, 20) }), None);
+    let mut held = holdings(0, &[1], &[1]);
+    held.pieces.extend(manifest(0).pieces().map(|(key, ..)| key));
+    start.connect(1, held);
+    assert_eq!(start.settle(), Some(1));
+    start.machine.handle_message(start.now, start.hosts[0].0, ToLeader::Missing { what: "a slice".into(), tries: 3 });
+    assert!(start.machine.status().data_lost);
+    assert_eq!(start.settle(), Some(1));
+    assert_eq!(start.machine.status().snapshot, Some(Step(0)));
 }

@@ -131,6 +131,7 @@ impl World {
                     self.count("snapshots");
                     self.oracle.manifests.push(manifest.clone());
                 }
+                Body::Commit { .. } => self.oracle.rewound = false,
                 Body::Term { cold: true, .. } => self.count("cold starts"),
                 Body::Term { cold: false, .. } => self.count("takeovers"),
                 _ => {}

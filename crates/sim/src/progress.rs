@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use instep_protocol::coordinator::IF_GONE;
 use instep_protocol::message::Command;
 use instep_protocol::{Time, encode};
 
@@ -107,11 +108,14 @@ impl Cluster {
             return Ok(());
         }
         let status = self.leader().map(|leader| leader.machine.status());
-        let claim = status.as_ref().filter(|status| status.data_lost).and_then(|status| status.waiting_for.as_deref());
-        let lost = claim.is_some_and(|reason| self.may_have_lost_data() || self.may_doubt(reason));
+        let is_lost = self.leader().is_some_and(|leader| self.has_lost_data(leader.machine.record()));
+        let lost = status.as_ref().is_some_and(|status| {
+            let doubts = status.waiting_for.as_ref().is_some_and(|reason| reason.ends_with(IF_GONE));
+            if status.data_lost { is_lost } else { doubts && (is_lost || self.may_doubt()) }
+        });
         self.progress.lost_since = lost.then(|| self.progress.lost_since.unwrap_or(now));
         if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) && !self.world.accepts_data_loss {
-            self.accept_data_loss();
+            self.accept_data_loss(is_lost);
             return Ok(());
         }
         let why = status.map_or("a leader".into(), |status| status.waiting_for.unwrap_or("nothing".into()));
@@ -137,10 +141,10 @@ impl Cluster {
     }
 
     /// The job has rightly waited, and an operator restarts the coordinators with the flag that lets it go back.
-    fn accept_data_loss(&mut self) {
+    fn accept_data_loss(&mut self, is_lost: bool) {
         trace!(self.world, Story, "an operator accepts the loss of data");
-        self.world.count("runs that waited with DataLost");
-        self.world.may_go_back = self.nemesis.went_too_far;
+        self.world.count(if is_lost { "runs that waited with data lost" } else { "runs that waited in doubt" });
+        self.world.may_go_back = is_lost;
         (self.world.accepts_data_loss, self.nemesis.troubled_until) = (true, self.world.now);
         for seat in 0..self.world.seats.len() {
             self.kill_control(seat, false);

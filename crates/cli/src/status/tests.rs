@@ -89,3 +89,24 @@ fn a_step_that_cannot_be_rebuilt() {
 fn a_standby_claims_only_what_the_ledger_says() {
     insta::assert_snapshot!(screen(&Status { leading: false, hosts: Vec::new(), steps: Vec::new(), ..fleet(2, 4) }));
 }
+
+#[test]
+fn a_ledger_that_may_be_old_is_not_taken_at_its_word() {
+    let screen = screen(&Status { in_doubt: true, committed: Step(7), ..fleet(2, 4) });
+    assert!(
+        screen.starts_with("committed    not confirmed by the hosts yet;") && !screen.contains("survives"),
+        "{screen}"
+    );
+}
+
+#[test]
+fn snapshots_that_keep_failing_are_news_and_one_is_not() {
+    let (committed, snapshot, why) = (Step(900), Some(Step(100)), Some("it missed its deadline".to_owned()));
+    let status = Status { committed, snapshot, snapshot_failure: why, failed_snapshots: 1, ..fleet(2, 4) };
+    assert!(!screen(&status).contains("failed"));
+    let screen = screen(&Status { failed_snapshots: 3, ..status });
+    assert!(
+        screen.contains("3 in a row failed, so the log has grown to 800 steps: it missed its deadline"),
+        "{screen}"
+    );
+}

@@ -41,7 +41,10 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
     let mut registry = Registry::with_prefix("instep");
     let mut gauge = |name: &str, help: &str, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("leader", "1 on the leader, 0 on a standby", status.leading.into());
-    gauge("committed_step", "The newest committed step", status.committed.0 as f64);
+    gauge("in_doubt", "1 while a cold leader waits for the hosts to confirm its ledger", status.in_doubt.into());
+    if !status.in_doubt {
+        gauge("committed_step", "The newest committed step", status.committed.0 as f64);
+    }
     gauge("epoch", "The current epoch", status.epoch.0 as f64);
     gauge("term", "The current leader's term", status.term.0 as f64);
     gauge("members", "Workers in the current epoch", status.members.len() as f64);
@@ -62,6 +65,7 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
         if let Some(steps) = status.store_trails_by {
             gauge("store_trails_by", "Committed steps that the store could not rebuild", steps as f64);
         }
+        gauge("failed_snapshots", "Snapshots given up since the last that was saved", status.failed_snapshots.into());
         gauge("hosts", "Hosts that are connected", status.hosts.len() as f64);
         gauge("failing_disks", "Hosts that can't write to their disks", failing as f64);
         registry.register("workers", "Workers by what they are doing", workers(status));

@@ -22,6 +22,7 @@ impl Coordinator {
         let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
         Status {
             committed: record.committed,
+            in_doubt: record.in_doubt,
             epoch: record.epoch(),
             term: record.term,
             members: record.membership.workers().map(|worker| worker.to_string()).collect(),
@@ -44,6 +45,8 @@ impl Coordinator {
             },
             snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
             snapshot: record.snapshot.as_ref().map(|snapshot| snapshot.step),
+            failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
+            snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
             samples: record.cursor.next.saturating_sub(record.cursor.owed.len()),
             min_workers: record.limits.min_workers,
             max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),

@@ -8,6 +8,7 @@ use super::foresight::Foresight;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
+use super::salvage::Salvage;
 use super::snapshots::{Protection, Snapshots};
 use super::troubles::Troubles;
 use super::{Action, Context, trail};
@@ -41,6 +42,9 @@ pub struct Leader {
     pub troubles: Troubles,
     pub admission: Admission,
     pub snapshots: Snapshots,
+    pub salvage: Salvage,
+    /// As of the last commit that was decided. Finding it out walks the whole log.
+    protection: Option<Protection>,
     census: Census,
     /// Those blamed for a mismatch since the last commit.
     wrong: BTreeSet<WorkerId>,
@@ -64,6 +68,8 @@ impl Leader {
             troubles: Troubles::default(),
             admission: Admission::default(),
             snapshots: Snapshots::new(cx),
+            salvage: Salvage::default(),
+            protection: None,
             census: Census::default(),
             wrong: BTreeSet::new(),
             last_commit: cx.now,
@@ -104,7 +110,8 @@ impl Leader {
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));
             }
-            ToLeader::Ping | ToLeader::Report(..) | ToLeader::Holdings(_) | ToLeader::Ahead => {}
+            ToLeader::Holdings(holdings) => self.salvage.hear(*holdings),
+            ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead => {}
         }
     }
 
@@ -143,7 +150,7 @@ impl Leader {
             if !cx.record.membership.is_empty()
                 && !cx.record.finished
                 && no_commit_soon
-                && self.snapshots.needs_repair(cx)
+                && self.snapshots.needs_repair(cx, Protection::of(cx))
             {
                 self.snapshots.order_from_members(cx);
             }
@@ -202,7 +209,8 @@ impl Leader {
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
             return Some(Body::Propose(proposal));
         }
-        let body = self.troubles.decide(cx).or_else(|| self.snapshots.decide(cx)).or_else(|| self.wind_down(cx));
+        let body = self.troubles.decide(cx).or_else(|| self.snapshots.decide(cx)).or_else(|| self.salvage.decide(cx));
+        let body = body.or_else(|| self.wind_down(cx));
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
         let mut proposal =
             || self.admission.between_commits(cx, &self.liveness).or_else(|| self.admission.release(cx, saving));
@@ -226,7 +234,7 @@ impl Leader {
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
         self.snapshots.state_bytes = negotiation.audit.state_bytes;
-        if !Protection::of(cx).allows_commit(cx) {
+        if !self.protection.insert(Protection::of(cx)).allows_commit(cx) {
             self.snapshots.order_from_members(cx);
             return None;
         }
@@ -318,7 +326,7 @@ impl Leader {
             }
         }
         match &entry.body {
-            Body::Commit { commit, .. } => {
+            Body::Commit { commit, proposal, .. } => {
                 if let Some(negotiation) = self.negotiation.as_ref().filter(|_| cx.config.store_trails) {
                     cx.trail.expect(cx.now, commit.step, negotiation.membership.clone());
                 }
@@ -327,7 +335,7 @@ impl Leader {
                 }
                 self.time_step(cx, commit);
                 self.wrong.clear();
-                self.snapshots.consider(cx);
+                self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
             }
             Body::Snapshot { keep_from, .. } => {
                 self.snapshots.handle_recorded(cx.now);

@@ -4,6 +4,7 @@
 //! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
 mod admission;
+mod doubt;
 mod explain;
 mod fleet;
 mod foresight;
@@ -13,6 +14,7 @@ mod liveness;
 mod negotiation;
 mod placement;
 mod reading;
+mod salvage;
 mod snapshots;
 mod survey;
 mod trail;
@@ -22,15 +24,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
+pub use self::doubt::IF_GONE;
 use self::fleet::{Fleet, Peer};
 use self::leader::Leader;
 use self::survey::Survey;
 use self::trail::Trail;
 use crate::clock::{AwakeClock, ms};
 use crate::membership::Limits;
-use crate::message::{Answer, Command, Hello, Holdings, Query, ToHost, ToLeader};
+use crate::message::{Answer, Command, Hello, Holdings, Holdup, Query, ToHost, ToLeader};
 use crate::record::{Entry, Item, Record};
 use crate::saved::Manifest;
 use crate::{HostId, Step, Time};
@@ -140,7 +143,7 @@ impl Context {
 
     fn random(&mut self) -> u64 {
         self.draws += 1;
-        xxh3_64_with_seed(&self.draws.to_le_bytes(), self.config.seed)
+        XxHash3_64::oneshot_with_seed(self.config.seed, &self.draws.to_le_bytes())
     }
 
     fn since(&self, then: Time) -> Duration {
@@ -311,6 +314,9 @@ impl Coordinator {
             self.last_ping = self.cx.now;
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
             let holdup = self.holdup().filter(|_| self.is_leader());
+            if let (Role::Leading(leader), Some(Holdup { data_lost: true, .. })) = (&mut self.role, &holdup) {
+                leader.salvage.ask(&mut self.cx);
+            }
             self.cx.send_to_all(holdup.map_or(ToHost::Ping, ToHost::Holdup));
         }
         match &mut self.role {

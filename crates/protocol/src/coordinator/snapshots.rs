@@ -47,6 +47,7 @@ pub struct Snapshots {
     ended: Time,
     /// In a row.
     pub failures: u32,
+    pub last_failure: Option<String>,
     pub state_bytes: u64,
     /// Copies of a slice differed, so a replica has drifted.
     pub disputed: bool,
@@ -127,8 +128,7 @@ impl Snapshots {
         self.taking.as_ref().is_some_and(|taking| taking.writers.contains_key(&host))
     }
 
-    pub fn needs_repair(&self, cx: &Context) -> bool {
-        let protection = Protection::of(cx);
+    pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
         // Another snapshot from the same few hosts would be no better than the last.
         (protection.copies < protection.wanted && (protection.copies as usize) < sources(cx).len())
             || trail::has_hole(cx)
@@ -136,7 +136,8 @@ impl Snapshots {
     }
 
     /// Called at a commit, before it is announced, so that workers copy their slices while they compute.
-    pub fn consider(&mut self, cx: &mut Context) {
+    /// `protection` is as it was just before, if the commit changed no membership.
+    pub fn consider(&mut self, cx: &mut Context, protection: Option<Protection>) {
         if self.is_taking() || cx.since(self.ended) < BREATHER {
             return;
         }
@@ -144,7 +145,7 @@ impl Snapshots {
             cx.record.log_since_snapshot().fold((0, 0), |(n, bytes), commit| (n + 1, bytes + commit.bytes()));
         let age = cx.since(self.ended);
         let long = (age >= USUAL_AGE && bytes >= 2 * self.state_bytes) || age >= GREATEST_AGE || steps >= MOST_STEPS;
-        if long || self.needs_repair(cx) {
+        if long || self.needs_repair(cx, protection.unwrap_or_else(|| Protection::of(cx))) {
             self.order_from_members(cx);
         }
     }
@@ -205,6 +206,7 @@ impl Snapshots {
             index: record.head.index,
             step,
             epoch: record.epoch(),
+            disks: record.membership.disks(),
             attempt: record.last_committed,
             cursor: record.cursor.clone(),
             pace: record.pace,
@@ -271,7 +273,7 @@ impl Snapshots {
     pub fn give_up(&mut self, cx: &mut Context, why: String) {
         if let Some(taking) = self.taking.take() {
             cx.note(format!("gave up the snapshot of step {}: {why}", taking.manifest.step));
-            (self.ended, self.failures) = (cx.now, self.failures + 1);
+            (self.ended, self.failures, self.last_failure) = (cx.now, self.failures + 1, Some(why));
         }
     }
 

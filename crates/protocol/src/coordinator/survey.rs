@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::doubt::{self, IF_GONE};
 use super::{Action, Context};
 use crate::clock::ms;
 use crate::membership::{Membership, Proposal};
@@ -216,15 +217,15 @@ impl Survey {
             return if patient {
                 waiting("more hosts, before steps are given up")
             } else {
-                Ok(self.go_back(known, job))
+                Ok(self.go_back(restored.unwrap_or(known), job))
             };
         }
 
         // Only the ledger's own members are known to be the last ones; past its end, there may be any number more.
         let record = restored?;
-        if let Some(reason) = self.doubt(cx, &record, job) {
+        if let Some(reason) = self.doubt(cx, &known, &record, job) {
             return match cx.config.accept_data_loss {
-                false => Err(Holdup { reason, data_lost: true }),
+                false => waiting(&reason),
                 true if !cx.config.embedded && quiet < GRACE_BEFORE_LOSS => {
                     waiting("more hosts, before steps are given up")
                 }
@@ -242,26 +243,21 @@ impl Survey {
         Ok(record)
     }
 
-    /// Once the ledger is seen to have lost steps, it may have lost more than the disks here show: these may be of
-    /// hosts that had dropped out. Unless a store or an agent that stayed up can vouch for the newest step, most of
-    /// the hosts that were keeping the log then must.
-    fn doubt(&self, cx: &Context, record: &Record, job: JobId) -> Option<String> {
-        let gone_back = cx.record.job.is_none() || record.committed > cx.record.committed.next();
-        let mut remembered = self.all().filter_map(|held| held.record.as_ref()).chain(&self.remembered);
-        let vouched = self.store_vouches(job)
-            || remembered.any(|known| known.job == Some(job) && known.committed.next() >= record.committed);
-        if !gone_back || vouched || (cx.config.embedded && !self.store_trailed(job)) {
+    /// Once the ledger is seen to have gone back, it may have lost more than the disks here show.
+    fn doubt(&self, cx: &Context, known: &Record, restored: &Record, job: JobId) -> Option<String> {
+        let vouched = self.store_vouches(job) || (cx.config.embedded && !self.store_trailed(job));
+        let all: Vec<&Holdings> = self.all().collect();
+        if vouched || !doubt::has_gone_back(&cx.record, known, &all, job) {
             return None;
         }
-        let epoch = record.log.back().map(|commit| commit.epoch);
-        let rounds = record.log.iter().filter(|commit| Some(commit.epoch) == epoch).flat_map(|commit| &commit.rounds);
-        let slices = record.snapshot.iter().filter(|_| epoch.is_none()).flat_map(|snapshot| &snapshot.slices);
-        let keepers = rounds.flat_map(|round| &round.keepers).chain(slices.map(|slice| &slice.keepers));
-        let disks: BTreeSet<u32> = keepers.flatten().map(|keeper| keeper.disk).collect();
-        let here = disks.iter().filter(|disk| self.answers.keys().any(|host| host.disk == **disk)).count();
-        (!disks.is_empty() && 2 * here <= disks.len()).then(|| {
-            let (all, step) = (disks.len(), record.committed);
-            format!("most of the {all} hosts that kept step {step}: the ledger has lost steps, perhaps later ones too")
+        let disks = doubt::last_members(known, &all, job);
+        let away = disks.iter().filter(|disk| self.answers.keys().all(|host| host.disk != **disk)).count();
+        (away > 0).then(|| {
+            let (all, step) = (disks.len(), restored.committed);
+            format!(
+                "{away} of the last {all} member hosts: the ledger has gone back, and they may have steps after {step}. \
+                 {IF_GONE}"
+            )
         })
     }
 
@@ -335,10 +331,9 @@ impl Survey {
             // If too few keepers are here, only a ledger that shows no sign of having gone back can vouch for its end.
             let refuted = last.shards().any(|shard| self.was_never_saved(&shard));
             if !refuted && (last.step > ledger_end.next() || last.attempt.index > cx.record.attempt.index) {
-                return Err(lost(format!(
-                    "a host that holds the log of step {}, which may have been committed",
-                    last.step
-                )));
+                let step = last.step;
+                let reason = format!("a host that holds the log of step {step}, which may be committed. {IF_GONE}");
+                return Err(Holdup { reason, data_lost: false });
             }
             chain.remove(0);
         }
@@ -356,7 +351,10 @@ impl Survey {
             // The ledger may have taken a snapshot's entry that no host has heard of yet.
             let newest = record.snapshot.iter().filter(|snapshot| snapshot.step == record.committed);
             let sliced = newest.flat_map(|snapshot| snapshot.pieces()).any(|(key, ..)| held.pieces.contains(&key));
+            let last = record.log.back().into_iter().flat_map(|commit| commit.shards());
+            let logged = last.map(|shard| shard.key).any(|key| held.pieces.contains(&key));
             sealed
+                || logged
                 || saved
                 || sliced
                 || held

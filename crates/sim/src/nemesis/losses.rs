@@ -6,12 +6,11 @@
 //! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so a
 //! run with an old ledger and an old disk never loses a last copy of the newest step.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use instep_protocol::piece::PieceKind;
-use instep_protocol::saved::Shard;
-use instep_protocol::{HostId, Step, Time};
+use instep_protocol::record::Record;
+use instep_protocol::{Step, Time};
 
 use super::Fault;
 use crate::cluster::Cluster;
@@ -72,50 +71,17 @@ impl Cluster {
         !fatal || allowed
     }
 
-    /// Whether the job has cause to say that data is lost: because it is, or because the ledger has gone back and the
-    /// disks that could tell whether the newest seal was reported are gone.
-    pub fn may_have_lost_data(&self) -> bool {
-        let World { shelves, oracle, .. } = &self.world;
-        let exists = |keeper: &&HostId| shelves.disks.iter().any(|disk| disk.id == keeper.disk);
-        let is_unknowable = |shard: Shard| {
-            shelves.copies(&shard.key) == 0 && 2 * shard.keepers.iter().filter(exists).count() <= shard.keepers.len()
-        };
-        let seals = shelves.disks.iter().flat_map(|disk| disk.shelf.everything().seals);
-        let newest = seals.max_by_key(|seal| (seal.step, seal.attempt)).filter(|_| oracle.rewound);
-        self.nemesis.went_too_far || newest.is_some_and(|seal| seal.shards().any(is_unknowable))
+    /// Whether a fault has left a committed step that no disk can rebuild. Nothing else excuses `DataLost`.
+    pub fn has_lost_data(&self, leaders: &Record) -> bool {
+        self.nemesis.went_too_far && !self.world.oracle.can_rebuild(leaders, &self.world.shelves)
     }
 
-    /// Whether `reason` is the one wait that docs/promises.md allows although nothing is lost: the ledger has gone
-    /// back, there is no store, and half the disks that kept the step which it names are gone. Their hosts could have
-    /// committed more steps by themselves, and nothing would show it.
-    pub fn may_doubt(&self, reason: &str) -> bool {
+    /// Whether a leader may wait for an operator although nothing is lost: the ledger has gone back, there is no store,
+    /// and a disk of the last members is gone. Its host could have committed more steps, and nothing would show it.
+    pub fn may_doubt(&self) -> bool {
         let World { shelves, oracle, scenario, .. } = &self.world;
-        let named = reason.split_once("hosts that kept step ").and_then(|(_, rest)| rest.split_once(':'));
-        let step = named.and_then(|(step, _)| step.parse().ok()).map(Step);
-        let Some(step) = step.filter(|step| *step >= oracle.applied() && oracle.rewound && !scenario.store) else {
-            return false;
-        };
-        let disks = &shelves.disks;
-        let held: Vec<_> = disks.iter().map(|disk| disk.shelf.everything()).collect();
-        let seals = || held.iter().flat_map(|held| &held.seals);
-        // The keepers of that step, with those of as many steps of its epoch as the leader's log reaches back.
-        let logged = seals().filter(|seal| seal.step == step).flat_map(|last| {
-            let log = std::iter::successors(Some(last), |child| {
-                seals().find(|seal| seal.attempt == child.parent && seal.epoch == child.epoch && seal.step < child.step)
-            });
-            log.scan(BTreeSet::new(), |disks, seal| {
-                disks.extend(seal.shards().flat_map(|shard| shard.keepers).map(|keeper| keeper.disk));
-                Some(disks.clone())
-            })
-        });
-        let snapshots = held.iter().flat_map(|held| &held.manifests).filter(|manifest| manifest.step == step);
-        let sliced = snapshots.map(|manifest| {
-            BTreeSet::from_iter(manifest.slices.iter().flat_map(|slice| &slice.keepers).map(|keeper| keeper.disk))
-        });
-        let half_gone = |keepers: BTreeSet<u32>| {
-            !keepers.is_empty() && 2 * disks.iter().filter(|disk| keepers.contains(&disk.id)).count() <= keepers.len()
-        };
-        logged.chain(sliced).any(half_gone)
+        let is_gone = |id: &u32| shelves.disks.iter().all(|disk| disk.id != *id);
+        oracle.rewound && !scenario.store && oracle.last_disks().any(|id| is_gone(&id))
     }
 
     fn replace_disk(&mut self, machine: usize, rest: Shelf) {

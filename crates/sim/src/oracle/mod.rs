@@ -93,8 +93,10 @@ pub struct Oracle {
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
     epochs: BTreeMap<Epoch, Vec<Arc<[WorkerId]>>>,
-    /// The ledger has lost at least one item.
+    /// The ledger has lost an item, and taken no commit since.
     pub rewound: bool,
+    /// The members' disks of each attempt that the ledger has lost, with its step.
+    forgotten: Vec<(Step, Vec<u32>)>,
     /// Attempts whose opening or voiding it has lost, so that a refusal may not hold.
     reopened: FxHashSet<AttemptId>,
     /// Memberships whose making it has lost. If one applied no step, its epoch's number may be used again.
@@ -180,6 +182,7 @@ impl Oracle {
     /// The ledger loses the item between these records. What that item decided, and nothing else, may be decided anew.
     pub fn ledger_loses(&mut self, before: &Record, after: &Record) {
         self.rewound = true;
+        self.forgotten.extend([before, after].map(|record| (record.committed.next(), record.membership.disks())));
         if before.attempt != after.attempt {
             self.reopened.extend([before.attempt, after.attempt]);
         }

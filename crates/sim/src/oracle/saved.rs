@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use instep_protocol::piece::PieceKey;
+use instep_protocol::record::Record;
 use instep_protocol::saved::Commit;
 use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Epoch, JobId, Step, Time};
@@ -32,6 +33,10 @@ pub struct Applied {
 }
 
 impl Applied {
+    fn seal(&self) -> PieceKey {
+        Commit { step: self.step, attempt: self.attempt, ..Commit::default() }.seal_key()
+    }
+
     fn shards(&self) -> impl Iterator<Item = PieceKey> {
         (0..self.shards).map(|index| Commit::shard_key(self.step, self.attempt, index))
     }
@@ -133,6 +138,28 @@ impl Oracle {
         }
         self.states.truncate(if step == Step(0) { 0 } else { step.0 as usize + 1 });
         Ok(())
+    }
+
+    /// The disks of those who took part in the last step that was applied, or were to take part in a later one.
+    pub fn last_disks(&self) -> impl Iterator<Item = u32> {
+        let last = self.log.last().into_iter().flat_map(|last| self.attempts[&last.attempt].members.iter());
+        let later = self.forgotten.iter().filter(|(step, _)| *step > self.applied()).flat_map(|(_, disks)| disks);
+        last.map(|worker| worker.host.disk).chain(later.copied())
+    }
+
+    /// Whether the disks have a snapshot and all of the log after it, for every step that was applied or is in `record`.
+    pub fn can_rebuild(&self, record: &Record, shelves: &Shelves) -> bool {
+        self.manifests.iter().any(|manifest| {
+            let applied = self.log.iter().skip(manifest.step.0 as usize);
+            let recorded = record.log.iter().filter(|commit| commit.step > manifest.step);
+            let shards = applied.clone().flat_map(Applied::shards);
+            let shards = shards.chain(recorded.flat_map(|commit| commit.shards().map(|shard| shard.key)));
+            // Pieces are of no use without what describes them, and what the ledger has lost is only on disks.
+            let seals = applied.filter(|it| it.step > record.committed).map(Applied::seal);
+            let itself = (record.snapshot.as_ref() != Some(manifest)).then(|| manifest.key());
+            let mut needed = manifest.pieces().map(|(key, ..)| key).chain(shards).chain(seals).chain(itself);
+            needed.all(|key| shelves.copies(&key) > 0 || shelves.is_stored(&key))
+        })
     }
 
     /// Pieces were let go, and what is left must still give the newest step.

@@ -17,8 +17,10 @@ function badge(text, tone) {
 
 function condition(status, figures) {
   if (status.data_lost) return ["data is missing", "bad"];
+  if (status.in_doubt) return ["asking the hosts", "warn"];
   if (status.finished) return ["finished", "good"];
   if (!status.leading) return ["standby", "warn"];
+  if (status.failed_snapshots >= 2) return ["snapshots are failing", "warn"];
   // A job with long steps waits for compute most of the time, and that is no alarm.
   const usual = figures && status.since_commit_ms < Math.max(2 * total(figures.mean), 1000);
   return usual ? ["running", "good"] : ["waiting", "warn"];
@@ -30,7 +32,7 @@ function tiles(status, figures) {
   const known = (text) => (figures ? text() : "–");
   const ago = figures ? `${number(status.since_commit_ms / 1000, 1)} s ago` : "";
   return [
-    tile("Committed step", number(status.committed), ago),
+    tile("Committed step", status.in_doubt ? "–" : number(status.committed), ago),
     tile("Goodput", known(() => number(figures.goodput, 2)), known(() => `over ${figures.steps} steps`)),
     tile("Mean step", known(() => `${millis(total(figures.mean))} ms`), known(() => `${number(figures.steps_per_s, 1)} a second`)),
     tile("Samples", number(status.samples), known(() => `${number(figures.samples_per_s)} a second`)),
