@@ -47,7 +47,7 @@ NO_COMPLAINT_OF_CHUNKS = [
 
 EARLY_VOTE = [Edit("protocol/src/host/attempt.rs", " && self.unsaved == (0, 0)", "")]
 NO_SYNC = [Edit("storage/src/disk/writer.rs", "self.file.sync_data()?;", "")]
-# A direct write reaches the device unsynced, and the drill's devices have no cache to lose.
+# The same through the page cache, where more is lost than in a device's cache.
 NO_DIRECT_WRITES = [Edit("storage/src/disk/writer.rs", "direct::enable(&file);", "")]
 
 # A deposed leader takes its appends for landed, and doesn't look whether it is still in office.
@@ -86,9 +86,9 @@ NO_AUDITS = [
 RESHAPE = [
     Edit(
         "protocol/src/tensor.rs",
-        "Self(xxh3_64(encoded_signature))",
+        "Self(XxHash3_64::oneshot(encoded_signature))",
         "let Ok(it) = crate::decode::<Signature>(encoded_signature) else { return Self(0) };"
-        "Self(xxh3_64(&crate::encode(&(&it.name, it.dtype, it.op, it.bytes()))))",
+        "Self(XxHash3_64::oneshot(&crate::encode(&(&it.name, it.dtype, it.op, it.bytes()))))",
     )
 ]
 
@@ -99,7 +99,7 @@ BUGS = [
     Bug("old-chunk", OLD_CHUNK, "late-chunks"),
     Bug("old-chunk-bare", OLD_CHUNK + NO_COMPLAINT_OF_CHUNKS, "late-chunks"),
     Bug("commit-before-sync", EARLY_VOTE, "blackouts"),
-    Bug("no-sync", NO_SYNC, "blackouts", ()),
+    Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
     Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),

@@ -41,12 +41,11 @@ impl Disk {
     }
 
     /// `kill` runs once no write can land any more.
-    pub fn lose_power(&self, kill: impl FnOnce()) -> io::Result<()> {
-        let volume = self.volume()?;
-        volume.cut_power()?;
+    pub fn lose_power(&mut self, kill: impl FnOnce()) -> io::Result<()> {
+        self.volume()?.cut_power()?;
         kill();
-        volume.restore_power()?;
-        volume.set_full(self.full)
+        self.volume.as_mut().map_or(Ok(()), Volume::restore_power)?;
+        self.volume()?.set_full(self.full)
     }
 
     pub fn set_full(&mut self, full: bool) -> io::Result<()> {

@@ -1,5 +1,8 @@
 //! A small ext4 filesystem in a file, for a machine whose power can be cut or whose disk can fill.
 //!
+//! A real device has a cache, which loses even direct writes unless they were synced. A loop device's cache is the dirty
+//! pages of its file, so that file lies in a second filesystem, which loses power too.
+//!
 //! Mounts are made in a namespace of the drill's own, and loop devices detach themselves, so neither outlasts it.
 
 use std::ffi::c_void;
@@ -38,26 +41,85 @@ pub fn prepare(folder: &Path) -> io::Result<()> {
 }
 
 pub struct Volume {
+    /// `None` only if it could not be mounted again.
+    disk: Option<Filesystem>,
+    /// Holds nothing but the image of `disk`.
+    medium: Filesystem,
     root: PathBuf,
-    /// Such as `loop3`.
-    device: String,
-    /// The device detaches once this is closed and nothing is mounted from it.
-    _attachment: File,
-    blocks: u64,
+    bytes: u64,
 }
 
 impl Volume {
     /// Mounts the volume of `root` there, after making it if there is none yet.
     pub fn open(root: &Path, bytes: u64) -> io::Result<Self> {
-        let (image, bytes) = (root.with_extension("img"), bytes.next_multiple_of(BLOCK_GROUP));
-        if !image.exists() {
-            format(&image, bytes)?;
-        }
-        let (device, attachment) = attach(&File::options().read(true).write(true).open(&image)?)?;
-        let volume = Self { root: root.to_owned(), device, _attachment: attachment, blocks: bytes / BLOCK };
-        fs::create_dir_all(root)?;
-        volume.mount()?;
+        let bytes = bytes.next_multiple_of(BLOCK_GROUP);
+        let medium = Filesystem::open(&root.with_extension("img"), &root.with_extension("medium"), 2 * bytes)?;
+        let mut volume = Self { disk: None, medium, root: root.to_owned(), bytes };
+        volume.mount_disk()?;
         Ok(volume)
+    }
+
+    fn mount_disk(&mut self) -> io::Result<()> {
+        self.disk = Some(Filesystem::open(&self.medium.root.join("disk.img"), &self.root, self.bytes)?);
+        Ok(())
+    }
+
+    fn disk(&self) -> io::Result<&Filesystem> {
+        self.disk.as_ref().ok_or_else(|| io::Error::other("its volume is not mounted"))
+    }
+
+    /// From now on nothing is saved: not dirty pages, not the open journal transaction, and not the device's cache.
+    pub fn cut_power(&self) -> io::Result<()> {
+        // The medium first, since a filesystem that shuts down flushes its device.
+        self.medium.shut_down()?;
+        self.disk()?.shut_down()
+    }
+
+    /// Drops what was only in memory, and recovers as after a reboot. Nothing may have its files open.
+    pub fn restore_power(&mut self) -> io::Result<()> {
+        self.unmount()?;
+        self.medium.mount()?;
+        self.mount_disk()
+    }
+
+    fn unmount(&mut self) -> io::Result<()> {
+        self.disk.take().map_or(Ok(()), |disk| disk.unmount())?;
+        self.medium.unmount()
+    }
+
+    /// Reserves every block for the filesystem itself. Unlike with a ballast file, deleting something doesn't help.
+    pub fn set_full(&self, full: bool) -> io::Result<()> {
+        let reserved = if full { self.bytes / BLOCK - 1 } else { 1024 };
+        fs::write(format!("/sys/fs/ext4/{}/reserved_clusters", self.disk()?.device), reserved.to_string())
+    }
+
+    pub fn destroy(mut self) -> io::Result<()> {
+        self.cut_power()?;
+        self.unmount()?;
+        fs::remove_dir(&self.root)?;
+        fs::remove_dir(&self.medium.root)?;
+        fs::remove_file(self.root.with_extension("img"))
+    }
+}
+
+struct Filesystem {
+    root: PathBuf,
+    /// Such as `loop3`.
+    device: String,
+    /// The device detaches once this is closed and nothing is mounted from it.
+    _attachment: File,
+}
+
+impl Filesystem {
+    fn open(image: &Path, root: &Path, bytes: u64) -> io::Result<Self> {
+        if !image.exists() {
+            format(image, bytes)?;
+        }
+        let (device, attachment) = attach(&File::options().read(true).write(true).open(image)?)?;
+        let filesystem = Self { root: root.to_owned(), device, _attachment: attachment };
+        fs::create_dir_all(root)?;
+        filesystem.mount()?;
+        Ok(filesystem)
     }
 
     fn mount(&self) -> io::Result<()> {
@@ -67,7 +129,7 @@ impl Volume {
     }
 
     fn unmount(&self) -> io::Result<()> {
-        // A child that the drill is forking may hold one of its files for an instant.
+        // A child that the drill is forking may hold one of its files for an instant, and so may a loop device.
         let deadline = Instant::now() + Duration::from_secs(10);
         loop {
             match unmount(&self.root, UnmountFlags::empty()) {
@@ -77,30 +139,10 @@ impl Volume {
         }
     }
 
-    /// From now on nothing reaches the device: not dirty pages, and not the open journal transaction.
-    pub fn cut_power(&self) -> io::Result<()> {
+    fn shut_down(&self) -> io::Result<()> {
         let flags = EXT4_GOING_FLAGS_NOLOGFLUSH;
         // SAFETY: this request reads one u32.
         unsafe { ioctl(&File::open(&self.root)?, EXT4_IOC_SHUTDOWN, (&raw const flags).cast()) }.map(drop)
-    }
-
-    /// Drops what was only in memory, and recovers as after a reboot. Nothing may have its files open.
-    pub fn restore_power(&self) -> io::Result<()> {
-        self.unmount()?;
-        self.mount()
-    }
-
-    /// Reserves every block for the filesystem itself. Unlike with a ballast file, deleting something doesn't help.
-    pub fn set_full(&self, full: bool) -> io::Result<()> {
-        let reserved = if full { self.blocks - 1 } else { 1024 };
-        fs::write(format!("/sys/fs/ext4/{}/reserved_clusters", self.device), reserved.to_string())
-    }
-
-    pub fn destroy(self) -> io::Result<()> {
-        self.cut_power()?;
-        self.unmount()?;
-        fs::remove_dir(&self.root)?;
-        fs::remove_file(self.root.with_extension("img"))
     }
 }
 
@@ -112,7 +154,10 @@ fn format(image: &Path, bytes: u64) -> io::Result<()> {
     mkfs.env("PATH", path).args(["-qF", "-b4096", "-m0", "-N65536", "-Jsize=16", "-O^resize_inode"]);
     let output = mkfs.arg("-Elazy_itable_init=1,lazy_journal_init=1,nodiscard").arg(&unfinished).output();
     match output.map_err(|error| io::Error::other(format!("mkfs.ext4: {error}")))? {
-        output if output.status.success() => fs::rename(unfinished, image),
+        output if output.status.success() => {
+            fs::rename(unfinished, image)?;
+            image.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        }
         output => Err(io::Error::other(format!("mkfs.ext4: {}", String::from_utf8_lossy(&output.stderr).trim()))),
     }
 }
@@ -147,18 +192,19 @@ unsafe fn ioctl(file: &File, request: u32, argument: *const c_void) -> io::Resul
 #[cfg(test)]
 mod tests {
     use std::io::Write;
+    use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
     use super::*;
 
-    fn with_volume(test: impl FnOnce(&Volume, &Path)) {
+    fn with_volume(test: impl FnOnce(&mut Volume, &Path)) {
         if !rustix::process::geteuid().is_root() || !Path::new("/dev/loop-control").exists() {
             return eprintln!("skipped: it needs root and loop devices");
         }
         let folder = tempfile::tempdir().unwrap();
         prepare(folder.path()).unwrap();
         let root = folder.path().join("disk");
-        let volume = Volume::open(&root, (1 << 30) + 12_345).unwrap();
-        test(&volume, &root);
+        let mut volume = Volume::open(&root, (1 << 30) + 12_345).unwrap();
+        test(&mut volume, &root);
         volume.destroy().unwrap();
     }
 
@@ -175,6 +221,26 @@ mod tests {
             volume.restore_power().unwrap();
             assert_eq!(fs::read(root.join("log")).unwrap(), b"synced");
             assert!(!root.join("never synced").exists());
+        });
+    }
+
+    #[test]
+    fn a_direct_write_is_lost_too_unless_it_was_synced() {
+        #[repr(align(4096))]
+        struct Page([u8; 4096]);
+
+        with_volume(|volume, root| {
+            let path = root.join("log");
+            let log = File::options().write(true).create_new(true).custom_flags(libc::O_DIRECT).open(&path).unwrap();
+            // Overwriting changes no metadata, so only the device's cache can lose it.
+            for (byte, synced) in [(1, true), (2, true), (3, false)] {
+                log.write_all_at(&Page([byte; 4096]).0, 0).unwrap();
+                synced.then(|| log.sync_data().unwrap());
+            }
+            drop(log);
+            volume.cut_power().unwrap();
+            volume.restore_power().unwrap();
+            assert_eq!(fs::read(path).unwrap()[0], 2);
         });
     }
 
