@@ -43,6 +43,15 @@ from a wrong guess, and lists the step as unchecked. Without such a fault, a mis
 A hang is 20 s, plus ten computes, plus a gradient's bytes at 25 MB/s, with no commit. Only time with no able worker or
 no majority of control machines is excused, and the time after every disk and worker was lost with no store.
 
+A worker that was never admitted used to be only a figure in the report. Now one that gets no step while it and its host
+are under no fault fails the run, after a hang's time, plus 70 s, plus the state's bytes at 25 MB/s. The 70 s cover the
+64 s for which a flapping host is kept out, which an overloaded machine can bring about with no fault. That is 93 s at
+300 ms a step, and 302 s for `heavy.toml`. No short drill lasts so long, so the drill waits after its end until it has
+seen a commit and every healthy worker as a member; a sound job ends that wait at once.
+
+On many machines each drill keeps that watch for the whole fleet, by the schedule that all of them know. A machine that
+looks late could find the others gone and wait in vain, so the time counts only if every machine gave up.
+
 ## Bugs planted in the real runtime
 Each was put in by hand and run for 5 s with 16 workers, a pause, a killed host and a reshape. With none, the run passed.
 

@@ -41,7 +41,7 @@ A name that ends in `-bare` is the same bug with the runtime's second line of de
 | --- | --- | --- |
 | simulator | `old-chunk`: 0 seeds | Its own shell dropped old chunks, so the real exchange never saw one. Now it hands them over. |
 | simulator | `reshape`: 3 seeds, and only as stuck jobs | The oracle told tensors apart by the runtime's keys, and so shared the bug. Now it compares whole signatures. |
-| drill | any hang that began in its last 20 s (found by reading) | That covered every short drill, and the blackout of `make demo`. On one machine it now waits for one more commit after its end. |
+| drill | any hang that began in its last 20 s (found by reading) | That covered every short drill, and the blackout of `make demo`. It now waits for one more commit after its end. |
 
 ## What is still weak
 - **A missing sync behind direct writes.** The drill's power loss drops the page cache and the open journal transaction,
@@ -49,7 +49,6 @@ A name that ends in `-bare` is the same bug with the runtime's second line of de
   has its own disks, so nothing catches `no-sync` reliably, and `make planted` doesn't demand it.
 - **`commit-before-sync`** is exposed for milliseconds, so its drill first fills every disk and then cuts the power.
 - **`old-chunk`** needs a link that holds chunks back while a worker dies. Its drill does that nine times, and few seeds do.
-- On many machines, a hang that begins in the last 20 s still passes.
 
 One bug was dropped. With the ledger's hash chain removed as well as fencing, the simulator gave no verdict and took 50 GB
 in two minutes. It has no bound on a run's events, so the script limits its memory.

@@ -240,6 +240,33 @@ def test_a_job_that_stands_still_at_the_end_fails_however_short_the_drill(tmp_pa
     assert "`fault[1]` never falls due" in drill.stderr
 
 
+def test_a_job_that_stands_still_at_the_end_fails_on_many_machines_too(tmp_path):
+    drill = Drill(tmp_path, 4, [fault("kill", "worker", 3)], hosts=2, workers_per_host=1)
+    machines = ",".join(f"127.10.{os.getpid() % 250}.{index + 1}" for index in range(2))
+    flags = ["--machines", machines, "--start-at", time.time() + 3, "--coordinator-flags", "--min-workers 2"]
+    outs = [tmp_path / f"out{index}" for index in range(2)]
+    for machine in [drill.start(*flags, "--index", index, out=out) for index, out in enumerate(outs)]:
+        output = machine.communicate()
+        assert machine.returncode == 0, output
+    check = subprocess.run([INSTEP, "check", *outs], capture_output=True, text=True, cwd=tmp_path)
+    assert check.returncode == 1 and "the job hung" in check.stdout, check.stdout + check.stderr
+
+
+def test_a_healthy_worker_that_is_never_admitted_fails_however_short_the_drill(tmp_path):
+    drill = Drill(tmp_path, 3, [fault("kill", "worker", 1, 1)], hosts=1, workers_per_host=2)
+    process = drill.start()
+    try:
+        # Behind the drill's back, the job is left with no room for the worker's successor.
+        wait_until(lambda: drill.events("status"), "the leader")
+        leader, environment = drill.events("status")[0]["leader"], os.environ | {"INSTEP_TOKEN": "t" * 20}
+        subprocess.run([INSTEP, "resize", "--join", leader, "--max-workers", "1"], env=environment, check=True)
+    finally:
+        output = process.communicate()
+    assert process.returncode == 1, output
+    assert [violation["promise"] for violation in drill.report["violations"]] == ["progress"]
+    assert "it got no step for" in drill.report["violations"][0]["message"]
+
+
 def test_a_bad_file_names_its_key(tmp_path):
     drill = Drill(tmp_path, 1, [fault("slow", "host", 0, factor=-1)]).run(code=2)
     assert "fault[0].factor" in drill.stderr

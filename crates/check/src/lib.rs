@@ -13,7 +13,7 @@ mod samples;
 mod timeline;
 mod verdict;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use history::History;
@@ -25,7 +25,7 @@ pub use verdict::{Coverage, Promise, Verdict, Violation};
 pub struct Circumstances {
     /// When the run was over, if whoever ran it said so.
     pub ended_us: Option<u64>,
-    /// If the job was left running after that, to see whether it would commit again: until when.
+    /// If the job was left running after that, and didn't commit again or take everyone in: until when.
     pub watched_us: Option<u64>,
     /// Labels of workers that a fault ended, or still held at the end. Their histories may just stop.
     pub stopped: HashSet<String>,
@@ -37,6 +37,16 @@ pub struct Circumstances {
     pub halts: Vec<Range<u64>>,
     /// The greatest factor by which a worker was slowed.
     pub slowdown: f64,
+    /// By label, the times in which nothing kept a worker from being a member.
+    pub healthy: BTreeMap<String, Vec<Range<u64>>>,
+    /// What a joiner has to load.
+    pub state_bytes: u64,
+}
+
+/// How much longer than for a commit a healthy worker may wait to be let in: 70 s, since a runtime may keep a host out
+/// for a minute that overload made it drop again and again, and the state's bytes at 25 MB/s.
+pub fn admission_us(state_bytes: u64) -> u64 {
+    70_000_000 + state_bytes / 25
 }
 
 /// Judges one run of one job.
@@ -49,6 +59,7 @@ pub fn check(histories: &[History], circumstances: &Circumstances) -> Verdict {
     rules::sums::check(&run, &contributions, &mut verdict);
     rules::mismatch::check(&run, &mut verdict);
     rules::progress::check(&run, &mut verdict);
+    rules::admission::check(&run, &mut verdict);
     verdict.timeline = Timeline::of(&run, &contributions);
     verdict.violations.sort_by_key(|violation| violation.step.unwrap_or(u64::MAX));
     verdict

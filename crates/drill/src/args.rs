@@ -82,6 +82,11 @@ pub struct Spread {
 }
 
 impl Args {
+    /// Whether the job may rightly keep healthy workers as spares.
+    pub(crate) fn caps_workers(&self) -> bool {
+        self.coordinator_flags.iter().any(|flags| flags.contains("--max-workers"))
+    }
+
     /// The workload as it is to be run.
     pub fn load_workload(&self) -> Result<Workload, String> {
         let seed = self.seed.map(|seed| format!("seed={seed}"));

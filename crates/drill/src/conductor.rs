@@ -13,6 +13,7 @@ use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, applied};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::Rig;
+use crate::vigil::Vigil;
 use crate::watch::{self, Wish};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -71,9 +72,17 @@ pub struct Conductor<'a> {
 pub struct State {
     backlog: Backlog,
     flawed: bool,
+    /// Healthy workers may be spares.
+    capped: bool,
     latest: Option<Box<Status>>,
     /// When a status was last recorded, with the newest step and epoch in it.
     recorded: Option<(Instant, u64, u64)>,
+}
+
+impl State {
+    pub fn new(capped: bool) -> Self {
+        Self { capped, ..Self::default() }
+    }
 }
 
 impl Conductor<'_> {
@@ -84,8 +93,8 @@ impl Conductor<'_> {
             Err(ending) => ending,
         };
         self.recorder.record(self.last_word(ending));
-        if ending == Ending::Completed && self.layout.place().1 == 1 && self.agenda.could_step() {
-            self.await_one_more_commit();
+        if ending == Ending::Completed && self.agenda.could_step() {
+            self.keep_vigil();
         }
         if ending != Ending::NeverStarted {
             self.wind_down();
@@ -263,22 +272,21 @@ impl Conductor<'_> {
         self.recorder.record(Event::Error { message });
     }
 
-    /// The checker calls only a long silence a hang, so a job that never got over a late fault would otherwise pass.
-    fn await_one_more_commit(&mut self) {
-        // It must outlast the checker's patience, which also grows with a slow worker and with a gradient's size.
-        let Workload { faults, model, step, .. } = self.workload;
-        let slowest = faults.iter().filter_map(|fault| fault.factor).fold(1.0, f64::max);
-        let extra = Duration::from_secs_f64((step.compute_ms / 100.0 * slowest + model.bytes as f64 / 25e6).min(1e6));
-        let (deadline, mut at_end) = (Instant::now() + 2 * self.patience() + extra, None);
-        self.ask_every(WHILE_STARTING, true);
-        while Instant::now() < deadline {
+    fn keep_vigil(&mut self) {
+        let (began, among_others) = (Instant::now(), self.layout.place().1 > 1);
+        let crews = if self.state.capped { Default::default() } else { self.agenda.healthy_crews() };
+        let mut vigil = Vigil::new(crews, among_others);
+        self.ask_every(if among_others { 2 * GLANCE } else { WHILE_STARTING }, true);
+        while !vigil.is_over() {
+            if began.elapsed() > vigil.limit(self.workload, self.patience()) {
+                return self.recorder.record(Event::StoodStill);
+            }
             match self.news.recv_timeout(GLANCE) {
-                Ok(News::Status(_, status)) if status.committed > *at_end.get_or_insert(status.committed) => return,
+                Ok(News::Status(_, status)) => vigil.observe(&status),
                 Ok(News::Interrupted) => return,
                 _ => {}
             }
         }
-        self.recorder.record(Event::StoodStill);
     }
 
     /// Lets workers leave and close their histories, which tells the checker that none of them had hung.

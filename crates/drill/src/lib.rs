@@ -12,6 +12,7 @@ mod progress;
 mod recorder;
 mod rig;
 mod setup;
+mod vigil;
 mod watch;
 
 use std::process::ExitCode;

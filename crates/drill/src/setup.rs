@@ -69,11 +69,11 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     let wish = watch::start(security, sender).map_err(|error| error.to_string())?;
     let (machine, machines) = layout.place();
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    recorder.record(Event::Launch { machine, machines, cores });
+    recorder.record(Event::Launch { machine, machines, cores, capped: args.caps_workers() });
     start_at.into_iter().for_each(|start_at| recorder.record_at((start_at * 1e6) as u64, Event::Start));
     progress.tell(None, &introduce(&workload));
 
-    let (workload, state) = (&workload, State::default());
+    let (workload, state) = (&workload, State::new(args.caps_workers()));
     let ending =
         Conductor { workload, layout: layout.clone(), agenda, rig, recorder, news, wish, progress, clock, state }.run();
     writer.join().map_err(|_| "the recorder panicked")?.map_err(in_out)?;

@@ -38,6 +38,7 @@ struct Spell {
 pub struct Worker {
     pub due_us: u64,
     machine: Option<u32>,
+    host: Option<String>,
     spells: Vec<Spell>,
     /// Its machine really lost power, or was destroyed.
     unsynced: bool,
@@ -86,25 +87,27 @@ pub struct Account {
     /// What went wrong with the drill itself.
     pub errors: Vec<String>,
     histories_lost: bool,
+    capped: bool,
 }
 
 impl Account {
     pub fn of(events: &[Record], histories: &[History]) -> Self {
         let mut account = Self::default();
-        let mut launched = BTreeSet::new();
+        let (mut launched, mut ends, mut gave_up_us) = (BTreeSet::new(), 0, Vec::new());
         for Record { t_us, event } in events {
             match event {
-                Event::Launch { machine, machines, .. } => {
+                Event::Launch { machine, machines, capped, .. } => {
+                    account.capped |= capped;
                     account.launched_us.get_or_insert(*t_us);
                     if !launched.insert(*machine) {
                         account.rebooted(*machine, *t_us);
                     }
                     account.machines_missing = (*machines as usize).saturating_sub(launched.len());
                 }
-                Event::Due { label, machine, .. } => account.add_worker(label, *t_us, Some(*machine)),
+                Event::Due { label, machine, host } => account.add_worker(label, *t_us, Some((*machine, host))),
                 Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
-                Event::End => account.ended_us = account.ended_us.or(Some(*t_us)),
-                Event::StoodStill => account.watched_us = Some(*t_us),
+                Event::End => (account.ended_us, ends) = (account.ended_us.or(Some(*t_us)), ends + 1),
+                Event::StoodStill => gave_up_us.push(*t_us),
                 Event::Fault(applied) => account.add_fault(applied, *t_us),
                 Event::Undo { id } => {
                     let fault = account.faults.iter_mut().find(|fault| fault.applied.id == *id);
@@ -117,6 +120,8 @@ impl Account {
                 Event::Exited { .. } | Event::Started { .. } | Event::Usage { .. } | Event::Status(_) => {}
             }
         }
+        // Once any machine has seen enough, or given up, it stops its share, and the job is no longer left alone.
+        account.watched_us = gave_up_us.first().copied().filter(|_| gave_up_us.len() >= ends);
         if account.launched_us.is_some() && account.ended_us.is_none() {
             account.errors.push("the drill's events stop before its end".into());
         }
@@ -125,8 +130,10 @@ impl Account {
         account
     }
 
-    fn add_worker(&mut self, label: &str, due_us: u64, machine: Option<u32>) {
-        self.workers.entry(label.to_owned()).or_insert(Worker { due_us, machine, spells: Vec::new(), unsynced: false });
+    fn add_worker(&mut self, label: &str, due_us: u64, place: Option<(u32, &String)>) {
+        let (machine, host) = place.map(|(machine, host)| (machine, host.clone())).unzip();
+        let worker = Worker { due_us, machine, host, spells: Vec::new(), unsynced: false };
+        self.workers.entry(label.to_owned()).or_insert(worker);
     }
 
     fn add_fault(&mut self, applied: &Applied, at_us: u64) {
@@ -178,6 +185,7 @@ impl Account {
             self.workers.iter().filter(|(_, worker)| wanted(worker)).map(|(label, _)| label.clone()).collect()
         };
         let end_us = self.ended_us.unwrap_or(u64::MAX - 1);
+        let wanted = self.workers.iter().filter(|(_, worker)| worker.host.is_some() && !self.capped);
         Circumstances {
             ended_us: self.ended_us,
             watched_us: self.watched_us,
@@ -186,7 +194,23 @@ impl Account {
             histories_lost: self.histories_lost,
             halts: self.halts(workload),
             slowdown: self.faults.iter().filter_map(|fault| fault.applied.factor).fold(1.0, f64::max),
+            healthy: wanted.map(|(label, worker)| (label.clone(), self.healthy_spans(worker))).collect(),
+            state_bytes: workload.map_or(0, |workload| workload.model.state_bytes()),
         }
+    }
+
+    /// The times between the faults on a worker, and on its host, where it may have been started in the middle of one.
+    fn healthy_spans(&self, worker: &Worker) -> Vec<Range<u64>> {
+        let on_host = |fault: &&Fault| worker.host.as_ref().is_some_and(|host| fault.applied.names.contains(host));
+        let own = worker.spells.iter().map(|spell| spell.time.clone());
+        let mut troubles: Vec<_> = own.chain(self.faults.iter().filter(on_host).map(Fault::in_force)).collect();
+        troubles.sort_by_key(|time| time.start);
+        let (mut spans, mut from_us) = (Vec::new(), worker.due_us);
+        for time in troubles.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
+            spans.extend((from_us < time.start).then_some(from_us..time.start));
+            from_us = from_us.max(time.end);
+        }
+        spans
     }
 
     /// When there was no worker with a disk to write to, or no majority of control machines; and all the time after the

@@ -132,3 +132,23 @@ fn an_empty_directory_fails_and_still_gets_its_reports() {
     assert_eq!(report["violations"][0]["promise"], "evidence");
     assert!(crate::write(&[folder.path().join("absent")], folder.path()).is_err());
 }
+
+#[test]
+fn a_worker_is_healthy_between_its_faults_and_those_of_its_host() {
+    let cut = r#""fault","id":"c","do":"cut","target":"host","effect":"unable","names":["h1"],"workers":["b"]"#;
+    let late = r#""due","label":"c","host":"h1","machine":1"#;
+    let more = [(2.0, cut), (3.0, late), (4.0, PAUSE), (5.0, r#""undo","id":"c""#), (7.0, r#""undo","id":"p""#)];
+    let healthy = Account::of(&events(&more), &[]).circumstances(None).healthy;
+    assert_eq!(healthy["b"], [us(-1.0)..us(2.0), us(7.0)..u64::MAX]);
+    assert_eq!(healthy["c"], std::slice::from_ref(&(us(5.0)..u64::MAX)));
+
+    let capped = r#""launch","machine":1,"machines":2,"cores":4,"capped":true"#;
+    assert!(Account::of(&events(&[(-2.0, capped)]), &[]).circumstances(None).healthy.is_empty());
+}
+
+#[test]
+fn the_wait_after_the_end_counts_only_if_every_machine_waited_in_vain() {
+    let more = [(20.1, r#""end""#), (50.0, r#""stood_still""#), (51.0, r#""stood_still""#)];
+    let watched_us = |more| Account::of(&events(more), &[]).circumstances(None).watched_us;
+    assert_eq!((watched_us(&more), watched_us(&more[..2])), (Some(us(50.0)), None));
+}

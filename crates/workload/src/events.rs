@@ -43,6 +43,9 @@ pub enum Event {
         machine: u32,
         machines: u32,
         cores: u32,
+        /// The job was given `--max-workers`, so healthy workers may be kept as spares.
+        #[serde(default)]
+        capped: bool,
     },
     /// A worker is able to work from now on.
     Due {
@@ -82,7 +85,7 @@ pub enum Event {
     },
     /// `duration_s` is over (or the drill was interrupted). What follows is the shutdown, which isn't scored.
     End,
-    /// The job was standing still at the end. The drill has waited until now for one more commit, in vain.
+    /// Since the end, the drill has waited in vain for one more commit, or for a healthy worker to become a member.
     StoodStill,
 }
 

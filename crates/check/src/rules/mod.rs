@@ -1,5 +1,6 @@
 //! The rules, one file for each kind of question.
 
+pub mod admission;
 pub mod agreement;
 pub mod conduct;
 pub mod cursor;

@@ -1,5 +1,6 @@
 //! Synthetic histories: right ones pass, and each kind of violation is caught and named.
 
+mod admission;
 mod fake;
 mod losses;
 mod mismatches;

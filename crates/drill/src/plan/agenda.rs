@@ -132,6 +132,15 @@ impl Agenda {
         most_controls && !self.world.healthy(Target::Worker).is_empty()
     }
 
+    /// How many workers are under no fault, by the name of their host.
+    pub fn healthy_crews(&self) -> BTreeMap<String, usize> {
+        let mut crews = BTreeMap::new();
+        for worker in self.world.healthy(Target::Worker) {
+            *crews.entry(self.world.seats[worker.seat].node.to_string()).or_default() += 1;
+        }
+        crews
+    }
+
     /// The faults that have no turn left.
     pub fn idle_faults(&self) -> impl Iterator<Item = usize> {
         (0..self.rules.len()).filter(|&rule| self.rules[rule].turns.is_empty())
