@@ -52,6 +52,12 @@ everything, zeros included, plus a vector of flags under `max` that `apply` read
 "changed", so that a constant is never replaced by a rounded mean of itself. The state holds shadows of the buffers,
 because the runtime hashes the state in the background while the next forward pass writes to the real ones.
 
+## Frozen parameters
+`apply` reads the flags in the update and never `requires_grad`, so replicas could not drift over it. But a layer that
+`on_apply` thawed was frozen again on a worker that loaded a later snapshot: a mismatch for a joiner, and after a restart
+of everyone, silently another training. Replicating the flags themselves would overrule a script that is started again with
+other layers frozen, and would hash what a loop toggles within a step. So the state holds only what `on_apply` changed.
+
 ## The loader
 A `DataLoader` can't un-order a batch. Restarting it at each resize forks its processes again, so the sampler instead
 remembers what it ordered, and drains the batches that turn out wrong.

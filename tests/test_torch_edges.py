@@ -26,6 +26,29 @@ def test_what_on_apply_writes_to_a_buffer_is_kept():
     assert model.steps == 3
 
 
+def thaw_the_bias_in_step_two(until):
+    model = torch.nn.Linear(3, 1)
+    model.bias.requires_grad_(False)
+
+    def on_apply(update):
+        if update.step == 2:
+            model.bias.requires_grad_(True)
+
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), lr=1), batch=1, on_apply=on_apply) as job:
+        for step in job.steps(until):
+            before = model.bias.item()
+            model(torch.ones(3)).backward()
+            step.commit()
+            log("bias", step=step.number, moved=model.bias.item() != before)
+
+
+def test_what_on_apply_thawed_stays_so_for_a_worker_that_loads_a_later_snapshot(cluster):
+    first = cluster.host(thaw_the_bias_in_step_two, args={"until": 3})
+    cluster.finish(first)
+    cluster.finish(cluster.host(thaw_the_bias_in_step_two, args={"until": 5}, dir=first.dir))
+    assert [(event.step, event.moved) for event in cluster.events("bias")] == [(step, step > 2) for step in range(1, 6)]
+
+
 def train_until_told():
     model = torch.nn.Linear(3, 1)
     try:

@@ -11,6 +11,7 @@ from .._errors import StateMismatch, UsageError
 from .._replica import Stateful, Update
 from ._arithmetic import Arithmetic
 from ._buffers import Buffers
+from ._freezing import Freezing
 from ._wire import GRADIENT, USED, tensor_like
 
 
@@ -42,11 +43,13 @@ class Training:
         self._on_apply = on_apply
         device = next(iter(self.parameters.values())).device
         self._arithmetic = Arithmetic(device)
+        self._freezing = Freezing(self.parameters)
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
             scaler.scale(torch.zeros((), device=device))
-        parts = {"arithmetic": self._arithmetic, "scheduler": scheduler, "scaler": scaler}
-        self._parts: dict[str, Stateful] = {name: part for name, part in parts.items() if part is not None}
+        parts = {"scheduler": scheduler, "scaler": scaler}
+        self._parts: dict[str, Stateful] = {"arithmetic": self._arithmetic, "freezing": self._freezing}
+        self._parts |= {name: part for name, part in parts.items() if part is not None}
         self._parts |= {f"extra/{name}": part for name, part in extra_state.items()}
         self._as_left = self._marks()
 
@@ -88,7 +91,8 @@ class Training:
             if self._on_apply is not None:
                 # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
                 self.buffers.reset()
-                self._on_apply(update)
+                with self._freezing.watching():
+                    self._on_apply(update)
                 self.buffers.adopt()
             self._optimizer.zero_grad(set_to_none=True)
         self._as_left = self._marks()
