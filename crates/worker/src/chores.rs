@@ -23,7 +23,7 @@ pub(crate) struct Guarded<R> {
     replica: Box<R>,
     /// Borrows from `replica`, whatever its lifetime says.
     view: Option<Arc<Flat<'static>>>,
-    audit: Option<(Duty, Audit)>,
+    audit: Option<Audit>,
     copiers: Vec<JoinHandle<()>>,
     staging: Staging,
 }
@@ -74,12 +74,12 @@ impl<R> Guarded<R> {
 
     /// The outcome of the last audit that was started.
     pub fn hashes(&mut self) -> Hashes {
-        let Some((duty, audit)) = self.audit.take() else { return Hashes::default() };
+        let Some(audit) = self.audit.take() else { return Hashes::default() };
         let hashes = match audit {
             Audit::Running(thread) => thread.join().unwrap_or_default(),
             Audit::Done(hashes) => hashes,
         };
-        self.audit = Some((duty, Audit::Done(hashes)));
+        self.audit = Some(Audit::Done(hashes));
         hashes
     }
 }
@@ -111,7 +111,7 @@ impl<R: Replica> Guarded<R> {
         let inline = (window.end - window.start) + (share.end - share.start) <= INLINE_BLOCKS;
         let hash =
             move || Hashes { state_bytes: flat.bytes, window: flat.hash_blocks(window), duty: flat.hash_blocks(share) };
-        self.audit = Some((duty, if inline { Audit::Done(hash()) } else { Audit::Running(spawn(hash)?) }));
+        self.audit = Some(if inline { Audit::Done(hash()) } else { Audit::Running(spawn(hash)?) });
         Ok(())
     }
 
