@@ -225,7 +225,7 @@ impl Survey {
         let record = restored?;
         if let Some(reason) = self.doubt(cx, &known, &record, job) {
             return match cx.config.accept_data_loss {
-                false => waiting(&reason),
+                false => Err(self.unsure(reason, job)),
                 true if !cx.config.embedded && quiet < GRACE_BEFORE_LOSS => {
                     waiting("more hosts, before steps are given up")
                 }
@@ -241,6 +241,11 @@ impl Survey {
             return waiting("more hosts, to say what they hold");
         }
         Ok(record)
+    }
+
+    /// A doubt is no loss, unless all that is left of the log is a store that was known to lack its end.
+    fn unsure(&self, reason: String, job: JobId) -> Holdup {
+        Holdup { reason, data_lost: self.store_trailed(job) && self.answers.values().all(|held| held.seals.is_empty()) }
     }
 
     /// Once the ledger is seen to have gone back, it may have lost more than the disks here show.
@@ -333,7 +338,7 @@ impl Survey {
             if !refuted && (last.step > ledger_end.next() || last.attempt.index > cx.record.attempt.index) {
                 let step = last.step;
                 let reason = format!("a host that holds the log of step {step}, which may be committed. {IF_GONE}");
-                return Err(Holdup { reason, data_lost: false });
+                return Err(self.unsure(reason, job));
             }
             chain.remove(0);
         }
