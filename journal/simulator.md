@@ -91,6 +91,11 @@ The stricter oracle failed 8 of 150,000 seeds:
 | 44584, 127541 | `--accept-data-loss` gave up a reported step that was fully logged, since no later seal proved it | go back from the restored record, not the ledger's |
 | 132600 | `DataLost` with every shard there, since the only disk had lost the seal | a shard is a witness too |
 
+A later sweep found one more (42736). Ending a doubt with `--accept-data-loss` made every host drop its workers' states,
+though no step was given up and the log had lost a piece. Hosts now keep states whose steps all still stand.
+The test for that, with real processes, failed once in eight for another reason: if the newest step was half written, the
+flag went back to what the disks could rebuild, step 0, past members that had step 20. Now it gives up that step alone.
+
 ## A second reading of the corrections
 Someone who had written none of them asked of each whether it excused more than the promises do.
 

@@ -156,6 +156,19 @@ def test_an_empty_ledger_needs_all_the_last_members_or_an_operators_word(cluster
     stop_and_check(cluster, *cluster.hosts[:back])
 
 
+def test_an_operators_word_costs_the_survivors_none_of_their_state(cluster):
+    start(cluster, 3, 1, ARGS, copies=1, patience=60)
+    coordinator = cluster.coordinators[0]
+    step_on(cluster, 10, members=3)
+    kill(coordinator, cluster.hosts[0])
+    spoil(coordinator, "empty")
+    coordinator.command.append("--accept-data-loss")
+    coordinator.start()
+    # Part of the log went with that host, so only the survivors' memory has the newest step.
+    step_on(cluster)
+    stop_and_check(cluster, *cluster.hosts[1:])
+
+
 def test_an_empty_ledger_starts_no_new_job_over_a_store_that_has_one(cluster):
     start(cluster, 1, 2, ARGS, store=cluster.store())
     kill(*cluster.coordinators, *cluster.hosts)

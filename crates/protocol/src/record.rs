@@ -205,6 +205,12 @@ impl Record {
         }
     }
 
+    /// Whether `other` has committed steps, and every one of them is known to be one of this record's.
+    pub fn descends_from(&self, other: &Self) -> bool {
+        let ours = self.commit_of(other.committed.next()).map_or(self.last_committed, |next| next.parent);
+        other.committed > Step(0) && ours == other.last_committed
+    }
+
     /// Whether this record knows something that `other` should and doesn't.
     pub fn is_ahead_of(&self, other: &Self) -> bool {
         // Two records of one length that differ are a fork, which only another survey can settle.

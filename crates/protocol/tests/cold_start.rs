@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
-use instep_protocol::membership::{Crew, HostInfo, Membership};
+use instep_protocol::membership::{Crew, HostInfo, Member, Membership};
 use instep_protocol::message::{Hello, Holdings, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item, Record};
 use instep_protocol::saved::{Commit, Manifest, RoundPlan, Slice};
@@ -23,8 +23,12 @@ struct Start {
 
 impl Start {
     fn new(ledger: Option<Record>, store: Option<Holdings>) -> Self {
+        Self::with(ledger, store, Config::default())
+    }
+
+    fn with(ledger: Option<Record>, store: Option<Holdings>, config: Config) -> Self {
         let url = store.as_ref().map(|_| "file://store".into());
-        let config = Config { address: "c:1".into(), copies: 3, store: url, shared_ledger: true, ..Config::default() };
+        let config = Config { address: "c:1".into(), copies: 3, store: url, shared_ledger: true, ..config };
         let ledger =
             Vec::from_iter(ledger.map(|record| Item::Checkpoint(Box::new(Record { surveyed: attempt(0), ..record }))));
         Self { machine: Coordinator::new(config), now: Time::ZERO, ledger, hosts: Vec::new(), store }
@@ -244,4 +248,14 @@ fn an_earlier_snapshot_that_is_whole_replaces_one_that_is_not() {
     assert!(start.machine.status().data_lost);
     assert_eq!(start.settle(), Some(1));
     assert_eq!(start.machine.status().snapshot, Some(Step(0)));
+}
+
+#[test]
+fn giving_up_a_half_written_step_keeps_the_steps_that_a_member_has() {
+    let host = HostInfo { id: HostId { disk: 9, boot: 1 }, ..HostInfo::default() };
+    let crews = vec![Crew { host, members: vec![Member { serial: 1, pid: 1, batch: 1 }] }];
+    let remembered = Record { membership: Arc::new(Membership { crews, ..Membership::default() }), ..record(1, 20) };
+    let mut start = Start::with(None, None, Config { accept_data_loss: true, ..Config::default() });
+    start.connect(9, Holdings { record: Some(remembered), ..holdings(0, &[1, 2], &[]) });
+    assert_eq!([start.settle(), start.settle()], [None, Some(1)]);
 }

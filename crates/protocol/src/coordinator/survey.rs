@@ -211,19 +211,19 @@ impl Survey {
             veterans.any(|worker| self.answers.contains_key(&worker.host))
         };
         if cx.config.accept_data_loss
-            && !restored.as_ref().is_ok_and(|record| alive(record) || self.can_rebuild(record))
+            && !restored.as_ref().is_ok_and(|(record, _)| alive(record) || self.can_rebuild(record))
         {
             let patient = !cx.config.embedded && quiet < GRACE_BEFORE_LOSS;
             return if patient {
                 waiting("more hosts, before steps are given up")
             } else {
-                Ok(self.go_back(restored.unwrap_or(known), job))
+                Ok(self.go_back(restored.map_or(known, |(record, _)| record), job))
             };
         }
 
         // Only the ledger's own members are known to be the last ones; past its end, there may be any number more.
-        let record = restored?;
-        if let Some(reason) = self.doubt(cx, &known, &record, job) {
+        let (record, unsettled) = restored?;
+        if let Some(reason) = unsettled.or_else(|| self.doubt(cx, &known, &record, job)) {
             return match cx.config.accept_data_loss {
                 false => Err(self.unsure(reason, job)),
                 true if !cx.config.embedded && quiet < GRACE_BEFORE_LOSS => {
@@ -295,8 +295,10 @@ impl Survey {
             .collect()
     }
 
-    /// Adds to the record every step that the holdings prove, or leave possible, to have been reported.
-    fn restore(&self, cx: &Context, mut record: Record, job: JobId) -> Result<Record, Holdup> {
+    /// Adds to the record every step that the holdings prove, or leave possible, to have been reported. With it
+    /// comes the reason, if the step after may have been reported too and is not whole.
+    fn restore(&self, cx: &Context, mut record: Record, job: JobId) -> Result<(Record, Option<String>), Holdup> {
+        let mut unsettled = None;
         let lost = |reason: String| Holdup { reason, data_lost: true };
         let (members_of, ledger_end) = (record.attempt, cx.record.committed);
         let mut opened = record.attempt.index;
@@ -337,8 +339,8 @@ impl Survey {
             let refuted = last.shards().any(|shard| self.was_never_saved(&shard));
             if !refuted && (last.step > ledger_end.next() || last.attempt.index > cx.record.attempt.index) {
                 let step = last.step;
-                let reason = format!("a host that holds the log of step {step}, which may be committed. {IF_GONE}");
-                return Err(self.unsure(reason, job));
+                unsettled =
+                    Some(format!("a host that holds the log of step {step}, which may be committed. {IF_GONE}"));
             }
             chain.remove(0);
         }
@@ -373,7 +375,7 @@ impl Survey {
                 record.committed
             )));
         }
-        Ok(record)
+        Ok((record, unsettled))
     }
 
     fn can_rebuild(&self, record: &Record) -> bool {

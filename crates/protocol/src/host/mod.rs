@@ -243,7 +243,7 @@ impl Host {
         }
         self.attempt.iter_mut().for_each(Attempt::sever);
         let old = std::mem::replace(&mut self.cx.record, record);
-        if old.floor != self.cx.record.floor {
+        if old.floor != self.cx.record.floor && !self.cx.record.descends_from(&old) {
             // Steps were given up, and some may be in our workers' states.
             self.give_up_states();
             self.supply = Supply::default();
