@@ -31,8 +31,15 @@ ends, so it drops both directions. The program is detached when the drill's desc
 TCP in the dialler learns that its packet wasn't sent, where a real cut would let it time out. It retries either way.
 
 ## `power_loss` and `disk_full`: an ext4 volume a machine
-`EXT4_IOC_SHUTDOWN` without a log flush, then a remount, loses exactly what wasn't synced; a unit test shows both halves.
+`EXT4_IOC_SHUTDOWN` without a log flush, then a remount, loses the pages and metadata that weren't synced.
 Volumes are mounted with `commit=600` and `noauto_da_alloc`, or ext4 would save a forgotten sync within seconds.
+
+We took that for all that a power cut loses, until a planted missing sync got through. The log is written with `O_DIRECT`,
+and such a write had already reached the loop device: in a unit test, an overwrite that was never synced survived. A real
+disk would lose it with its cache. A loop device's cache is the dirty pages of its image, so the image now lies in a
+second ext4, which is shut down first. Device-mapper or FUSE could do the same, but the one needs a module and the other
+a filesystem of our own; neither was tried. The planted bug is now caught in 9 drills of 9, and 4 without it passed.
+`demo.toml` at 16 workers scored 0.899 before and after, with median steps of 316 and 317 ms (one run each).
 
 A ballast file was the first idea for a full disk, but the runtime deletes old logs and would write into the space that
 it frees. Setting `reserved_clusters` to the whole volume refuses every allocation. That failed with EINVAL in the first

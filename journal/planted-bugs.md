@@ -18,7 +18,7 @@ A name that ends in `-bare` is the same bug with the runtime's second line of de
 | `old-chunk` | neither the agent nor the exchange looks at a chunk's attempt | 5, an honest chunk is refused | promise 1 |
 | `old-chunk-bare` | and duplicates are dropped in silence | 4, sums | promise 1 |
 | `commit-before-sync` | a host votes without waiting for its writes | 470, a step is reported unsaved | the job hung after a blackout |
-| `no-sync` | the disk is never synced | out of its sight | the job hung, **in one run of two** |
+| `no-sync` | the disk is never synced | out of its sight | the job hung, in nine runs of nine |
 | `no-sync-bare` | and writes go through the page cache | out of its sight | the job hung, in both runs |
 | `no-fencing` | a deposed leader takes its appends for landed, and never checks its office | 19, saved steps | **nothing** |
 | `no-fencing-bare` | and hosts follow a leader that is behind them | 68, saved steps, sums, epochs | promises 1, 2, 3 and 5: a step is offered again after its receipt |
@@ -41,12 +41,10 @@ A name that ends in `-bare` is the same bug with the runtime's second line of de
 | --- | --- | --- |
 | simulator | `old-chunk`: 0 seeds | Its own shell dropped old chunks, so the real exchange never saw one. Now it hands them over. |
 | simulator | `reshape`: 3 seeds, and only as stuck jobs | The oracle told tensors apart by the runtime's keys, and so shared the bug. Now it compares whole signatures. |
+| drill | `no-sync`, in one run of two | Its devices had no cache, so a direct write needed no sync. [Now they have](drill-faults.md). |
 | drill | any hang that began in its last 20 s (found by reading) | That covered every short drill, and the blackout of `make demo`. It now waits for one more commit after its end. |
 
 ## What is still weak
-- **A missing sync behind direct writes.** The drill's power loss drops the page cache and the open journal transaction,
-  but its devices have no cache. We take the miss to mean that another file's sync had saved the metadata. The simulator
-  has its own disks, so nothing catches `no-sync` reliably, and `make planted` doesn't demand it.
 - **`commit-before-sync`** is exposed for milliseconds, so its drill first fills every disk and then cuts the power.
 - **`old-chunk`** needs a link that holds chunks back while a worker dies. Its drill does that nine times, and few seeds do.
 
