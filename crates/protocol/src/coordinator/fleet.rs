@@ -19,6 +19,8 @@ pub struct Peer {
     pub connected: Time,
     pub heard: Time,
     pub beat: Heartbeat,
+    /// When that came.
+    pub beaten: Time,
     /// Pings since its last heartbeat. Only a host that takes us for its leader sends heartbeats.
     pub bare_pings: u32,
     /// `None` until it has sent one to this leader on this link.
@@ -75,6 +77,7 @@ impl Fleet {
             connected: now,
             heard: now,
             beat: Heartbeat::default(),
+            beaten: now,
             bare_pings: 0,
             roster: None,
             changed: Epoch(0),

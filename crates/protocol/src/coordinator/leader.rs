@@ -93,7 +93,10 @@ impl Leader {
         self.liveness.handle_heard(cx.now, host, silence);
         let Some(peer) = cx.fleet.get_mut(host) else { return };
         match message {
-            ToLeader::Heartbeat(beat) => (peer.beat, peer.bare_pings) = (beat, 0),
+            ToLeader::Heartbeat(beat) => {
+                self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
+                (peer.beat, peer.beaten, peer.bare_pings) = (beat, cx.now, 0);
+            }
             ToLeader::Roster(roster) => peer.take_roster(cx.now, roster),
             ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
             ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
@@ -249,6 +252,9 @@ impl Leader {
             proposal.leave = std::mem::take(&mut negotiation.leaving);
         }
         self.liveness.add_dead(cx, &mut proposal);
+        if !ending {
+            self.liveness.add_laggards(cx, &mut proposal);
+        }
         let proposal = self.admission.at_commit(cx, &self.liveness, proposal, ending);
         Some(Body::Commit { commit, proposal, listeners: admission::listeners(cx), typical_ms: self.typical_ms(cx) })
     }

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use super::Context;
 use super::fleet::Peer;
+use super::laggards::{LEAST_LAG, Laggards, Runner};
+use super::patience::{PATIENCE, Patience};
 use crate::clock::ms;
+use crate::cursor::Samples;
 use crate::membership::{Crew, Proposal};
-use crate::message::{Cadence, Rest};
+use crate::message::{Heartbeat, Rest};
 use crate::{HostId, Time, WorkerId};
 
-/// Silence that is tolerated beyond one heartbeat, once others are waiting.
-const PATIENCE: Duration = ms(250);
-const MOST_PATIENCE: Duration = ms(2_000);
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
 /// out anything longer costs more than removing it again.
 const HICCUP: Duration = ms(800);
@@ -22,11 +22,11 @@ const ARRIVAL: Duration = ms(500);
 const SELF_DOUBT: Duration = ms(700);
 /// A member is late when most have waited this many typical steps, and at least this long.
 const LATE: (u32, Duration) = (3, ms(1_000));
-/// Losses are proposed once no more have come for a moment: a longer one amid a wave, and never beyond the last.
+/// Losses are proposed once no more have come for a moment: a longer one amid a wave of deaths, and never beyond the last.
 const LULL: Duration = ms(5);
 const LULL_IN_WAVE: Duration = ms(100);
 const LONGEST_GATHERING: Duration = ms(400);
-/// How long removals, and silences that ended, are held against anyone.
+/// How long removals are held against anyone.
 const MEMORY: Duration = ms(30_000);
 
 /// What is held against a worker, or under serial 0 against a whole host.
@@ -43,6 +43,12 @@ impl Reputation {
     /// Two removals are bad luck. After that, each doubles the wait.
     fn barred_until(&self) -> Time {
         self.last + self.strikes.checked_sub(3).map_or(Duration::ZERO, |more| ms(1_000) * (1 << more.min(6)))
+    }
+
+    /// Keeps a slow worker out for about `absence`, and in any case for longer than the last time.
+    fn bar(&mut self, now: Time, absence: Duration) {
+        let strikes = (3 + absence.as_secs().max(2).ilog2()).max(self.strikes + 1);
+        *self = Self { strikes, last: now, slow: true, ..*self };
     }
 }
 
@@ -64,8 +70,10 @@ pub struct Census {
 pub struct Liveness {
     took_office: Time,
     reputations: BTreeMap<WorkerId, Reputation>,
-    /// The last long silence of each host that turned out alive, and when it ended.
-    scares: BTreeMap<HostId, (Time, Duration)>,
+    patience: Patience,
+    laggards: Laggards,
+    /// When the open attempt began.
+    opened: Time,
     most_silent_since: Option<Time>,
     most_waiting_since: Option<Time>,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
@@ -76,15 +84,24 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn new(now: Time) -> Self {
-        Self { took_office: now, ..Self::default() }
+        Self { took_office: now, opened: now, ..Self::default() }
     }
 
     pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
         self.last_heard = Some(now);
-        if (PATIENCE..MOST_PATIENCE).contains(&silence) {
-            self.scares.insert(host, (now, silence));
-            if let Some(reputation) = self.reputations.get_mut(&whole(host)).filter(|_| silence < HICCUP) {
-                reputation.patience = reputation.patience.max(2 * silence).min(HICCUP);
+        self.patience.handle_heard(now, whole(host), silence);
+        if (PATIENCE..HICCUP).contains(&silence)
+            && let Some(reputation) = self.reputations.get_mut(&whole(host))
+        {
+            reputation.patience = reputation.patience.max(2 * silence).min(HICCUP);
+        }
+    }
+
+    /// Takes the silent workers of a host's last heartbeat, and of its new one.
+    pub fn handle_beat(&mut self, now: Time, host: HostId, before: &Heartbeat, beat: &Heartbeat) {
+        for &(serial, silence) in &before.silent {
+            if beat.silent.iter().all(|(still, _)| *still != serial) {
+                self.patience.handle_heard(now, WorkerId { host, serial }, silence);
             }
         }
     }
@@ -95,7 +112,8 @@ impl Liveness {
     }
 
     pub fn next_attempt(&mut self, now: Time) {
-        (self.most_waiting_since, self.gathering) = (None, None);
+        (self.most_waiting_since, self.gathering, self.opened) = (None, None, now);
+        self.laggards.next_attempt();
         self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
     }
 
@@ -107,17 +125,6 @@ impl Liveness {
     pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
         let barred = |id| self.reputations.get(&id).is_some_and(|reputation| now < reputation.barred_until());
         barred(worker) || barred(whole(worker.host))
-    }
-
-    /// One scare is that host's own, and removing it is cheaper than waiting. Several mean a noisy fleet.
-    fn patience(&mut self, cx: &Context) -> Duration {
-        const SEVERAL: usize = 4;
-        self.scares.retain(|_, (at, _)| cx.since(*at) < MEMORY / 3);
-        let mut scares: Vec<Duration> = self.scares.values().map(|(_, silence)| *silence).collect();
-        scares.sort_unstable();
-        let noise = scares.iter().rev().nth(SEVERAL - 1).map_or(Duration::ZERO, |silence| *silence * 3 / 2);
-        let usual = PATIENCE + Cadence::of(cx.record.membership.crews.len()).heartbeat * 3 / 2 - ms(25);
-        usual.max(noise.min(MOST_PATIENCE)).max(cx.config.patience.unwrap_or_default())
     }
 
     /// How long most members may wait for one that is awake.
@@ -148,8 +155,9 @@ impl Liveness {
     pub fn losses(&mut self, cx: &Context, census: Census) -> Option<Proposal> {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         self.add_dead(cx, &mut proposal);
-        let mut blamed = Vec::new();
+        let (any_dead, mut blamed) = (!proposal.leave.is_empty(), Vec::new());
         let wavering = self.add_silent(cx, census, &mut proposal, &mut blamed);
+        let silent = blamed.len();
         self.add_late(cx, census, &mut proposal, &mut blamed);
         add_resting(cx, census, &mut proposal);
 
@@ -164,12 +172,15 @@ impl Liveness {
         }
         let spread =
             proposal.leave.first().map(|worker| worker.host) != proposal.leave.last().map(|worker| worker.host);
-        let wave = spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING);
+        // A wave of silences announces itself, by hosts that waver.
+        let wave = (any_dead || census.resting > 0)
+            && (spread || self.last_loss.is_some_and(|at| cx.since(at) < LONGEST_GATHERING));
         let lull = cx.since(*last) >= if wave { LULL_IN_WAVE } else { LULL };
         if cx.since(*first) < LONGEST_GATHERING && (!lull || wavering) {
             return None;
         }
         self.last_loss = Some(cx.now);
+        blamed[..silent].iter().for_each(|worker| self.patience.handle_removed(cx.now, *worker));
         blamed.into_iter().for_each(|worker| self.strike(cx.now, worker));
         Some(proposal)
     }
@@ -182,7 +193,9 @@ impl Liveness {
         proposal: &mut Proposal,
         blamed: &mut Vec<WorkerId>,
     ) -> bool {
-        let usual = self.patience(cx);
+        let usual = self.patience.usual(cx);
+        let brisk = self.patience.brisk(cx).filter(|brisk| *brisk < usual);
+        let usual = brisk.unwrap_or(usual);
         let crews = &cx.record.membership.crews;
         let peers = || crews.iter().filter_map(|crew| Some((crew, cx.fleet.get(crew.host.id)?)));
         let quiet = peers().filter(|(_, peer)| cx.since(peer.heard) > usual * 2 / 3).count();
@@ -193,7 +206,8 @@ impl Liveness {
             () => self.most_silent_since.or(Some(cx.now)),
         };
         let doubting = self.most_silent_since.is_some_and(|since| cx.since(since) < SELF_DOUBT);
-        if doubting || (census.waiting == 0 && census.resting == 0 && !census.relief) {
+        let needed = census.waiting > 0 || census.resting > 0 || census.relief;
+        if doubting || (!needed && brisk.is_none()) {
             return false;
         }
 
@@ -221,11 +235,36 @@ impl Liveness {
         wavering
     }
 
+    /// Members that the job is quicker without, asked once for each commit.
+    pub fn add_laggards(&mut self, cx: &Context, proposal: &mut Proposal) {
+        let record = &cx.record;
+        let runner = |(worker, hand): (WorkerId, &Samples)| {
+            let known =
+                self.reputations.get(&worker).is_some_and(|reputation| reputation.slow && reputation.strikes > 0);
+            Runner { worker, samples: hand.len(), known }
+        };
+        let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
+        let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
+        let spare = members.len().saturating_sub(proposal.leave.len() + record.limits.min_workers as usize);
+        let may_go = |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none();
+        let Some((slow, absence)) = self.laggards.judge(&members, most).filter(may_go) else { return };
+        let first = record.membership.whereabouts(slow[0]);
+        proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
+        for worker in slow {
+            self.reputations.entry(worker).or_default().bar(cx.now, absence);
+            proposal.leave.insert(worker);
+        }
+    }
+
     fn add_late(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
         let members = cx.record.deal.hands.len();
         let most_wait = census.waiting > 0 && 2 * census.waiting >= members;
         self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
         let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
+        for crew in cx.record.membership.crews.iter().filter(|_| waited >= LEAST_LAG) {
+            let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
+            busy(cx, crew).for_each(|worker| self.laggards.handle_at_work(worker, said));
+        }
         let limit = Self::lateness(cx);
         if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members {
             return;

@@ -1,0 +1,115 @@
+//! Members that are never late enough to be removed, but so slow in every step that they cost more than they bring.
+//!
+//! They are let go at a commit, which voids nothing, and tried again later like anyone who was removed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::WorkerId;
+use crate::clock::ms;
+
+/// A small job may have members with different duties, and can spare none.
+const LEAST_MEMBERS: usize = 16;
+/// A member lags if it is still at work this many tenths of most members' time into the step, and this long after them.
+const LAG_TENTHS: u32 = 13;
+pub const LEAST_LAG: Duration = ms(100);
+/// It must do so in this many steps running, and have cost this much time in them. Once is enough for a known one.
+const HABIT: (u32, Duration) = (2, ms(1_000));
+/// The job must then be this many times as quick without the laggards.
+const GAIN: f64 = 1.2;
+
+/// One member in one step.
+#[derive(Clone, Copy, Debug)]
+pub struct Runner {
+    pub worker: WorkerId,
+    pub samples: u64,
+    /// It has been removed for being slow before.
+    pub known: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Laggards {
+    /// How far into the attempt each member was last known to be at work while most waited.
+    at_work: BTreeMap<WorkerId, Duration>,
+    /// For how many steps running each has lagged, and by how much in all.
+    habits: BTreeMap<WorkerId, (u32, Duration)>,
+}
+
+impl Laggards {
+    pub fn next_attempt(&mut self) {
+        self.at_work.clear();
+    }
+
+    pub fn handle_at_work(&mut self, worker: WorkerId, into_attempt: Duration) {
+        self.at_work.insert(worker, into_attempt);
+    }
+
+    /// Ends a step, in which most of `members` (by rank) were done after `most`. Returns those to let go, and
+    /// for how long they must stay out for that to cost as much as one more step with them.
+    pub fn judge(&mut self, members: &[Runner], most: Duration) -> Option<(Vec<WorkerId>, Duration)> {
+        let (at_work, habits) = (std::mem::take(&mut self.at_work), std::mem::take(&mut self.habits));
+        let lagging = at_work.iter().filter(|(_, until)| **until >= (most * LAG_TENTHS / 10).max(most + LEAST_LAG));
+        for (worker, until) in lagging {
+            let (steps, cost) = habits.get(worker).copied().unwrap_or_default();
+            self.habits.insert(*worker, (steps + 1, cost + (*until - most)));
+        }
+        let has_habit = |runner: &&Runner| {
+            self.habits.get(&runner.worker).is_some_and(|(steps, _)| runner.known || *steps >= HABIT.0)
+        };
+        let (slow, rest): (Vec<&Runner>, Vec<&Runner>) = members.iter().partition(has_habit);
+        let is_dear = slow.iter().any(|runner| runner.known || self.habits[&runner.worker].1 >= HABIT.1);
+        // Programs give rank 0 extra work, which would pass to the next rank 0.
+        let is_a_role = matches!(slow[..], [only] if only.worker == members[0].worker);
+        if !is_dear || is_a_role || members.len() < LEAST_MEMBERS || slow.len() > members.len() / 4 {
+            return None;
+        }
+        let effort = |runners: &[&Runner]| {
+            let slowest = runners.iter().filter_map(|runner| at_work.get(&runner.worker).copied()).max();
+            (runners.iter().map(|runner| runner.samples as f64).sum::<f64>(), slowest.unwrap_or(most).max(most))
+        };
+        let ((ours, our_time), (theirs, their_time)) = (effort(&rest), effort(&slow));
+        let pays = ours / our_time.as_secs_f64() > GAIN * (ours + theirs) / their_time.as_secs_f64();
+        pays.then(|| {
+            let absence = (their_time - our_time).saturating_mul(((ours + theirs) / theirs.max(1.0)) as u32);
+            (slow.iter().map(|runner| runner.worker).collect(), absence)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::HostId;
+
+    /// Runs steps of 300 ms among `count` members. `slow` gives a step's late ranks and their times. Returns the first
+    /// step after which any are let go, and their ranks.
+    fn run(count: u32, slow: impl Fn(u32) -> Vec<(u32, u64)>) -> Option<(u32, Vec<u32>)> {
+        let worker = |serial| WorkerId { host: HostId::default(), serial };
+        let members: Vec<_> =
+            (0..count).map(|rank| Runner { worker: worker(rank), samples: 8, known: false }).collect();
+        let mut laggards = Laggards::default();
+        (1..100).find_map(|step| {
+            slow(step).into_iter().for_each(|(rank, time)| laggards.handle_at_work(worker(rank), ms(time)));
+            let (gone, _) = laggards.judge(&members, ms(300))?;
+            Some((step, gone.iter().map(|worker| worker.serial).collect()))
+        })
+    }
+
+    #[test]
+    fn members_at_half_speed_go_once_they_have_cost_a_second() {
+        assert_eq!(run(32, |_| vec![(4, 600), (5, 590), (6, 330)]), Some((4, vec![4, 5])));
+    }
+
+    #[test]
+    fn nobody_goes_for_lateness_that_moves_around_or_that_is_not_theirs_alone() {
+        assert_eq!(run(32, |step| vec![(1 + step % 31, 1_900)]), None);
+        assert_eq!(run(32, |step| vec![(1, 600), (2 + step % 30, 580)]), None);
+    }
+
+    #[test]
+    fn rank_0_a_small_job_and_a_large_share_are_waited_for() {
+        assert_eq!(run(32, |_| vec![(0, 900)]), None);
+        assert_eq!(run(8, |_| vec![(3, 900)]), None);
+        assert_eq!(run(32, |_| (1..12).map(|rank| (rank, 900)).collect()), None);
+    }
+}
