@@ -308,7 +308,7 @@ impl Cadence {
         Self {
             heartbeat: (Duration::from_micros(400) * hosts)
                 .clamp(Duration::from_millis(50), Duration::from_millis(250)),
-            batching: (Duration::from_micros(600) * hosts).max(Duration::from_millis(20)),
+            batching: (Duration::from_micros(250) * hosts).max(Duration::from_millis(20)),
         }
     }
 }

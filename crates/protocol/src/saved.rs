@@ -53,8 +53,10 @@ pub struct Extent {
 impl Extent {
     /// How many shards a round is cut in. They are summed on different threads and saved by different hosts, so more
     /// are quicker, until each is too small to be worth its syncs.
-    pub fn shards_for(payload: u64) -> u32 {
-        let size = (payload / 8).clamp(512 << 10, SHARD_BYTES).next_multiple_of(PAGE);
+    /// Those of an `urgent` round are smaller still.
+    pub fn shards_for(payload: u64, urgent: bool) -> u32 {
+        let least = if urgent { 128 << 10 } else { 512 << 10 };
+        let size = (payload / 8).clamp(least, SHARD_BYTES).next_multiple_of(PAGE);
         payload.div_ceil(size).max(1) as u32
     }
 

@@ -204,12 +204,12 @@ impl Negotiation {
             && (foresee || (payload >= worth && cx.since(self.last_cut) >= self.cadence.batching));
         if !self.uncut.is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
             let keys = std::mem::take(&mut self.uncut);
-            self.cut(cx, catalogue, keys);
+            self.cut(cx, catalogue, keys, last);
         }
         if let Some(forecast) = self.forecast.as_mut().filter(|_| foresee) {
             let keys: Vec<Key> = self.uncut.drain(..).chain(forecast.outstanding.iter().copied()).collect();
             forecast.announced = Some(keys.clone());
-            self.cut(cx, catalogue, keys);
+            self.cut(cx, catalogue, keys, true);
         }
         if last && !self.sealed {
             (self.sealed, self.trace.sealed) = (true, cx.now);
@@ -218,9 +218,12 @@ impl Negotiation {
         }
     }
 
-    fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>) {
+    fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>, last: bool) {
         let (payload, table) = sizes(catalogue, &keys).unwrap_or_default();
-        let keepers = (0..Extent::shards_for(payload)).map(|_| self.ring.place(cx.config.copies)).collect();
+        // A put to a bucket takes longer the larger it is, whereas a file in a directory costs its syncs.
+        let is_bucket = cx.config.store.as_ref().is_some_and(|url| url.starts_with("s3:"));
+        let urgent = last && is_bucket && !cx.config.store_trails;
+        let keepers = (0..Extent::shards_for(payload, urgent)).map(|_| self.ring.place(cx.config.copies)).collect();
         let plan = RoundPlan { payload, table, keepers };
         let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
         self.rounds.push(plan.clone());
