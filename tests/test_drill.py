@@ -139,6 +139,21 @@ def test_cuts(tmp_path):
     assert {EVERYONE - 2 * WORKERS_PER_HOST, EVERYONE - WORKERS_PER_HOST} <= set(drill.members())
 
 
+@needs_firewall
+def test_hosts_that_cannot_reach_each_other_go_by_way_of_a_third(tmp_path):
+    drill = Drill(tmp_path, 8, [fault("cut_link", "host", 1)]).passes()
+    reasons = [epoch["reason"] for status in drill.events("status") for epoch in status["epochs"]]
+    assert not [reason for reason in reasons if "can't reach" in reason]
+    assert drill.members()[-1] == EVERYONE
+
+
+def test_a_host_that_is_slow_in_every_step_is_let_go_and_comes_back(tmp_path):
+    drill = Drill(tmp_path, 30, [fault("slow", "host", 1, 6, factor=8)], hosts=8, workers_per_host=2).passes()
+    reasons = [epoch["reason"] for status in drill.events("status") for epoch in status["epochs"]]
+    assert [reason for reason in reasons if "2 cost more time than they were worth" in reason]
+    assert drill.members()[-1] == 16
+
+
 @needs_volumes
 def test_power_losses_and_a_full_disk(tmp_path):
     faults = [

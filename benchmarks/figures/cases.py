@@ -22,7 +22,13 @@ def trial(case: Case, switch: str, value: int) -> Case:
     return replace(case, environment={f"TRIAL_{switch}": str(value)})
 
 
-LUMENFOLD = Case("lumenfold", 60)
+def thirty(fault: str, every_s: float) -> Case:
+    """The main job under one kind of fault alone. Where their windows overlap, stalls can only look longer."""
+    setting = f"fault=[{{{fault}, every_s=[{every_s - 0.2}, {every_s + 0.2}]}}]"
+    return Case("lumenfold", round(31 * every_s + 2), (setting,))
+
+
+LUMENFOLD = Case("lumenfold", 180)
 CALM = Case("calm", 5)
 CALM_64 = replace(CALM, settings=fleet(64, 8))
 CALM_SMALL = replace(CALM, settings=fleet(8, 4))
@@ -42,6 +48,12 @@ CASES = {
     "flat-128": Case("flat-out", 4),
     "flat-512": Case("flat-out", 4, fleet(32, 16)),
     "stalls": Case("stalls", 90),
+    "kills": thirty('do="kill", target="host", back_after_s=1.6', 3.1),
+    "vanishes": thirty('do="vanish", target="host", back_after_s=1.6', 3.1),
+    "pauses": thirty('do="pause", target="worker", back_after_s=1.6', 3.1),
+    "joins": thirty('do="join", target="host", back_after_s=1.9', 3.1),
+    "leaders": thirty('do="vanish", target="leader", back_after_s=1', 6.1),
+    "halves": thirty('do="vanish", target="host", share=0.5, back_after_s=1.5', 5.1),
     "heavy": Case("heavy", 120),
     **{f"scale-{n}": replace(CALM, settings=(*fleet(*shape), "model.bytes=1048576")) for n, shape in SCALES.items()},
     **{f"store-{ms}": replace(CALM, store_delay_ms=ms) for ms in (5, 50, 150)},

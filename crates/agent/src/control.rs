@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use crate::exchange::{Inbox, Input, Plane};
 use crate::fetch::Fetcher;
+use crate::gate::Gate;
 use crate::launcher::Tiding;
 use crate::locals::{self, Local};
 use crate::saver::{Piece, Saver};
@@ -99,12 +100,16 @@ impl Control {
         let shelf = Arc::new(Shelf::new(heap));
         let (plane, inbox) = Plane::new(me, security.clone(), desk.clone());
         data.spawn(plane.run());
-        data.spawn(peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone() }.run(listener));
+        let gate = Arc::new(Gate::default());
+        let server =
+            peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
+        data.spawn(server.run(listener));
         Ok(Self {
             machine: Host::new(hello),
             origin: Instant::now(),
-            saver: Saver::new(disk.clone(), data.clone(), desk.clone()).map_err(failed_to("start threads"))?,
-            fetcher: Fetcher::new(security.clone(), Some(disk.clone())),
+            saver: Saver::new(disk.clone(), gate.clone(), data.clone(), desk.clone())
+                .map_err(failed_to("start threads"))?,
+            fetcher: Fetcher::new(security.clone(), Some(disk.clone())).behind(gate),
             links: vec![None; options.coordinators.len()],
             locals: BTreeMap::new(),
             scratch: Vec::new(),
@@ -275,7 +280,8 @@ impl Control {
     }
 
     fn begin(&mut self, attempt: AttemptId, team: Option<Team>) {
-        self.saver.next_attempt(|key| self.machine.still_puts(key));
+        self.shelf.heap.keep_warm(self.machine.record().log.back().map_or(0, |commit| commit.bytes()));
+        self.saver.next_attempt(attempt, |key| self.machine.still_puts(key));
         self.open = team.as_ref().map(|team| (attempt, team.step));
         // If a member is gone already, nothing will ever be ready to sum.
         let team = team.and_then(|team| {

@@ -1,6 +1,6 @@
 //! The data plane: runs one attempt's [`Exchange`], with sums from the workers' arenas and chunks over TCP.
 //!
-//! This file and `peers` are the whole transport. What goes in is rounds, and what comes out is finished shards.
+//! This file, `lines` and `peers` are the whole transport. What goes in is rounds, and what comes out is finished shards.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,15 +9,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use instep_net::{Frame, Security};
 use instep_protocol::host::{Round, Team};
+use instep_protocol::membership::HostInfo;
 use instep_protocol::{AttemptId, HostId, encode};
-use instep_reduce::{Action, ChunkHead, Contributor, Done, Exchange, Layout, Tuning, sum_local};
+use instep_reduce::{Action, BadChunk, ChunkHead, Contributor, Done, Exchange, Layout, Overdue, Tuning, sum_local};
 use instep_worker::shm::Arena;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::control::{Desk, Event};
-use crate::peers::{IDLE, Line, ShardHead, ToPeer};
+use crate::lines::{BACKLOG, Lines, forward};
+use crate::peers::{Errand, IDLE, ShardHead, ToPeer};
 use crate::shelf::{Part, Parts};
 
 /// Work that reads less than this is quicker done here than handed to another thread.
@@ -27,8 +29,8 @@ const TICK: Duration = Duration::from_millis(100);
 const PING_AFTER: u32 = 2;
 /// A peer that is silent this long after a ping is reported, with a tick more for every so many bytes in a shard.
 const REPORT_AFTER: (u32, u64) = (8, 256 << 10);
-/// Bytes kept for attempts that we have not heard of yet, and queued for a listener, which can fetch what it misses.
-const BACKLOG: usize = 512 << 20;
+/// One request in this many goes straight to the peer, in case it is the go-betweens that can't be reached.
+const STRAIGHT_EVERY: u32 = 4;
 
 pub enum Input {
     Begin(AttemptId, Option<(Team, Vec<Arc<Arena>>)>),
@@ -75,58 +77,65 @@ struct Open {
     seats: FxHashMap<HostId, usize>,
     contributors: Arc<(Vec<Contributor>, Vec<Arc<Arena>>)>,
     stages: FxHashMap<u32, Arc<Stage>>,
-    sent_to: FxHashSet<HostId>,
     /// For how many ticks each awaited peer has not been heard.
     silences: FxHashMap<HostId, u32>,
 }
 
+impl Open {
+    fn host(&self, seat: usize) -> &HostInfo {
+        &self.team.membership.crews[seat].host
+    }
+
+    fn find(&self, host: HostId) -> Option<&HostInfo> {
+        self.seats.get(&host).map(|seat| self.host(*seat))
+    }
+}
+
 pub struct Plane {
-    me: HostId,
-    security: Security,
     desk: Desk,
     inbox: Inbox,
     inputs: mpsc::UnboundedReceiver<Input>,
     attempt: AttemptId,
     open: Option<Open>,
+    /// Chunks of attempts that we have not heard of yet.
     early: Vec<(HostId, ChunkHead, Bytes)>,
     early_bytes: usize,
-    lines: FxHashMap<HostId, Line>,
+    lines: Lines,
+    overdue: Overdue,
 }
 
 impl Plane {
     pub fn new(me: HostId, security: Security, desk: Desk) -> (Self, Inbox) {
         let (sender, inputs) = mpsc::unbounded_channel();
         let inbox = Inbox { inputs: sender, open: Arc::default() };
-        let (attempt, early, lines) = Default::default();
-        (
-            Self {
-                me,
-                security,
-                desk,
-                inbox: inbox.clone(),
-                inputs,
-                attempt,
-                open: None,
-                early,
-                early_bytes: 0,
-                lines,
-            },
-            inbox,
-        )
+        let lines = Lines::new(me, security, inbox.clone());
+        let (attempt, open, early, early_bytes, overdue) = Default::default();
+        (Self { desk, inbox: inbox.clone(), inputs, attempt, open, early, early_bytes, lines, overdue }, inbox)
     }
 
     pub async fn run(mut self) {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut keep_alive = tokio::time::interval(IDLE / 4);
+        let (origin, mut alarm_at) = (Instant::now(), None);
+        let mut alarm = std::pin::pin!(tokio::time::sleep_until(origin));
         loop {
             tokio::select! {
-                _ = keep_alive.tick() => self.lines.values().for_each(|line| line.outbox.push(Frame::of(&ToPeer::Pong))),
+                _ = keep_alive.tick() => self.lines.keep_alive(),
                 Some(input) = self.inputs.recv() => self.handle(input),
                 _ = ticks.tick() => self.watch_peers(),
+                () = &mut alarm, if alarm_at.is_some() && self.inputs.is_empty() => {
+                    let before = self.overdue.sound(origin.elapsed());
+                    self.ask_for_missing(before);
+                }
             }
             while let Some(action) = self.open.as_mut().and_then(|open| open.exchange.poll()) {
                 self.perform(action);
+            }
+            self.overdue.observe(origin.elapsed(), self.open.as_ref().and_then(|open| open.exchange.oldest()));
+            let before = std::mem::replace(&mut alarm_at, self.overdue.next_alarm());
+            if let Some(at) = alarm_at.filter(|_| alarm_at != before) {
+                alarm.as_mut().reset(origin + at);
             }
         }
     }
@@ -135,11 +144,9 @@ impl Plane {
         match (input, &mut self.open) {
             (Input::Begin(attempt, team), _) => self.begin(attempt, team),
             (Input::Peer(from, message, payload), _) => self.handle_peer(from, message, payload),
-            (Input::LineDown(peer), open) => {
-                self.lines.remove(&peer);
-                if open.as_ref().is_some_and(|open| open.sent_to.contains(&peer)) {
-                    self.desk.post(Event::PeerTrouble(self.attempt, peer));
-                }
+            (Input::LineDown(peer), _) => {
+                let lost = self.lines.hang_up(peer);
+                lost.then(|| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
             }
             (Input::Round(round, parts), Some(open)) => {
                 let layout =
@@ -173,66 +180,91 @@ impl Plane {
                 me: team.me,
                 members,
                 total_weight: team.total_samples,
-                tuning: Tuning::default(),
+                tuning: if crews.iter().all(|crew| crew.host.is_loopback()) {
+                    Tuning::on_loopback()
+                } else {
+                    Tuning::default()
+                },
             };
             let contributors =
                 team.contributors.iter().map(|&(_, rank, weight)| Contributor { rank, weight }).collect();
             let seats = crews.iter().enumerate().map(|(seat, crew)| (crew.host.id, seat)).collect();
-            let (stages, sent_to, silences) = Default::default();
+            let (stages, silences) = Default::default();
             Open {
                 exchange: Exchange::new(shape),
                 seats,
                 contributors: Arc::new((contributors, arenas)),
                 stages,
-                sent_to,
                 silences,
                 team,
             }
         });
+        self.lines.clear();
+        self.overdue.next_attempt();
         if let Some(open) = &self.open {
-            // Connections between survivors are kept, and new ones are made while the workers compute.
-            self.lines.retain(|peer, _| {
-                open.seats.contains_key(peer) || open.team.listeners.iter().any(|host| host.id == *peer)
-            });
-            for seat in open.exchange.peers() {
-                self.line(seat);
-            }
+            let keep = |peer| open.seats.contains_key(&peer) || open.team.listeners.iter().any(|host| host.id == peer);
+            self.lines.connect(open.exchange.peers().into_iter().map(|seat| open.host(seat)), keep);
         }
         self.early_bytes = 0;
         for (from, head, payload) in std::mem::take(&mut self.early) {
-            self.handle_peer(from, ToPeer::Chunk(head), payload);
+            self.handle_chunk(from, head, payload);
         }
     }
 
-    fn line(&mut self, seat: usize) -> Option<&Line> {
-        let peer = &self.open.as_ref()?.team.membership.crews.get(seat)?.host;
-        Some(self.lines.entry(peer.id).or_insert_with(|| Line::dial(self.me, peer, &self.security, &self.inbox)))
-    }
-
     fn handle_peer(&mut self, from: HostId, message: ToPeer, payload: Bytes) {
-        let seated = self.open.as_mut().and_then(|open| {
+        if let Some(open) = &mut self.open {
             open.silences.remove(&from);
-            Some((*open.seats.get(&from)?, open))
-        });
-        match (message, seated) {
-            (ToPeer::Chunk(head), _) if head.attempt.index > self.attempt.index => {
-                self.early_bytes += payload.len();
-                if self.early_bytes <= BACKLOG {
-                    self.early.push((from, head, payload));
-                } else {
-                    self.desk.post(Event::PeerTrouble(head.attempt, from));
-                }
+        }
+        let find = |host| self.open.as_ref()?.find(host);
+        let age = self.overdue.usual();
+        match (message, find(from)) {
+            (ToPeer::Chunk(head), _) => self.handle_chunk(from, head, payload),
+            (ToPeer::Forwarded { from, errand: Errand::Chunk(head) }, _) => self.handle_chunk(from, head, payload),
+            (ToPeer::Ping, Some(peer)) => self.lines.push(peer, Frame::of(&ToPeer::Pong)),
+            (ToPeer::Pong, _) => self.lines.handle_pong(from),
+            (ToPeer::Missing(heads), Some(peer)) => self.lines.resend(peer, None, &heads, age),
+            (ToPeer::Forwarded { from, errand: Errand::Missing(heads) }, via @ Some(_)) => {
+                find(from).into_iter().for_each(|peer| self.lines.resend(peer, via, &heads, age));
             }
-            (ToPeer::Chunk(head), Some((seat, open))) if head.attempt == self.attempt => {
-                if let Err(bad) = open.exchange.handle_chunk(seat, head, payload) {
-                    tracing::warn!("host {from} sent a bad chunk: {bad}");
-                    self.desk.post(Event::PeerTrouble(self.attempt, from));
+            (ToPeer::Forward { to, errand }, _) => {
+                if let Some(peer) = find(to) {
+                    self.lines.offer(peer, Frame::new(&ToPeer::Forwarded { from, errand }, payload));
                 }
-            }
-            (ToPeer::Ping, Some((seat, _))) => {
-                self.line(seat).into_iter().for_each(|line| line.outbox.push(Frame::of(&ToPeer::Pong)))
             }
             _ => {}
+        }
+    }
+
+    fn handle_chunk(&mut self, from: HostId, head: ChunkHead, payload: Bytes) {
+        if head.attempt.index > self.attempt.index {
+            self.early_bytes += payload.len();
+            if self.early_bytes > BACKLOG {
+                return self.desk.post(Event::PeerTrouble(head.attempt, from));
+            }
+            return self.early.push((from, head, payload));
+        }
+        let Some(open) = self.open.as_mut().filter(|_| head.attempt == self.attempt) else { return };
+        let Some(&seat) = open.seats.get(&from) else { return };
+        open.silences.remove(&from);
+        match open.exchange.handle_chunk(seat, head, payload) {
+            // A chunk that was sent again may have been only late.
+            Ok(()) | Err(BadChunk::Duplicate) => {}
+            Err(bad) => {
+                tracing::warn!("host {from} sent a bad chunk: {bad}");
+                self.desk.post(Event::PeerTrouble(self.attempt, from));
+            }
+        }
+    }
+
+    fn ask_for_missing(&mut self, asked_before: u32) {
+        let Some(open) = &self.open else { return };
+        for (seat, heads) in open.exchange.missing() {
+            let peer = open.host(seat);
+            if (asked_before + 1).is_multiple_of(STRAIGHT_EVERY) {
+                self.lines.push(peer, Frame::of(&ToPeer::Missing(heads)));
+            } else if let Some(via) = open.exchange.go_between(seat, asked_before as usize) {
+                self.lines.push(open.host(via), forward(peer.id, Errand::Missing(heads), Bytes::new()));
+            }
         }
     }
 
@@ -240,10 +272,7 @@ impl Plane {
         let (Some(open), attempt) = (&mut self.open, self.attempt) else { return };
         match action {
             Action::Send { to, head, payload } => {
-                open.sent_to.extend(to.iter().map(|seat| open.team.membership.crews[*seat].host.id));
-                let frame = Frame::new(&ToPeer::Chunk(head), payload);
-                to.into_iter()
-                    .for_each(|seat| self.line(seat).into_iter().for_each(|line| line.outbox.push(frame.clone())));
+                self.lines.send_chunk(&Vec::from_iter(to.into_iter().map(|seat| open.host(seat))), head, payload);
             }
             Action::SumLocal { round, shard, range } => {
                 let (stage, contributors) = (open.stages[&round].clone(), open.contributors.clone());
@@ -264,6 +293,10 @@ impl Plane {
             }
             Action::Compute(task) => self.work(task.bytes(), move || Input::Computed(task.run())),
             Action::Finished { round, shard, mut parts } => {
+                // An empty shard finishes without the others.
+                if !parts.is_empty() {
+                    self.lines.handle_finished((round, shard), Tuning::default().window);
+                }
                 let stage = open.stages[&round].clone();
                 self.work(parts.iter().map(|part| part.len() as u64).sum(), move || {
                     if shard + 1 == stage.layout.shards() {
@@ -290,15 +323,7 @@ impl Plane {
         let (step, attempt, index) = (open.team.step, self.attempt, first_shard + shard);
         let frame =
             Frame::new(&ToPeer::Shard(ShardHead { step, attempt, round, extent: plan.extent(), shard, index }), bytes);
-        for listener in &open.team.listeners {
-            let line = self
-                .lines
-                .entry(listener.id)
-                .or_insert_with(|| Line::dial(self.me, listener, &self.security, &self.inbox));
-            if line.outbox.queued_bytes() < BACKLOG {
-                line.outbox.push(frame.clone());
-            }
-        }
+        open.team.listeners.iter().for_each(|listener| self.lines.offer(listener, frame.clone()));
     }
 
     /// A peer that we wait for may itself be waiting. One that doesn't even answer a ping is behind a bad link.
@@ -318,10 +343,10 @@ impl Plane {
         for (seat, peer, ticks) in awaited {
             if ticks == limit {
                 // A new connection doesn't have to sit out the old one's backoff.
-                self.lines.remove(&peer);
+                self.lines.hang_up(peer);
                 self.desk.post(Event::PeerTrouble(self.attempt, peer));
             } else if ticks % PING_AFTER == 0 && ticks < limit {
-                self.line(seat).into_iter().for_each(|line| line.outbox.push(Frame::of(&ToPeer::Ping)));
+                self.lines.push(open.host(seat), Frame::of(&ToPeer::Ping));
             }
         }
     }

@@ -9,13 +9,14 @@ use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{self, FuturesUnordered};
 use futures_util::{StreamExt, TryStreamExt};
 use instep_net::{Frame, Reader, Security, Writer};
-
+use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::PieceKey;
 use instep_protocol::saved::{Commit, Keepers, Manifest, part_hash};
 use instep_storage::{Disk, Store};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::gate::Gate;
 use crate::lock;
 use crate::peers::Purpose;
 use crate::shelf::{Parts, Shelf};
@@ -38,6 +39,9 @@ pub struct Fetcher {
     /// Hosts that may be asked; the first on each disk is.
     pub peers: Arc<Vec<HostInfo>>,
     pool: Arc<Pool>,
+    gate: Arc<Gate>,
+    /// When each keeper, or under `None` a disk here, last gave a piece.
+    answers: Arc<Mutex<HashMap<Option<HostId>, Instant>>>,
 }
 
 impl Fetcher {
@@ -45,7 +49,13 @@ impl Fetcher {
         Self { security, disks: disks.into_iter().collect(), ..Self::default() }
     }
 
+    /// Reads from this host's disk give way to its log.
+    pub(crate) fn behind(self, gate: Arc<Gate>) -> Self {
+        Self { gate, ..self }
+    }
+
     pub(crate) fn hang_up(&self) {
+        lock(&self.answers).clear();
         lock(&self.pool).clear();
     }
 
@@ -94,14 +104,15 @@ impl Fetcher {
         Ok(())
     }
 
-    /// Asks one source after another, without waiting for a slow one to fail.
+    /// Asks one source after another, without waiting for a slow one to fail. One that keeps giving other pieces is
+    /// only busy, and asking a second would double the reading.
     async fn piece(&self, key: PieceKey, len: u64, keepers: &Keepers, hash: Option<u64>) -> Option<Bytes> {
         let patience = HEDGE.0 + Duration::from_millis(len / HEDGE.1);
-        let mut sources: Vec<BoxFuture<'_, Option<Bytes>>> = Vec::new();
+        let mut sources: Vec<(Option<HostId>, BoxFuture<'_, Option<Bytes>>)> = Vec::new();
         for disk in self.disks.iter() {
-            let disk = disk.clone();
-            let read = async move { tokio::task::spawn_blocking(move || disk.read(key).ok()?).await.ok()? };
-            sources.push(async move { timeout(patience * GIVE_UP, read).await.ok()? }.boxed());
+            let (disk, gate) = (disk.clone(), self.gate.clone());
+            let read = async move { tokio::task::spawn_blocking(move || gate.read(&disk, key).ok()?).await.ok()? };
+            sources.push((None, self.heed(None, patience, read).boxed()));
         }
         // A keeper that has restarted has another id and perhaps another address, but the same disk.
         let mut hosts: Vec<&HostInfo> =
@@ -109,22 +120,45 @@ impl Fetcher {
         let (first, rest) = (hosts.len().min(keepers.len()), crate::random() as usize);
         hosts[..first].rotate_left(rest % first.max(1));
         for host in hosts {
-            sources.push(async move { timeout(patience * GIVE_UP, self.ask(&host.address, key)).await.ok()? }.boxed());
+            sources.push((Some(host.id), self.heed(Some(host.id), patience, self.ask(&host.address, key)).boxed()));
         }
         // The store has deadlines of its own. After a blackout every host asks it at once, and slow is not missing.
-        sources.extend(self.store.iter().map(|store| async move { store.get(key).await.ok()? }.boxed()));
+        sources.extend(self.store.iter().map(|store| (None, async move { store.get(key).await.ok()? }.boxed())));
 
+        let is_sound = |bytes: &Bytes| {
+            bytes.len() as u64 == len && hash.is_none_or(|hash| part_hash(key.index.into(), bytes) == hash)
+        };
         let (mut sources, mut asked) = (sources.into_iter(), FuturesUnordered::new());
         loop {
-            asked.extend(sources.next());
+            let (newest, question) = sources.next().unzip();
+            asked.extend(question);
             tokio::select! {
                 answer = asked.next() => {
-                    let is_sound = |bytes: &Bytes| bytes.len() as u64 == len && hash.is_none_or(|hash| part_hash(key.index.into(), bytes) == hash);
                     if let Some(bytes) = answer?.filter(is_sound) {
                         return Some(bytes);
                     }
                 }
-                () = sleep(patience) => {}
+                () = self.falls_quiet(newest.flatten(), patience) => {}
+            }
+        }
+    }
+
+    async fn heed(
+        &self,
+        source: Option<HostId>,
+        patience: Duration,
+        answer: impl Future<Output = Option<Bytes>>,
+    ) -> Option<Bytes> {
+        let bytes = timeout(patience * GIVE_UP, answer).await.ok()??;
+        lock(&self.answers).insert(source, Instant::now());
+        Some(bytes)
+    }
+
+    async fn falls_quiet(&self, source: Option<HostId>, patience: Duration) {
+        for _ in 0..PARALLEL {
+            sleep(patience).await;
+            if lock(&self.answers).get(&source).is_none_or(|at| at.elapsed() > patience) {
+                return;
             }
         }
     }

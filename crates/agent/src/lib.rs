@@ -8,7 +8,9 @@ mod control;
 mod coordinators;
 mod exchange;
 pub mod fetch;
+mod gate;
 mod launcher;
+mod lines;
 mod locals;
 mod peers;
 mod saver;
@@ -69,6 +71,7 @@ fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
 
 /// Runs a host until its workers are done and the job can do without it.
 pub fn run(options: Options) -> Result<Outcome, Error> {
+    limit_malloc_arenas();
     let disk = Arc::new(Disk::open(&options.dir)?);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let mut data = runtime::Builder::new_multi_thread();
@@ -97,6 +100,15 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &desk, heard));
     data.shutdown_background();
     outcome
+}
+
+/// The blocking pool's threads come and go, and each would get an arena of its own, which never shrinks.
+fn limit_malloc_arenas() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it only sets a number that `malloc` reads.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 4);
+    }
 }
 
 fn single_threaded() -> Result<runtime::Runtime, Error> {

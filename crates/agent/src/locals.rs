@@ -86,7 +86,7 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -
     desk.post(Event::Attached(
         worker.serial,
         introduction,
-        Local { outbox, arena, pid, pins, sent: 0, read, beat: (0, Instant::now()) },
+        Local { outbox, arena: arena.clone(), pid, pins, sent: 0, read, beat: (0, Instant::now()) },
     ));
     let listen = async {
         while let Ok((message, _)) = reader.recv().await {
@@ -100,7 +100,19 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -
         () = death => {}
     }
     desk.post(Event::Gone(worker.serial));
+    tokio::spawn(bury(arena));
     Ok(())
+}
+
+/// Is the last to let go of a dead worker's arena. Freeing gigabytes on the control thread would silence the host.
+async fn bury(mut arena: Arc<Arena>) {
+    loop {
+        match Arc::try_unwrap(arena) {
+            Ok(last) => return drop(tokio::task::spawn_blocking(move || drop(last))),
+            Err(shared) => arena = shared,
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 pub struct Local {

@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use crate::Task;
 use crate::exchange::{Inbox, Input};
+use crate::gate::Gate;
 use crate::shelf::Shelf;
 
 const DIAL: Duration = Duration::from_secs(3);
@@ -40,6 +41,24 @@ pub enum ToPeer {
     /// Answered on the connection that carries the peer's chunks to us, so that it tests both directions.
     Ping,
     Pong,
+    /// To a go-between, and on from it. A chunk's bytes go along.
+    Forward {
+        to: HostId,
+        errand: Errand,
+    },
+    Forwarded {
+        from: HostId,
+        errand: Errand,
+    },
+    /// The sender has waited unusually long for these.
+    Missing(Vec<ChunkHead>),
+}
+
+/// What may take a detour.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Errand {
+    Chunk(ChunkHead),
+    Missing(Vec<ChunkHead>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,6 +78,7 @@ pub struct Server {
     pub inbox: Inbox,
     pub shelf: Arc<Shelf>,
     pub disk: Arc<Disk>,
+    pub gate: Arc<Gate>,
 }
 
 impl Server {
@@ -93,9 +113,9 @@ impl Server {
 
     async fn serve(&self, mut reader: Reader, mut writer: Writer) {
         while let Ok(Ok((key, _))) = timeout(IDLE, reader.recv::<PieceKey>()).await {
-            let disk = self.disk.clone();
+            let (disk, gate) = (self.disk.clone(), self.gate.clone());
             let answer = tokio::task::spawn_blocking(move || {
-                let piece = disk.read(key).inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
+                let piece = gate.read(&disk, key).inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
                 Frame::new(&piece.is_some(), piece.unwrap_or_default())
             });
             let Ok(answer) = answer.await else { return };

@@ -1,13 +1,14 @@
 //! Writing pieces to the host's disk and to the store.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::Step;
 use instep_protocol::host::Sink;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::saved::part_hash;
+use instep_protocol::{AttemptId, Step};
 use instep_storage::{Disk, Store};
 use instep_worker::shm::{Arena, SLICES};
 use tokio::runtime::Handle;
@@ -15,6 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::Task;
 use crate::control::{Desk, Event};
+use crate::gate::Gate;
 
 /// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.
 const BATCH_BYTES: usize = 32 << 20;
@@ -65,6 +67,9 @@ pub struct Saver {
     /// A snapshot's slices have a thread of their own, so that no vote waits behind them.
     log: mpsc::Sender<Piece>,
     slices: mpsc::Sender<Piece>,
+    gate: Arc<Gate>,
+    /// The hash of the open attempt.
+    open: Arc<AtomicU64>,
     pub store: Option<(String, Store)>,
     puts: Vec<(PieceKey, Task)>,
     slice_permits: Arc<Semaphore>,
@@ -73,14 +78,16 @@ pub struct Saver {
 }
 
 impl Saver {
-    pub fn new(disk: Arc<Disk>, data: Handle, desk: Desk) -> std::io::Result<Self> {
-        let lane = |name: &str| {
-            let ((sender, pieces), disk, desk) = (mpsc::channel(), disk.clone(), desk.clone());
-            std::thread::Builder::new().name(name.into()).spawn(move || write(&disk, &pieces, &desk)).map(|_| sender)
+    pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, data: Handle, desk: Desk) -> std::io::Result<Self> {
+        let open = Arc::<AtomicU64>::default();
+        let start = |name: &str, work: fn(&Lane)| {
+            let (sender, pieces) = mpsc::channel();
+            let lane = Lane { pieces, disk: disk.clone(), gate: gate.clone(), open: open.clone(), desk: desk.clone() };
+            std::thread::Builder::new().name(name.into()).spawn(move || work(&lane)).map(|_| sender)
         };
-        let (log, slices, slice_permits) =
-            (lane("instep-log")?, lane("instep-slices")?, Arc::new(Semaphore::new(PARALLEL_SLICES)));
-        Ok(Self { disk, log, slices, store: None, puts: Vec::new(), slice_permits, data, desk })
+        let (log, slices) = (start("instep-log", Lane::write_log)?, start("instep-slices", Lane::write_slices)?);
+        let slice_permits = Arc::new(Semaphore::new(PARALLEL_SLICES));
+        Ok(Self { disk, log, slices, gate, open, store: None, puts: Vec::new(), slice_permits, data, desk })
     }
 
     pub fn use_store(&mut self, url: Option<String>) -> instep_storage::Result<()> {
@@ -94,7 +101,11 @@ impl Saver {
     pub fn save(&mut self, piece: Piece, to: Sink) {
         let key = piece.key;
         match (to, &self.store) {
-            (Sink::Disk, _) => drop(if key.kind == PieceKind::Slice { &self.slices } else { &self.log }.send(piece)),
+            (Sink::Disk, _) if key.kind == PieceKind::Slice => drop(self.slices.send(piece)),
+            (Sink::Disk, _) => {
+                self.gate.log_queued();
+                self.log.send(piece).ok();
+            }
             (Sink::Store, None) => self.desk.post(Event::Saved(key, to, false)),
             (Sink::Store, Some((_, store))) => {
                 let is_slice = key.kind == PieceKind::Slice;
@@ -116,7 +127,8 @@ impl Saver {
     }
 
     /// Stops retrying the log of an attempt that is over, except for the pieces that are still `wanted`.
-    pub fn next_attempt(&mut self, wanted: impl Fn(PieceKey) -> bool) {
+    pub fn next_attempt(&mut self, attempt: AttemptId, wanted: impl Fn(PieceKey) -> bool) {
+        self.open.store(attempt.hash, Ordering::Relaxed);
         self.puts.retain(|(key, _)| key.kind == PieceKind::Slice || wanted(*key));
     }
 
@@ -144,20 +156,50 @@ async fn put(store: &Store, piece: &Piece) -> bool {
     true
 }
 
-fn write(disk: &Disk, pieces: &mpsc::Receiver<Piece>, desk: &Desk) {
-    while let Ok(first) = pieces.recv() {
-        let mut bytes = first.bytes.len();
-        let mut batch = vec![first];
-        while let Some(piece) = (bytes < BATCH_BYTES).then(|| pieces.try_recv().ok()).flatten() {
+/// A thread that writes to the disk.
+struct Lane {
+    pieces: mpsc::Receiver<Piece>,
+    disk: Arc<Disk>,
+    gate: Arc<Gate>,
+    open: Arc<AtomicU64>,
+    desk: Desk,
+}
+
+impl Lane {
+    fn write_log(&self) {
+        while let Some(mut batch) = self.next_batch() {
+            let (count, open) = (batch.len(), self.open.load(Ordering::Relaxed));
+            // This host never voted for an attempt that ended with shards still queued, so it can't count.
+            batch.retain(|piece| piece.key.kind != PieceKind::Shard || piece.key.origin == open);
+            self.write(&batch);
+            self.gate.log_done(count);
+        }
+    }
+
+    fn write_slices(&self) {
+        while let Some(batch) = self.next_batch() {
+            self.gate.give_way(batch.iter().map(|piece| piece.bytes.len() as u64).sum());
+            self.write(&batch);
+        }
+    }
+
+    fn next_batch(&self) -> Option<Vec<Piece>> {
+        let mut batch = vec![self.pieces.recv().ok()?];
+        let mut bytes = batch[0].bytes.len();
+        while let Some(piece) = (bytes < BATCH_BYTES).then(|| self.pieces.try_recv().ok()).flatten() {
             bytes += piece.bytes.len();
             batch.push(piece);
         }
-        let outcome = disk.write(&batch.iter().map(|piece| (piece.key, &piece.bytes[..])).collect::<Vec<_>>());
+        Some(batch)
+    }
+
+    fn write(&self, batch: &[Piece]) {
+        let outcome = self.disk.write(&batch.iter().map(|piece| (piece.key, &piece.bytes[..])).collect::<Vec<_>>());
         if let Err(error) = &outcome {
             tracing::warn!("{error}");
         }
-        batch
-            .iter()
-            .for_each(|piece| desk.post(Event::Saved(piece.key, Sink::Disk, outcome.is_ok() && piece.is_sound())));
+        for piece in batch {
+            self.desk.post(Event::Saved(piece.key, Sink::Disk, outcome.is_ok() && piece.is_sound()));
+        }
     }
 }

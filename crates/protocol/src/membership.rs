@@ -24,6 +24,10 @@ impl HostInfo {
     pub fn machine(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(machine, _)| machine)
     }
+
+    pub fn is_loopback(&self) -> bool {
+        self.address.parse::<std::net::SocketAddr>().is_ok_and(|address| address.ip().is_loopback())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ mod kernel;
 mod layout;
 mod sum;
 
-pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Task, Team, Tuning};
+pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Overdue, Place, Task, Team, Tuning};
 pub use instep_protocol::piece::SHARD_BYTES;
 pub use layout::Layout;
 pub use sum::{Contributor, sum_local};

@@ -29,7 +29,7 @@ fn random_job(hosts: usize, most_workers: usize, longest: u64, rng: &mut Rng) ->
 }
 
 fn randomly_cut<'a>(job: &'a Job, direct_up_to: usize, rng: &mut Rng) -> Fleet<'a> {
-    let tuning = Tuning { direct_up_to, min_chunk: rng.u64(..100), window: rng.usize(1..10) };
+    let tuning = Tuning { direct_up_to, intake: rng.u64(..1000), links: rng.u64(1..8), window: rng.usize(1..10) };
     Fleet::new(job, tuning, 1 << rng.u32(..8), 16 << rng.u32(..10))
 }
 
@@ -40,7 +40,7 @@ fn plain_job(hosts: usize, elements: u64) -> Job {
 
 /// Cuts a tensor of 64 KiB among up to four hosts, whatever the default is.
 fn small_chunks() -> Tuning {
-    Tuning { min_chunk: 16 << 10, ..Tuning::default() }
+    Tuning { intake: 64 << 10, links: 1, ..Tuning::default() }
 }
 
 fn whole(job: &Job) -> Fleet<'_> {
@@ -92,7 +92,7 @@ fn every_fleet_from_1_to_200_hosts_agrees_with_the_reference() {
     for hosts in 1..=200 {
         let rng = &mut Rng::with_seed(hosts as u64);
         let job = random_job(hosts, 2, 12, rng);
-        let tuning = Tuning { min_chunk: 16, window: 2, ..Tuning::default() };
+        let tuning = Tuning { intake: 16, window: 2, ..Tuning::default() };
         assert!(Fleet::new(&job, tuning, 50, 1024).run(rng) == expected(&job, tuning.direct_up_to), "{hosts} hosts");
     }
 }
@@ -133,7 +133,7 @@ fn a_round_of_empty_tensors_finishes_with_no_messages() {
 fn no_host_sends_much_more_than_twice_the_shard_or_talks_to_everyone() {
     for (hosts, most_peers) in [(32, 31), (61, 14), (200, 27)] {
         let job = plain_job(hosts, 1 << 14);
-        let mut fleet = Fleet::new(&job, Tuning { min_chunk: 256, ..Tuning::default() }, 1, SHARD_BYTES);
+        let mut fleet = Fleet::new(&job, Tuning { intake: 256, ..Tuning::default() }, 1, SHARD_BYTES);
         fleet.run(&mut Rng::with_seed(1));
         for host in &fleet.hosts {
             assert!(host.sent_bytes <= (1 << 16) * 22 / 10, "{} bytes among {hosts}", host.sent_bytes);
@@ -198,4 +198,31 @@ fn a_task_of_a_void_attempt_does_not_finish_the_next_one() {
     assert!(exchange.poll().is_none());
     exchange.handle_done(std::thread::spawn(|| task.run()).join().unwrap());
     assert!(matches!(exchange.poll(), Some(Action::Finished { .. })));
+}
+
+#[test]
+fn what_a_dead_link_holds_back_is_named_and_a_third_host_can_carry_it() {
+    for (hosts, seed) in [3, 7, 32, 61].into_iter().zip(0..) {
+        let (job, rng) = (plain_job(hosts, 1 << 14), &mut Rng::with_seed(seed));
+        let mut fleet = Fleet::new(&job, Tuning { intake: 256, window: 2, ..Tuning::default() }, 1, 1 << 14);
+        let to = rng.usize(..hosts);
+        let from = rng.choice(fleet.hosts[to].exchange.peers()).unwrap();
+        let (mut held, mut carried) = (Vec::new(), 0);
+        while fleet.hosts.iter().any(|host| host.result.len() < 1 << 16) {
+            if fleet.events.is_empty() {
+                let missing = fleet.hosts[to].exchange.missing().remove(&from).unwrap();
+                let (head, payload) = held.remove(held.iter().position(|(head, _)| missing.contains(head)).unwrap());
+                let via = fleet.hosts[to].exchange.go_between(from, carried).unwrap();
+                assert!([from, to].iter().all(|end| fleet.hosts[via].exchange.peers().contains(end)));
+                fleet.handle(to, Event::Chunk(from, head, payload));
+                carried += 1;
+                continue;
+            }
+            match fleet.events.swap_remove(rng.usize(..fleet.events.len())) {
+                (me, Event::Chunk(sender, head, payload)) if (sender, me) == (from, to) => held.push((head, payload)),
+                (me, event) => fleet.handle(me, event),
+            }
+        }
+        assert!(carried > 0 && fleet.run(rng) == expected(&job, Tuning::default().direct_up_to), "{hosts} hosts");
+    }
 }

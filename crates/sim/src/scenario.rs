@@ -81,7 +81,8 @@ impl Scenario {
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             tuning: Tuning {
                 direct_up_to: pick(rng, &[3, 48]),
-                min_chunk: pick(rng, &[16, 1024]),
+                intake: pick(rng, &[16, 4096]),
+                links: 1,
                 window: rng.usize(1..4),
             },
             tensors: rng.u32(1..=4),

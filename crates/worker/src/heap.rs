@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use crate::shm::{HEAP_BYTES, Mapping};
 
 const PAGE: u64 = 4096;
-/// Free memory is kept warm for the next step, but a region this large is a snapshot, which is not needed again.
-const TOO_LARGE_TO_KEEP: u64 = 256 << 20;
+/// Free memory is kept for the next steps up to this many steps' worth, and this much in any case.
+const WARM: (f64, u64) = (1.25, 256 << 20);
 
 #[derive(Debug)]
 pub struct Heap {
@@ -18,6 +20,10 @@ pub struct Heap {
     read_only: Option<OwnedFd>,
     /// Start to length. The lowest gap that fits is taken, so the same few pages serve step after step.
     free: Mutex<BTreeMap<u64, u64>>,
+    /// Memory beyond this offset is given back once it is free.
+    warm: AtomicU64,
+    /// Giving back gigabytes takes the better part of a second, so it is not left to whoever drops a region.
+    sweeper: mpsc::Sender<(Arc<Heap>, Range<u64>)>,
 }
 
 impl Heap {
@@ -25,7 +31,30 @@ impl Heap {
         let memory = Mapping::create("instep-results", HEAP_BYTES)?;
         let read_only =
             std::fs::File::open(format!("/proc/self/fd/{}", memory.file().as_raw_fd())).ok().map(Into::into);
-        Ok(Arc::new(Self { memory, read_only, free: Mutex::new(BTreeMap::from([(0, HEAP_BYTES)])) }))
+        let (sweeper, cold) = mpsc::channel::<(Arc<Self>, Range<u64>)>();
+        std::thread::Builder::new().name("instep-sweeper".into()).spawn(move || {
+            for (heap, range) in cold {
+                heap.memory.discard(range.start, range.end - range.start);
+                heap.release(range);
+            }
+        })?;
+        let free = Mutex::new(BTreeMap::from([(0, HEAP_BYTES)]));
+        Ok(Arc::new(Self { memory, read_only, free, warm: AtomicU64::new(WARM.1), sweeper }))
+    }
+
+    /// Says how large a step's results are.
+    pub fn keep_warm(&self, step_bytes: u64) {
+        let warm = ((step_bytes as f64 * WARM.0) as u64).clamp(WARM.1, HEAP_BYTES);
+        self.warm.store(warm.next_multiple_of(PAGE), Ordering::Relaxed);
+    }
+
+    fn release(&self, Range { start, end }: Range<u64>) {
+        let mut free = self.free();
+        let room = end - start + free.remove(&end).unwrap_or(0);
+        match free.range_mut(..start).next_back() {
+            Some((before, gap)) if before + *gap == start => *gap += room,
+            _ => drop(free.insert(start, room)),
+        }
     }
 
     /// What workers are given. They can't write through it, so that none can spoil the results that the others read.
@@ -78,14 +107,13 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        if self.room >= TOO_LARGE_TO_KEEP {
-            self.heap.memory.discard(self.offset, self.room);
+        let end = self.offset + self.room;
+        let warm = self.heap.warm.load(Ordering::Relaxed).clamp(self.offset, end);
+        if self.offset < warm {
+            self.heap.release(self.offset..warm);
         }
-        let mut free = self.heap.free();
-        let room = self.room + free.remove(&(self.offset + self.room)).unwrap_or(0);
-        match free.range_mut(..self.offset).next_back() {
-            Some((start, gap)) if start + *gap == self.offset => *gap += room,
-            _ => drop(free.insert(self.offset, room)),
+        if warm < end {
+            self.heap.sweeper.send((self.heap.clone(), warm..end)).ok();
         }
     }
 }
@@ -150,5 +178,17 @@ mod tests {
         assert_eq!(tail.as_ref(), b"cdef");
         drop((tail, second));
         assert_eq!(*heap.free(), BTreeMap::from([(0, HEAP_BYTES)]));
+    }
+
+    #[test]
+    fn memory_beyond_what_steps_need_is_given_back_before_it_is_used_again() {
+        let heap = Heap::create().unwrap();
+        let (region, blanks) = heap.allocate(WARM.1 + 1, [1, WARM.1]).unwrap();
+        blanks.into_iter().for_each(|blank| drop(blank.fill(&[b"x"])));
+        drop(region);
+        while *heap.free() != BTreeMap::from([(0, HEAP_BYTES)]) {
+            std::thread::yield_now();
+        }
+        assert_eq!([0, WARM.1].map(|offset| heap.memory.get(offset, 1).unwrap()[0]), [b'x', 0]);
     }
 }

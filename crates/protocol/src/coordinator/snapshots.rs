@@ -144,7 +144,10 @@ impl Snapshots {
         let (steps, bytes) =
             cx.record.log_since_snapshot().fold((0, 0), |(n, bytes), commit| (n + 1, bytes + commit.bytes()));
         let age = cx.since(self.ended);
-        let long = (age >= USUAL_AGE && bytes >= 2 * self.state_bytes) || age >= GREATEST_AGE || steps >= MOST_STEPS;
+        // While a learner holds on to the log, a snapshot frees nothing, and takes the disks that it reads from.
+        let is_worth =
+            bytes >= 2 * self.state_bytes && cx.fleet.awake(cx.now).all(|(peer, _)| peer.beat.lease.is_none());
+        let long = (age >= USUAL_AGE && is_worth) || age >= GREATEST_AGE || steps >= MOST_STEPS;
         if long || self.needs_repair(cx, protection.unwrap_or_else(|| Protection::of(cx))) {
             self.order_from_members(cx);
         }

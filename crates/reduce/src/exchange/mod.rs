@@ -3,22 +3,24 @@
 //! This file decides which shards are under way. [`plan`] says who owns what, and [`shard`] moves one shard's bytes.
 
 mod message;
+mod overdue;
 mod plan;
 mod shard;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 pub use self::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task};
+pub use self::overdue::Overdue;
 use self::plan::Circle;
 pub use self::plan::{Team, Tuning};
 use self::shard::{Actions, Shard};
 use crate::Layout;
 
 /// A round, and a shard of it. Shards start and finish in this order.
-type Place = (u32, u32);
+pub type Place = (u32, u32);
 
 struct Round {
     /// `None` if the round was withdrawn.
@@ -132,8 +134,28 @@ impl Exchange {
 
     /// The hosts that owe a chunk of a started shard, in order. They may themselves be waiting for someone else.
     pub fn awaited(&self) -> Vec<usize> {
-        let started = self.shards.range(..self.next);
-        started.flat_map(|(_, shard)| shard.awaited()).collect::<BTreeSet<_>>().into_iter().collect()
+        self.missing().into_keys().collect()
+    }
+
+    /// What each of those hosts owes.
+    pub fn missing(&self) -> BTreeMap<usize, Vec<ChunkHead>> {
+        let mut missing: BTreeMap<usize, Vec<ChunkHead>> = BTreeMap::new();
+        for (host, head) in self.shards.range(..self.next).flat_map(|(_, shard)| shard.awaited()) {
+            missing.entry(host).or_default().push(head);
+        }
+        missing
+    }
+
+    /// The first shard that is started and unfinished.
+    pub fn oldest(&self) -> Option<Place> {
+        self.started.front().copied()
+    }
+
+    /// A third host that exchanges with both this one and `peer`. Successive `turn`s give different ones.
+    pub fn go_between(&self, peer: usize, turn: usize) -> Option<usize> {
+        let circle = self.circles.iter().find(|circle| circle.hosts.binary_search(&peer).is_ok())?;
+        let others = circle.hosts.len().checked_sub(2).filter(|others| *others > 0)?;
+        circle.others().filter(|host| *host != peer).nth((peer + turn) % others)
     }
 
     /// The hosts that this one may ever send to, in order. They are also those that may send to it.

@@ -18,20 +18,29 @@ pub struct Team {
     pub tuning: Tuning,
 }
 
-/// Trades messages against hops and memory. Of the three, only `direct_up_to` can change a result's bits.
+/// Trades messages against hops and memory. Only `direct_up_to` can change a result's bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
     /// With more hosts than this, they sum in groups first.
     pub direct_up_to: usize,
-    /// Results are not cut smaller than this, so that a small shard costs few messages.
-    pub min_chunk: u64,
+    /// An owner takes its part in from every seat. Parts are not cut so small that this is less, since each costs messages.
+    pub intake: u64,
+    /// Up to this many parts, a quarter of that will do: it is better to use several links than to wait for one.
+    pub links: u64,
     /// The most shards that are started and unfinished.
     pub window: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { direct_up_to: 48, min_chunk: 64 << 10, window: 8 }
+        Self { direct_up_to: 48, intake: 2 << 20, links: 6, window: 8 }
+    }
+}
+
+impl Tuning {
+    /// For hosts that share one machine, and so have no links of their own. There only the total work counts.
+    pub fn on_loopback() -> Self {
+        Self { links: 1, ..Self::default() }
     }
 }
 
@@ -74,9 +83,12 @@ impl Circle {
     }
 
     /// Shares `range` out. Successive `turn`s use different seats, so that small shards don't all fall on one host.
-    pub fn cut(&self, range: Range<u64>, min_chunk: u64, turn: u64) -> Cut {
+    pub fn cut(&self, range: Range<u64>, tuning: Tuning, turn: u64) -> Cut {
         let seats = self.owning_seats;
-        let parts = ((range.end - range.start) / min_chunk.max(ALIGN)).clamp(1, seats as u64) as usize;
+        let bytes = range.end - range.start;
+        let parts_for = |intake: u64| bytes / (intake / seats as u64).max(ALIGN);
+        let parts = parts_for(tuning.intake).max(parts_for(tuning.intake / 4).min(tuning.links));
+        let parts = parts.clamp(1, seats as u64) as usize;
         Cut { range, parts, seats, first_seat: (turn % seats as u64) as usize * parts % seats }
     }
 }

@@ -51,7 +51,7 @@ impl Shard {
         let mut next = Some(layout.shard(shard)).filter(|range| !range.is_empty());
         for circle in circles.iter() {
             let Some(range) = next else { break };
-            let cut = circle.cut(range, team.tuning.min_chunk, turn);
+            let cut = circle.cut(range, team.tuning, turn);
             let mine = cut.owned_by(circle.my_seat);
             next = mine.map(|part| cut.part(part));
             let partials = Slots::new(mine.map_or(0, |_| circle.hosts.len()));
@@ -135,12 +135,14 @@ impl Shard {
         }
     }
 
-    /// The hosts that owe a chunk, perhaps more than once. An owner owes no result until it has been sent our partial.
-    pub fn awaited(&self) -> impl Iterator<Item = usize> {
-        self.levels.iter().zip(self.circles.iter()).flat_map(|(level, circle)| {
-            let owners = level.results.missing().filter(|_| level.shared).map(|part| level.cut.owner(part));
-            let seats = level.partials.missing().chain(owners);
-            seats.filter(|&seat| seat != circle.my_seat).map(|seat| circle.hosts[seat])
+    /// The chunks that are owed, and by whom. An owner owes no result until it has been sent our partial.
+    pub fn awaited(&self) -> impl Iterator<Item = (usize, ChunkHead)> {
+        self.levels.iter().zip(self.circles.iter()).enumerate().flat_map(move |(index, (level, circle))| {
+            let partials = level.partials.missing().map(|seat| (seat, ChunkKind::Partial));
+            let results = level.results.missing().filter(|_| level.shared);
+            let owed = partials.chain(results.map(|part| (level.cut.owner(part), ChunkKind::Result)));
+            owed.filter(|&(seat, _)| seat != circle.my_seat)
+                .map(move |(seat, kind)| (circle.hosts[seat], self.head(index, kind)))
         })
     }
 

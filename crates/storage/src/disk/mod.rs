@@ -139,6 +139,11 @@ impl Disk {
         }
     }
 
+    /// The size of a piece that is held.
+    pub fn len_of(&self, key: PieceKey) -> Option<u64> {
+        lock(&self.index).pieces.get(&key).map(|place| place.len)
+    }
+
     /// Every piece held, in order.
     pub fn keys(&self) -> Vec<PieceKey> {
         lock(&self.index).pieces.keys().copied().collect()
