@@ -18,11 +18,38 @@ The first was found by a drill of 24 workers at 200 ms a step, and the second by
   such allowance, and its returns thin out by a factor of four each. A host eight times slower for 35 s is now removed
   five times, for about a second each.
 
-## Left as it is
-A worker that is slow by less than three typical steps, or by less than a second, is waited for in every step. With one
-host of eight four times slower, goodput fell to 0.36. Removing whoever costs more than it brings would mend that, but it
-would also evict rank 0 of any program that does a little extra there, and then the next rank 0. `instep status` names
-the straggler, and `instep evict` removes it.
+## Being brisk while machines vanish
+A replay of a real spot fleet had 79 silent losses in 228 s, and goodput 0.80. The leader's log showed two kinds of waste.
+Losses of several hosts took 405 ms, not 305, because we paused for a wave to end, although a silence that is on its way
+can be seen coming. And the eightieth silence got the same benefit of the doubt as the first, when none had ever ended.
+
+| option | |
+| --- | --- |
+| A fixed 150 ms | not tried: healthy VMs stand still for longer, and a calm job would resize for nothing |
+| A limit from the silences seen, always | not tried: it learns of a noisy fleet only by removing someone |
+| **That, but only within a minute of a loss that stayed one** | the limit is three heartbeats, or twice the longest silence that ended in that minute |
+
+A brisk leader also doesn't wait until others are waiting. We had called that patience free, and it is not: the whole
+exchange is repeated after a loss, and the sooner it starts, the more of it hides behind compute. A job that loses nobody
+behaves as before, and so does one with `--patience`.
+
+| one run each, on a busy machine | goodput | stall, median / worst | healthy removed |
+| --- | --- | --- | --- |
+| before | 0.796 | 359 / 1,165 ms | 0 |
+| brisk, and no pause in a wave of silences | 0.882 | 70 / 239 ms | 0 |
+
+## Laggards
+A worker that is slow by less than three typical steps was waited for in every step: with one host of eight four times
+slower, goodput fell to 0.36. We had left that, since removing whoever costs more than it brings would evict rank 0 of any
+program that does a little extra there, and then the next rank 0. The rule now in `laggards.rs` has these guards:
+the same members in step after step, a second lost in all, a fifth to be gained, at least 16 members, at most a quarter of
+them, and never rank 0 alone. They leave at a commit, which voids nothing.
+
+One host of eight at half speed for 30 s of 40 now gives goodput 0.86; waiting for it would give about 0.6, by arithmetic.
+Our first version tried each laggard again after 4 s, and with a new slow worker every 9 s that gave 0.73: a try costs the
+whole job a slow step, and wins back one worker of 32. So a laggard now stays out about until its absence has cost as much as
+a try, and longer each time, up to 64 s. The price is that a machine which is simply slower hardly takes part. `--patience`
+turns the rule off.
 
 ## On real machines
 With 192 one-core VMs and the usual 0.35 s, two runs of 50 and 20 s each removed one healthy worker, which in the first

@@ -34,7 +34,26 @@ differ by about 2 ms on a quiet machine. [trade-offs.md](trade-offs.md) has repe
 - **That agents were waiting for cores.** A sum of 14 MB took 6 to 9 ms, and 2 ms once the workers slept. Priority changed
   nothing: they were waiting for memory, which 512 stand-ins saturate. That is why the non-temporal copy helped.
 - **That 250 ms stalls on 192 VMs were TCP timeouts.** Nearly every probe was answered as a duplicate, so nothing had been
-  lost; VMs had stood still. Bare TCP showed the same (median 18 ms, worst 886).
+  lost. We concluded that VMs had stood still, which was a second wrong guess: see [detours.md](detours.md).
+
+## The last round on real machines
+On 32 four-core VMs we timed each part of the last round, of 440 KB: 12 to 15 ms to exchange it, 1 to sync it, **10 to put
+it in the bucket**, and 4 for etcd. The seal, of a few hundred bytes, was put in 3.7 ms. Median calm steps, one run each:
+
+| last round | direct | two levels |
+| --- | --- | --- |
+| one shard, chunks of 64 KiB | 337 ms | 335 to 338 ms |
+| one shard, chunks of 12 or 16 KiB | 341 ms | 335 ms |
+| four shards, put by four hosts; chunks of 64 KiB | | 327 ms |
+| the same in six chunks each (kept) | 326 ms | 325 ms |
+| seven shards | | 329 ms, with a slower etcd |
+
+On one machine the same change cost 2 ms at 32 hosts and 8 at 64, for there the hosts share their cores and the store is
+a directory, where each file costs its syncs. So shards are made small only for a bucket, and chunks only off loopback.
+
+A least chunk of 64 KiB had also been the wrong measure. What counts is how much an owner takes in, and in groups of 8
+that is a quarter of what it is among 32. At 64 hosts, reports every 38 ms also came too late for the last round to be
+foreseen. Reports every 20 ms and chunks sized by intake took the calm step there from 349 ms to between 327 and 334.
 
 ## Why a guess is safe
 The leader announces the last round when three steps running had the same tensors and nobody waited. A host starts it

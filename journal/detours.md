@@ -1,0 +1,46 @@
+# Lines that stand still
+
+## The problem
+On 32 four-core VMs a calm step had a median of 337 ms, but the exchange had a median of 21 ms and a mean of 24 to 49:
+about one step in twenty took 200 to 900 ms longer. That was the largest loss on real machines.
+
+We had put it down to VMs that stand still ([rounds.md](rounds.md)), since TCP had lost nothing. That was wrong. A VM that
+pauses also calls `commit` late, and in these steps every host had called it on time and heard the seal on time. So we had
+each host print whom it awaited. Every chain of waiting ended in one pair: one host waited for a chunk that the other had
+sent long before, while both talked to everyone else. The VMs are joined by tunnels, and one tunnel had stalled. A plain
+network does the same when the last packet of a burst is lost, and TCP waits 200 ms to send it again. A step needs every
+one of about a thousand lines.
+
+## Options
+| option | outcome |
+| --- | --- |
+| Buffers of 2 MiB; Reno instead of BBR | tried, in runs of 10 s: with both, two stalls of 300 ms in 40 steps, as without |
+| Two levels, for a third of the lines | tried: two such stalls in 40 steps |
+| A second connection to the same peer | not tried: it would share the path |
+| The sender watches its socket's unacknowledged bytes | not tried: no requests are needed, but it reaches under TLS to the descriptor, and ties us to TCP |
+| **The receiver names what it lacks, through a third host** | below |
+
+## How it works
+When the oldest shard has taken twice as long as usual, a host asks each peer that owes it a chunk, by way of a third host
+that has lines to both. Most of them are waiting too, and have nothing to say. One that sent the chunk long ago sends it
+again the same way, and keeps to that detour until its direct line has answered a ping. "Usual" is the median of the last
+five attempts' longest waits, so a slow network or a large step raises no alarm. Only the route changes: a chunk has the
+same sender, attempt and place in the sum, and whichever copy comes second is dropped.
+
+A sender keeps a partial until its shard has finished, and a result for one window of shards more.
+
+## Numbers
+Calm, on the same 32 VMs, one run of 30 s each. The later runs also have [smaller last shards](rounds.md).
+
+| | exchange, median / mean | p99 step |
+| --- | --- | --- |
+| before, two levels | 20.3 / 26.9 ms | 638 ms |
+| detours, two levels (10 were taken) | 12.0 / 13.1 ms | 362 ms |
+| detours, direct (9) | 11.7 / 13.1 ms | 341 ms |
+
+A link that is cut for good is now just a long stall. It used to cost 2.2 s and one of its ends. Four cuts among 8 hosts
+cost a median of 3 ms and at worst 20, and nobody was removed. One end still goes if the detours fail too.
+
+## What is left
+The lines to the leader and to the store have no detour. A stalled one to the leader looks like a silent host, and one
+to the store held a step for 370 ms in these runs.
