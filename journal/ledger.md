@@ -14,8 +14,14 @@ A position is not enough for a ledger that went back and grew again: the simulat
 history. So the value of `end` is the hash of the last entry, and the same transaction compares that too. Comparing the
 entry itself would send a whole checkpoint twice. A coordinator that is refused twice at one position reads the ledger anew.
 
-`compact` with a position beyond the end does nothing: it comes from a leader whose ledger has since gone back.
-It compacts etcd's history too, as does every 4,096th pulse, since an idle job still pulses. History belongs to the
+A compaction has the same weakness, and at first only a position beyond the end was ignored. In seed 128784 the ledger
+went back to just before a checkpoint, and then that checkpoint's compaction arrived and dropped every entry that was left.
+The next leader rebuilt the job from a disk, and used an epoch's number again that the ledger had never been meant to
+forget. Now a compaction names the hash of the checkpoint that it keeps. `end` can't be compared for this, since the next
+append races with it, so etcd is asked for the slot and the deletion compares its value: two more transfers of one
+checkpoint in 512 entries, which no commit waits for.
+
+`compact` compacts etcd's history too, as does every 4,096th pulse, since an idle job still pulses. History belongs to the
 whole etcd, so `--etcd-keep-history` is there for one that has other users.
 
 ## Getting past a silent member

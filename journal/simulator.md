@@ -121,8 +121,5 @@ A run also fails after 5,000,000 events, since all other limits are in virtual t
 1.07 billion events, and three runs above a tenth of the bound. 2,030 appends were refused for naming another history.
 
 ## Open
-- A compaction names only a position. One that arrives after the ledger went back can drop more of it (seed 3414), which
-  the next cold leader repairs like any lost ledger. The oracle isn't told of that loss, so seed 128784 fails on the
-  number of an epoch that committed nothing being used again, which the promises allow.
 - Not modelled: passing shards on to listeners, workers that run a second loop, a joiner with another model, several
   agents on one machine, and fleets above seven hosts.

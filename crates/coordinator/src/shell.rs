@@ -227,8 +227,8 @@ impl Shell {
                 spawn(async move { desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await)) })
             }
             (Action::Pulse, _) => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
-            (Action::Compact { before }, _) => {
-                spawn(async move { or_later("compact the ledger", ledger.compact(before).await) })
+            (Action::Compact { before, kept }, _) => {
+                spawn(async move { or_later("compact the ledger", ledger.compact_before(before, kept).await) })
             }
             (Action::SurveyStore(query), Some(store)) => spawn(async move {
                 desk.post(Event::StoreHoldings(

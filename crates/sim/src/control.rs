@@ -145,7 +145,7 @@ impl Control {
             Action::Append { position, after, item } => call(world, Request::Append(position, after, Box::new(item))),
             Action::Read { from } => call(world, Request::Read(from)),
             Action::Pulse => call(world, Request::Pulse),
-            Action::Compact { before } => call(world, Request::Compact(before)),
+            Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::SurveyStore(query) => errand(world, Errand::Survey(query)),
             Action::StoreManifest(manifest) => errand(world, Errand::Publish(manifest)),
             Action::TrimStore { before } => errand(world, Errand::Trim(before)),

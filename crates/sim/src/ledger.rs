@@ -12,7 +12,7 @@ pub enum Request {
     Append(u64, Option<u64>, Box<Item>),
     Read(u64),
     Pulse,
-    Compact(u64),
+    Compact(u64, Option<u64>),
 }
 
 #[derive(Clone)]
@@ -50,13 +50,7 @@ impl Ledger {
         for (position, item) in self.items.iter().enumerate() {
             let before = (position >= from).then(|| record.clone());
             match item {
-                Item::Entry(entry) => {
-                    // A compaction that was meant for another history can leave the next leader nothing to build on.
-                    if entry.parent.index == 0 {
-                        record = Record::default();
-                    }
-                    record.apply(entry).ok();
-                }
+                Item::Entry(entry) => drop(record.apply(entry)),
                 Item::Checkpoint(whole) => record.clone_from(whole),
             }
             before.inspect(|before| show(before, &record));
@@ -113,8 +107,13 @@ impl World {
             }
             Request::Read(from) => Input::Page(self.ledger.read(from)),
             Request::Pulse => return self.ledger.pulse += 1,
-            Request::Compact(before) if before as usize > self.ledger.end() => return,
-            Request::Compact(before) => return self.ledger.first = self.ledger.first.max(before as usize),
+            Request::Compact(before, _) if before as usize > self.ledger.end() => return,
+            Request::Compact(before, Some(kept))
+                if self.ledger.items.get(before as usize).map(Item::mark) != Some(kept) =>
+            {
+                return self.count("compactions that were meant for another history");
+            }
+            Request::Compact(before, _) => return self.ledger.first = self.ledger.first.max(before as usize),
         };
         if !call.stray {
             let open = self.now.max(self.net.cut_until(self.net.ledger(), self.net.seat(call.seat)));

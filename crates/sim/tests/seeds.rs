@@ -36,3 +36,9 @@ fn a_seed_gives_the_same_run_every_time() {
         assert_eq!(run(seed, Verbosity::Silent).ok(), run(seed, Verbosity::Silent).ok(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_compaction_that_outlives_its_checkpoint_drops_nothing() {
+    let summary = sweep(128_784..128_785, 1);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+}

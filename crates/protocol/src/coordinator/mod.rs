@@ -93,6 +93,8 @@ pub enum Action {
     Pulse,
     Compact {
         before: u64,
+        /// The [`Item::mark`] of the checkpoint in that slot. A ledger that has another history must drop nothing.
+        kept: Option<u64>,
     },
     /// Retry until it works, then call [`Coordinator::handle_store_holdings`].
     SurveyStore(Query),
@@ -371,7 +373,7 @@ impl Coordinator {
     /// The ledger's last item is our checkpoint.
     fn adopt_checkpoint(&mut self) {
         self.checkpoint = self.position - 1;
-        self.cx.out.push_back(Action::Compact { before: self.checkpoint });
+        self.cx.out.push_back(Action::Compact { before: self.checkpoint, kept: self.newest });
         if matches!(self.role, Role::Surveying(_)) {
             self.cx.config.accept_data_loss = false;
             self.lead();

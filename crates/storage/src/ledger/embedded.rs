@@ -73,10 +73,12 @@ impl Embedded {
         })
     }
 
-    pub fn compact(&self, before: u64) -> Result<()> {
+    pub fn compact(&self, before: u64, kept: Option<u64>) -> Result<()> {
         self.with(|database| {
             let change = database.begin_write()?;
-            if change.open_table(END)?.get(())?.is_some_and(|end| before <= end.value()) {
+            let held = change.open_table(ENTRIES)?.get(before)?.map(|held| xxh3_64(held.value()));
+            let forked = kept.is_some() && kept != held;
+            if !forked && change.open_table(END)?.get(())?.is_some_and(|end| before <= end.value()) {
                 change.open_table(ENTRIES)?.retain_in(..before, |_, _| false)?;
                 change.commit()?;
             }

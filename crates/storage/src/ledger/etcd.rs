@@ -95,12 +95,18 @@ impl Etcd {
         Ok(if held.first().is_some_and(|row| row.value() == entry) { Appended::Yes } else { Appended::Conflict })
     }
 
-    pub async fn compact(&self, before: u64) -> Result<()> {
+    pub async fn compact(&self, before: u64, kept: Option<u64>) -> Result<()> {
         let Some(last) = before.checked_sub(1).and_then(|last| i64::try_from(last).ok()) else { return Ok(()) };
         let range = DeleteOptions::new().with_range(self.entry_key(before));
-        let txn = Txn::new()
-            .when([Compare::version(self.key("end"), CompareOp::Greater, last)])
-            .and_then([TxnOp::delete(self.entry_key(0), Some(range))]);
+        let mut conditions = vec![Compare::version(self.key("end"), CompareOp::Greater, last)];
+        if let Some(kept) = kept {
+            let read = Txn::new().and_then([TxnOp::get(self.entry_key(before), None)]);
+            let [rows] = found(&self.run(Pace::Read, read).await?)?;
+            let Some(row) = rows.first().filter(|row| xxh3_64(row.value()) == kept) else { return Ok(()) };
+            // By value, since a restored etcd counts the same revisions again.
+            conditions.push(Compare::value(row.key(), CompareOp::Equal, row.value()));
+        }
+        let txn = Txn::new().when(conditions).and_then([TxnOp::delete(self.entry_key(0), Some(range))]);
         let response = self.run(Pace::Write, txn).await?;
         self.forget_history(&response).await
     }

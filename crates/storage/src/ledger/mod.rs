@@ -96,9 +96,15 @@ impl Ledger {
     /// Drops the entries before `before`. A position beyond the end drops nothing: it was meant for a ledger that has
     /// since gone back.
     pub async fn compact(&self, before: u64) -> Result<()> {
+        self.compact_before(before, None).await
+    }
+
+    /// As [`Self::compact`], but if `kept` is given, it must also be the XXH3 hash of the entry at `before`. That entry
+    /// stands in for the dropped ones, and a ledger that went back doesn't have it.
+    pub async fn compact_before(&self, before: u64, kept: Option<u64>) -> Result<()> {
         match self.0.clone() {
-            Backend::Embedded(file) => unblock(move || file.compact(before)).await,
-            Backend::Etcd(etcd) => etcd.compact(before).await,
+            Backend::Embedded(file) => unblock(move || file.compact(before, kept)).await,
+            Backend::Etcd(etcd) => etcd.compact(before, kept).await,
         }
     }
 

@@ -42,7 +42,13 @@ async fn keeps_its_promises(ledger: Ledger) {
 
     ledger.compact(301).await.unwrap();
     ledger.compact(0).await.unwrap();
+    // These come from a leader of another history, which had a checkpoint in that slot.
+    for position in [290, 300] {
+        ledger.compact_before(position, Some(xxh3_64(b"a checkpoint"))).await.unwrap();
+    }
     assert_holds(&ledger, 0, 0..300).await;
+    ledger.compact_before(280, Some(xxh3_64(&entry(280)))).await.unwrap();
+    assert_holds(&ledger, 0, 280..300).await;
     ledger.compact(290).await.unwrap();
     assert_holds(&ledger, 0, 290..300).await;
     ledger.compact(300).await.unwrap();
