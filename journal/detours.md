@@ -14,8 +14,8 @@ one of about a thousand lines.
 ## Options
 | option | outcome |
 | --- | --- |
-| Buffers of 2 MiB; Reno instead of BBR | tried, in runs of 10 s: with both, two stalls of 300 ms in 40 steps, as without |
-| Two levels, for a third of the lines | tried: two such stalls in 40 steps |
+| Buffers of 2 MiB; Reno instead of BBR | tried, in runs of 10 s: no stall in one run with the buffers, but two of 300 ms in the next, which had both |
+| Two levels, for a third of the lines | tried: two such stalls in 10 s |
 | A second connection to the same peer | not tried: it would share the path |
 | The sender watches its socket's unacknowledged bytes | not tried: no requests are needed, but it reaches under TLS to the descriptor, and ties us to TCP |
 | **The receiver names what it lacks, through a third host** | below |

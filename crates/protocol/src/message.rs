@@ -308,7 +308,8 @@ impl Cadence {
         Self {
             heartbeat: (Duration::from_micros(400) * hosts)
                 .clamp(Duration::from_millis(50), Duration::from_millis(250)),
-            batching: (Duration::from_micros(250) * hosts).max(Duration::from_millis(20)),
+            // Hundreds of small machines are slowed more by further rounds than by a larger last one.
+            batching: (Duration::from_micros(750) * hosts.saturating_sub(40)).max(Duration::from_millis(20)),
         }
     }
 }
