@@ -35,7 +35,7 @@ DROPPED = [Edit(SUM, "|&(_, weight)| weight > 0", "|&(who, weight)| weight > 0 &
 TWICE = [Edit(SUM, "sources.extend(partials.iter()", "sources.extend(partials.iter().chain(partials.get(1))")]
 
 OLD_CHUNK = [
-    Edit("agent/src/exchange.rs", "if head.attempt == self.attempt =>", "=>"),
+    Edit("agent/src/exchange.rs", ".filter(|_| head.attempt == self.attempt)", ""),
     never(EXCHANGE, "head.attempt != self.team.attempt"),
 ]
 # An old chunk takes the place of the true one, which then looks like a duplicate and may void the attempt in time.
