@@ -5,62 +5,27 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use instep_net::{Frame, Listener, Outbox, Security};
-use instep_protocol::host::{Action, Host, Keep, Link, Round, Sink, Source, Team, Wanted};
-use instep_protocol::local::{Buffer, Introduction, ToAgent};
+use instep_protocol::host::{Action, Host, Keep, Link, Round, Source, Team, Wanted};
+use instep_protocol::local::{Buffer, ToAgent};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Greeting, Hello, Holdings, ToHost, ToLeader};
+use instep_protocol::message::{Greeting, Hello, Holdings, ToLeader};
 use instep_protocol::piece::PieceKey;
-use instep_protocol::{AttemptId, HostId, Serial, Step};
+use instep_protocol::{AttemptId, Serial, Step};
 use instep_storage::Disk;
 use instep_worker::heap::Heap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::exchange::{Inbox, Input, Plane};
+use crate::desk::{Desk, Event};
+use crate::exchange::Plane;
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
+use crate::inbox::{Inbox, Input};
 use crate::launcher::Tiding;
-use crate::locals::{self, Local};
+use crate::locals::Local;
 use crate::saver::{Piece, Saver};
 use crate::shelf::Shelf;
-use crate::{Error, Options, Task, coordinators, failed_to, peers};
-
-pub enum Event {
-    Linked(Link, Outbox),
-    Unlinked(Link),
-    Heard(Link, ToHost),
-    Say(Link, Frame),
-    /// The coordinator will never accept this host's token or version.
-    Rejected(Link, String),
-    Attached(Serial, Introduction, Local),
-    Worker(Serial, ToAgent),
-    Gone(Serial),
-    Shard {
-        attempt: AttemptId,
-        round: u32,
-        shard: u32,
-        hash: u64,
-    },
-    PeerTrouble(AttemptId, HostId),
-    PeerReached(HostId),
-    Saved(PieceKey, Sink, bool),
-    DiskProbed(bool),
-    Fetched(tokio::task::Id, Wanted, Result<(), String>),
-    Starting(u32),
-    Notice,
-    Departing,
-}
-
-/// Where other tasks and threads hand things to the control loop.
-#[derive(Clone)]
-pub struct Desk(mpsc::UnboundedSender<Event>);
-
-impl Desk {
-    pub fn post(&self, event: Event) {
-        // If the loop has ended, so is the process about to.
-        self.0.send(event).ok();
-    }
-}
+use crate::{Error, Options, Task, coordinators, door, failed_to, peers};
 
 pub struct Control {
     machine: Host,
@@ -94,8 +59,8 @@ impl Control {
         data: Handle,
         tidings: mpsc::UnboundedSender<Tiding>,
     ) -> Result<Self, Error> {
-        let (desk, events) = mpsc::unbounded_channel();
-        let (desk, me, security) = (Desk(desk), hello.host.id, options.security.clone());
+        let (desk, events) = Desk::new();
+        let (me, security) = (hello.host.id, options.security.clone());
         let heap = Heap::create().map_err(failed_to("map shared memory (is `ulimit -v` set?)"))?;
         let shelf = Arc::new(Shelf::new(heap));
         let (plane, inbox) = Plane::new(me, security.clone(), desk.clone());
@@ -133,7 +98,7 @@ impl Control {
 
     pub async fn run(mut self, door: std::os::unix::net::UnixListener, addresses: Vec<String>, security: Security) {
         let Ok(door) = tokio::net::UnixListener::from_std(door) else { return };
-        tokio::spawn(locals::admit(door, self.machine.hello().host.id, self.shelf.heap.clone(), self.desk()));
+        tokio::spawn(door::admit(door, self.machine.hello().host.id, self.shelf.heap.clone(), self.desk()));
         for (link, address) in addresses.into_iter().enumerate() {
             tokio::spawn(coordinators::keep_linked(link, address, security.clone(), self.desk()));
         }

@@ -7,7 +7,7 @@ use instep_protocol::host::Link;
 use instep_protocol::message::ToLeader;
 use tokio::time::{MissedTickBehavior, sleep, timeout};
 
-use crate::control::{Desk, Event};
+use crate::desk::{Desk, Event};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// After this many of our pings without a word back, a new connection is tried. They are counted, not timed, so

@@ -3,7 +3,6 @@
 //! This file, `lines` and `peers` are the whole transport. What goes in is rounds, and what comes out is finished shards.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,16 +10,18 @@ use instep_net::{Frame, Security};
 use instep_protocol::host::{Round, Team};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::{AttemptId, HostId, encode};
-use instep_reduce::{Action, BadChunk, ChunkHead, Contributor, Done, Exchange, Layout, Overdue, Tuning, sum_local};
+use instep_reduce::{Action, BadChunk, ChunkHead, Contributor, Exchange, Layout, Overdue, Tuning, sum_local};
 use instep_worker::shm::Arena;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior};
 
-use crate::control::{Desk, Event};
+use crate::desk::{Desk, Event};
+use crate::inbox::{Inbox, Input};
 use crate::lines::{BACKLOG, Lines, forward};
-use crate::peers::{Errand, IDLE, ShardHead, ToPeer};
-use crate::shelf::{Part, Parts};
+use crate::message::{Errand, ShardHead, ToPeer};
+use crate::peers::IDLE;
+use crate::shelf::Parts;
 
 /// Work that reads less than this is quicker done here than handed to another thread.
 const INLINE_BYTES: u64 = 2 << 20;
@@ -31,39 +32,6 @@ const PING_AFTER: u32 = 2;
 const REPORT_AFTER: (u32, u64) = (8, 256 << 10);
 /// One request in this many goes straight to the peer, in case it is the go-betweens that can't be reached.
 const STRAIGHT_EVERY: u32 = 4;
-
-pub enum Input {
-    Begin(AttemptId, Option<(Team, Vec<Arc<Arena>>)>),
-    Round(Round, Arc<Parts>),
-    Withdraw(u32),
-    Peer(HostId, ToPeer, Bytes),
-    LineDown(HostId),
-    Summed { attempt: AttemptId, round: u32, shard: u32, partial: Bytes },
-    Computed(Done),
-    Shelved { attempt: AttemptId, round: u32, shard: u32, part: Option<Part> },
-}
-
-#[derive(Clone)]
-pub struct Inbox {
-    inputs: mpsc::UnboundedSender<Input>,
-    /// The hash of the open attempt, which changes before any worker is told.
-    open: Arc<AtomicU64>,
-}
-
-impl Inbox {
-    pub fn post(&self, input: Input) {
-        if let Input::Begin(attempt, _) = &input {
-            self.open.store(attempt.hash, Ordering::SeqCst);
-        }
-        self.inputs.send(input).ok();
-    }
-
-    /// Whether all that was read from arenas before this call was still the attempt's.
-    fn is_still(&self, attempt: AttemptId) -> bool {
-        std::sync::atomic::fence(Ordering::SeqCst);
-        self.open.load(Ordering::SeqCst) == attempt.hash
-    }
-}
 
 struct Stage {
     round: Round,
@@ -106,8 +74,7 @@ pub struct Plane {
 
 impl Plane {
     pub fn new(me: HostId, security: Security, desk: Desk) -> (Self, Inbox) {
-        let (sender, inputs) = mpsc::unbounded_channel();
-        let inbox = Inbox { inputs: sender, open: Arc::default() };
+        let (inbox, inputs) = Inbox::new();
         let lines = Lines::new(me, security, inbox.clone());
         let (attempt, open, early, early_bytes, overdue) = Default::default();
         (Self { desk, inbox: inbox.clone(), inputs, attempt, open, early, early_bytes, lines, overdue }, inbox)

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::gate::Gate;
 use crate::lock;
-use crate::peers::Purpose;
+use crate::message::Purpose;
 use crate::shelf::{Parts, Shelf};
 
 /// Pieces of one step or snapshot that are fetched at a time.

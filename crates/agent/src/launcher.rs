@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::control::{Desk, Event};
+use crate::desk::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,12 +6,16 @@
 
 mod control;
 mod coordinators;
+mod desk;
+mod door;
 mod exchange;
 pub mod fetch;
 mod gate;
+mod inbox;
 mod launcher;
 mod lines;
 mod locals;
+mod message;
 mod peers;
 mod saver;
 mod shelf;
@@ -85,7 +89,7 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
         Source::Attach { socket, .. } => socket.clone(),
         Source::Launch { .. } => format!("@instep-{}", hello.host.id),
     };
-    let door = locals::open_door(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
+    let door = door::open(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
     let (tidings, heard) = mpsc::unbounded_channel();
     let control = Control::new(hello, &options, disk, listener, data.handle().clone(), tidings)?;
     let desk = control.desk();

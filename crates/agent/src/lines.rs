@@ -15,8 +15,9 @@ use instep_reduce::{ChunkHead, ChunkKind, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
-use crate::exchange::Inbox;
-use crate::peers::{Errand, Line, ToPeer};
+use crate::inbox::Inbox;
+use crate::message::{Errand, ToPeer};
+use crate::peers::Line;
 
 /// The most that is queued for a peer on another's behalf, or for a listener. Both can ask again for what they miss.
 pub const BACKLOG: usize = 512 << 20;

@@ -1,119 +1,22 @@
-//! The workers on this host: their sockets, their arenas, and the buffers that each may still be reading.
+//! A worker on this host: its arena, its beat, and the buffers that it may still be reading.
 
 use std::collections::VecDeque;
-use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Outbox};
 use instep_protocol::host::Host;
-use instep_protocol::local::{Buffer, Introduction, ToAgent, ToWorker};
-use instep_protocol::{AttemptId, HostId, Serial, WorkerId, encode};
-use instep_worker::Reception;
-use instep_worker::heap::{Heap, Region};
+use instep_protocol::local::{Buffer, ToAgent, ToWorker};
+use instep_protocol::{AttemptId, Serial};
+use instep_worker::heap::Region;
 use instep_worker::shm::{Arena, split_submission};
-use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
-use rustix::process::{Pid, PidfdFlags, Signal};
-use tokio::io::unix::AsyncFd;
-use tokio::net::{UnixListener, UnixStream};
+use rustix::process::{Pid, Signal};
 
-use crate::control::{Desk, Event};
 use crate::shelf::Shelf;
 
 /// A beat that is this overdue may only be waiting for a core, which the kernel is then asked.
 const OVERDUE: Duration = Duration::from_millis(130);
-
-pub fn open_door(socket: &str) -> io::Result<std::os::unix::net::UnixListener> {
-    use std::os::unix::fs::FileTypeExt;
-    let address = instep_worker::socket_address(socket)?;
-    let is_stale = std::fs::metadata(socket).is_ok_and(|file| file.file_type().is_socket())
-        && std::os::unix::net::UnixStream::connect_addr(&address).is_err();
-    if is_stale {
-        std::fs::remove_file(socket)?;
-    }
-    let door = std::os::unix::net::UnixListener::bind_addr(&address)?;
-    door.set_nonblocking(true)?;
-    Ok(door)
-}
-
-pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, desk: Desk) {
-    for serial in 1.. {
-        let (heap, desk) = (heap.clone(), desk.clone());
-        match door.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(async move {
-                if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &desk).await {
-                    tracing::warn!("turned a local process away: {error}");
-                }
-            })),
-            Err(error) => {
-                tracing::warn!("can't accept a worker: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
-async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -> io::Result<()> {
-    let peer = stream.peer_cred()?;
-    if peer.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::Error::other(format!("it belongs to user {}", peer.uid())));
-    }
-    let arena = Arc::new(Arena::create()?);
-    let (files, mut space) =
-        ([heap.file(), arena.memory().file()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(&files));
-    rustix::net::sendmsg(&stream, &[IoSlice::new(&encode(&Reception::of(worker)))], &mut control, SendFlags::NOSIGNAL)?;
-
-    // A forked child can hold the socket open after the worker's death, so the process is watched as well.
-    let pid = peer.pid().and_then(Pid::from_raw);
-    let process = pid.and_then(|pid| rustix::process::pidfd_open(pid, PidfdFlags::empty()).ok());
-    // SAFETY: an `OwnedFd` keeps its descriptor open and unchanged until it is dropped, which is after deregistering.
-    let process = process.and_then(|process| unsafe { AsyncFd::register(process) }.ok());
-    let death = async {
-        match &process {
-            Some(process) => drop(process.readable().await),
-            None => std::future::pending().await,
-        }
-    };
-    let (read, write) = stream.into_split();
-    let (mut reader, writer) = instep_net::framed(read, write);
-    let (introduction, _) = reader.recv::<Introduction>().await.map_err(io::Error::other)?;
-    let (outbox, queue) = Outbox::channel();
-    let (pins, read) = Default::default();
-    desk.post(Event::Attached(
-        worker.serial,
-        introduction,
-        Local { outbox, arena: arena.clone(), pid, pins, sent: 0, read, beat: (0, Instant::now()) },
-    ));
-    let listen = async {
-        while let Ok((message, _)) = reader.recv().await {
-            desk.post(Event::Worker(worker.serial, message));
-        }
-    };
-    tokio::select! {
-        biased;
-        () = listen => {}
-        _ = writer.drain(queue) => {}
-        () = death => {}
-    }
-    desk.post(Event::Gone(worker.serial));
-    tokio::spawn(bury(arena));
-    Ok(())
-}
-
-/// Is the last to let go of a dead worker's arena. Freeing gigabytes on the control thread would silence the host.
-async fn bury(mut arena: Arc<Arena>) {
-    loop {
-        match Arc::try_unwrap(arena) {
-            Ok(last) => return drop(tokio::task::spawn_blocking(move || drop(last))),
-            Err(shared) => arena = shared,
-        }
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
 
 pub struct Local {
     outbox: Outbox,
@@ -128,6 +31,11 @@ pub struct Local {
 }
 
 impl Local {
+    pub fn new(outbox: Outbox, arena: Arc<Arena>, pid: Option<Pid>) -> Self {
+        let (pins, read) = Default::default();
+        Self { outbox, arena, pid, pins, sent: 0, read, beat: (0, Instant::now()) }
+    }
+
     pub fn tell(&mut self, shelf: &Shelf, message: ToWorker<Buffer>) {
         self.unpin();
         let resolved = message.resolve(|buffer| {

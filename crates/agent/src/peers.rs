@@ -5,72 +5,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_net::{Frame, Listener, Outbox, Reader, Security, Writer};
+use instep_protocol::HostId;
 use instep_protocol::local::Buffer;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::PieceKey;
-use instep_protocol::saved::Extent;
-use instep_protocol::{AttemptId, HostId, Step};
-use instep_reduce::ChunkHead;
 use instep_storage::Disk;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Task;
-use crate::exchange::{Inbox, Input};
 use crate::gate::Gate;
+use crate::inbox::{Inbox, Input};
+use crate::message::{Purpose, ShardHead, ToPeer};
 use crate::shelf::Shelf;
 
 const DIAL: Duration = Duration::from_secs(3);
 /// A connection that has carried nothing for this long is closed, since its other end may have vanished.
 pub const IDLE: Duration = Duration::from_secs(120);
-
-/// The first message on a connection.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Purpose {
-    /// `to` guards against an address that another host has taken over.
-    Exchange { from: HostId, to: HostId },
-    /// Each [`PieceKey`] that follows is answered with whether it is here, and its bytes.
-    Fetch,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub enum ToPeer {
-    Chunk(ChunkHead),
-    /// A finished shard, for a host that follows the attempt.
-    Shard(ShardHead),
-    /// Answered on the connection that carries the peer's chunks to us, so that it tests both directions.
-    Ping,
-    Pong,
-    /// To a go-between, and on from it. A chunk's bytes go along.
-    Forward {
-        to: HostId,
-        errand: Errand,
-    },
-    Forwarded {
-        from: HostId,
-        errand: Errand,
-    },
-    /// The sender has waited unusually long for these.
-    Missing(Vec<ChunkHead>),
-}
-
-/// What may take a detour.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Errand {
-    Chunk(ChunkHead),
-    Missing(Vec<ChunkHead>),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ShardHead {
-    pub step: Step,
-    pub attempt: AttemptId,
-    pub round: u32,
-    pub extent: Extent,
-    /// Its number in the round, and in the attempt.
-    pub shard: u32,
-    pub index: u32,
-}
 
 #[derive(Clone)]
 pub struct Server {

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::Task;
-use crate::control::{Desk, Event};
+use crate::desk::{Desk, Event};
 use crate::gate::Gate;
 
 /// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.

@@ -1,0 +1,52 @@
+//! What the other tasks and threads tell the control loop, and where they hand it in.
+
+use instep_net::{Frame, Outbox};
+use instep_protocol::host::{Link, Sink, Wanted};
+use instep_protocol::local::{Introduction, ToAgent};
+use instep_protocol::message::ToHost;
+use instep_protocol::piece::PieceKey;
+use instep_protocol::{AttemptId, HostId, Serial};
+use tokio::sync::mpsc;
+
+use crate::locals::Local;
+
+pub enum Event {
+    Linked(Link, Outbox),
+    Unlinked(Link),
+    Heard(Link, ToHost),
+    Say(Link, Frame),
+    /// The coordinator will never accept this host's token or version.
+    Rejected(Link, String),
+    Attached(Serial, Introduction, Local),
+    Worker(Serial, ToAgent),
+    Gone(Serial),
+    Shard {
+        attempt: AttemptId,
+        round: u32,
+        shard: u32,
+        hash: u64,
+    },
+    PeerTrouble(AttemptId, HostId),
+    PeerReached(HostId),
+    Saved(PieceKey, Sink, bool),
+    DiskProbed(bool),
+    Fetched(tokio::task::Id, Wanted, Result<(), String>),
+    Starting(u32),
+    Notice,
+    Departing,
+}
+
+#[derive(Clone)]
+pub struct Desk(mpsc::UnboundedSender<Event>);
+
+impl Desk {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, events) = mpsc::unbounded_channel();
+        (Self(sender), events)
+    }
+
+    pub fn post(&self, event: Event) {
+        // If the loop has ended, so is the process about to.
+        self.0.send(event).ok();
+    }
+}
