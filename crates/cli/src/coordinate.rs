@@ -59,7 +59,7 @@ pub struct JobArgs {
     #[arg(long)]
     accept_data_loss: bool,
     /// Serve a read-only live page, /metrics and /health here. `instep status` prints the link.
-    #[arg(long, value_name = "HOST:PORT", value_parser = crate::run::host_and_port)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = crate::address::host_and_port)]
     http: Option<String>,
 }
 

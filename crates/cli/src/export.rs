@@ -29,7 +29,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// The coordinators of a running job.
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::run::host_and_port, conflicts_with = "dir")]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port, conflicts_with = "dir")]
     join: Vec<String>,
     /// A host's directory, whether or not it is running. Give as many as it takes to hold a copy of every slice.
     #[arg(long)]

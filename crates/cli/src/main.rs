@@ -1,5 +1,6 @@
 //! The `instep` command: flags in, one of the shells run, an exit code out.
 
+mod address;
 mod coordinate;
 mod export;
 mod logs;

@@ -16,7 +16,7 @@ use instep_protocol::trace::KEPT;
 #[derive(clap::Args)]
 pub struct Target {
     /// The job's coordinators.
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::run::host_and_port, required_unless_present = "dir")]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port, required_unless_present = "dir")]
     join: Vec<String>,
     /// The directory of a job that runs on this machine alone.
     #[arg(long, conflicts_with = "join")]

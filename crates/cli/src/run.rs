@@ -9,6 +9,7 @@ use std::time::Duration;
 use instep_agent::{Options, Outcome, Source};
 use instep_net::SecurityArgs;
 
+use crate::address::host_and_port;
 use crate::coordinate::{self, JobArgs};
 
 #[derive(clap::Args)]
@@ -49,11 +50,6 @@ pub struct Args {
     /// The training program.
     #[arg(last = true, required_unless_present = "attach")]
     command: Vec<OsString>,
-}
-
-pub fn host_and_port(text: &str) -> Result<String, &'static str> {
-    let sound = text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-    if sound { Ok(text.into()) } else { Err("expected HOST:PORT") }
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {

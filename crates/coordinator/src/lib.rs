@@ -1,6 +1,7 @@
 //! The shell that runs the coordinator's machine: sockets, the ledger, the store and a clock. It decides nothing.
 
 mod client;
+mod desk;
 mod figures;
 mod links;
 mod monitor;
@@ -8,9 +9,10 @@ mod shell;
 pub mod timeline;
 
 pub use client::ask;
+pub use desk::Desk;
 pub use figures::Figures;
 pub use monitor::Monitor;
-pub use shell::{Desk, Shell};
+pub use shell::Shell;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -7,17 +7,9 @@ use instep_protocol::message::Greeting;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::shell::{Desk, Event};
+use crate::desk::{Desk, Event, Link};
 
 const GREETING: Duration = Duration::from_secs(10);
-
-/// The shell's end of a host's connection. Dropping it closes the connection, once all that was pushed is written.
-pub struct Link {
-    /// Tells this connection's events from those of the host's earlier ones.
-    pub number: u64,
-    pub outbox: Outbox,
-    _open: oneshot::Sender<()>,
-}
 
 pub async fn accept(mut listener: Listener, desk: Desk) {
     for number in 0.. {

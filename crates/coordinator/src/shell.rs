@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use instep_net::{Frame, Listener};
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
 use instep_protocol::demand::Demand;
-use instep_protocol::message::{Answer, Command, Hello, Holdings, Query, ToLeader};
+use instep_protocol::message::{Answer, Command};
 use instep_protocol::{HostId, decode, encode};
 use instep_storage::{Appended, Ledger, Store};
 use rustc_hash::FxHashMap;
@@ -13,42 +13,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::MissedTickBehavior;
 
-use crate::Error;
-use crate::links::{self, Link};
+use crate::desk::{Desk, Event, Link};
+use crate::{Error, links};
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
 const HOLD: Duration = Duration::from_millis(500);
 /// How often the leader makes sure that the store still has the newest snapshot's manifest.
 const CHECK_STORE_EVERY: Duration = Duration::from_secs(2);
-
-pub(crate) enum Event {
-    Hello(Hello, Link),
-    Message(HostId, u64, ToLeader),
-    Closed(HostId, u64),
-    Command(Command, oneshot::Sender<Answer>),
-    Page(instep_storage::Page),
-    Appended(bool),
-    StoreHoldings(Query, Box<Holdings>),
-    ManifestStored(u64),
-    ManifestMissing(u64),
-}
-
-/// Where other tasks hand things to the shell.
-#[derive(Clone)]
-pub struct Desk(mpsc::UnboundedSender<Event>);
-
-impl Desk {
-    pub(crate) fn post(&self, event: Event) {
-        // If the shell has ended, so is the process about to.
-        self.0.send(event).ok();
-    }
-
-    pub async fn ask(&self, command: Command) -> Option<Answer> {
-        let (reply, answer) = oneshot::channel();
-        self.post(Event::Command(command, reply));
-        answer.await.ok()
-    }
-}
 
 pub struct Shell {
     machine: Coordinator,
@@ -70,14 +41,14 @@ pub struct Shell {
 
 impl Shell {
     pub fn new(config: Config, ledger: Ledger, store: Option<Store>) -> Self {
-        let (desk, events) = mpsc::unbounded_channel();
+        let (desk, events) = Desk::new();
         Self {
             embedded: config.embedded,
             machine: Coordinator::new(config),
             ledger,
             store,
             links: FxHashMap::default(),
-            desk: Desk(desk),
+            desk,
             events,
             pulsing: None,
             trimming: None,

@@ -9,6 +9,7 @@ use instep_workload::events::{self, Applied, EpochChange, Event, StepTimes, now_
 use instep_workload::{Do, During, Target, Workload};
 
 use crate::layout::Layout;
+use crate::news::News;
 use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, applied};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
@@ -21,15 +22,6 @@ const GLANCE: Duration = Duration::from_millis(100);
 const WHILE_STARTING: Duration = Duration::from_millis(25);
 /// With no compute there are hundreds of steps a second, and a sample of them tells as much.
 const STEPS_PER_STATUS: usize = 10;
-
-pub enum News {
-    /// From this control machine, which leads.
-    Status(u32, Box<Status>),
-    Exited(String),
-    /// An order could not be carried out. It is on record.
-    Failed(String),
-    Interrupted,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {

@@ -7,6 +7,7 @@ mod args;
 mod conductor;
 mod folders;
 mod layout;
+mod news;
 mod plan;
 mod progress;
 mod recorder;

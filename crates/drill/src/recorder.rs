@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 
 use instep_workload::events::{Event, Record, now_us};
 
-use crate::conductor::News;
+use crate::news::News;
 
 #[derive(Clone)]
 pub struct Recorder {

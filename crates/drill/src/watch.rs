@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::conductor::News;
+use crate::news::News;
 
 /// A leader on a crowded machine can be slow, and asking the next one wouldn't help.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -1,0 +1,6 @@
+//! Addresses, as every command takes them.
+
+pub fn host_and_port(text: &str) -> Result<String, &'static str> {
+    let sound = text.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+    if sound { Ok(text.into()) } else { Err("expected HOST:PORT") }
+}

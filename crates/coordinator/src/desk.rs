@@ -1,0 +1,48 @@
+//! What the other tasks tell the shell, and where they hand it in.
+
+use instep_net::Outbox;
+use instep_protocol::HostId;
+use instep_protocol::message::{Answer, Command, Hello, Holdings, Query, ToLeader};
+use tokio::sync::{mpsc, oneshot};
+
+/// The shell's end of a host's connection. Dropping it closes the connection, once all that was pushed is written.
+pub struct Link {
+    /// Tells this connection's events from those of the host's earlier ones.
+    pub number: u64,
+    pub outbox: Outbox,
+    pub _open: oneshot::Sender<()>,
+}
+
+pub(crate) enum Event {
+    Hello(Hello, Link),
+    Message(HostId, u64, ToLeader),
+    Closed(HostId, u64),
+    Command(Command, oneshot::Sender<Answer>),
+    Page(instep_storage::Page),
+    Appended(bool),
+    StoreHoldings(Query, Box<Holdings>),
+    ManifestStored(u64),
+    ManifestMissing(u64),
+}
+
+/// Where other tasks hand things to the shell.
+#[derive(Clone)]
+pub struct Desk(mpsc::UnboundedSender<Event>);
+
+impl Desk {
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, events) = mpsc::unbounded_channel();
+        (Self(sender), events)
+    }
+
+    pub(crate) fn post(&self, event: Event) {
+        // If the shell has ended, so is the process about to.
+        self.0.send(event).ok();
+    }
+
+    pub async fn ask(&self, command: Command) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        self.post(Event::Command(command, reply));
+        answer.await.ok()
+    }
+}

@@ -1,0 +1,12 @@
+//! What the drill's other threads tell its main loop.
+
+use instep_protocol::status::Status;
+
+pub enum News {
+    /// From this control machine, which leads.
+    Status(u32, Box<Status>),
+    Exited(String),
+    /// An order could not be carried out. It is on record.
+    Failed(String),
+    Interrupted,
+}
