@@ -3,7 +3,9 @@
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
 //! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
+mod action;
 mod admission;
+mod context;
 mod doubt;
 mod explain;
 mod fleet;
@@ -23,22 +25,19 @@ mod trail;
 mod troubles;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-use twox_hash::XxHash3_64;
-
+pub use self::action::{Action, Config, Page};
+use self::context::Context;
 pub use self::doubt::IF_GONE;
-use self::fleet::{Fleet, Peer};
+use self::fleet::Peer;
 use self::leader::Leader;
 use self::survey::Survey;
 use self::trail::Trail;
 use crate::clock::{AwakeClock, ms};
-use crate::membership::Limits;
 use crate::message::{Answer, Command, Hello, Holdings, Holdup, Query, ToHost, ToLeader};
 use crate::record::{Entry, Item, Record};
-use crate::saved::Manifest;
-use crate::{HostId, Step, Time};
+use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
 /// How often the ledger is read: by a standby to follow it, and by a leader to learn if it was deposed.
@@ -47,113 +46,6 @@ const READ_EVERY: Duration = ms(80);
 const PING_EVERY: Duration = ms(500);
 /// Entries between checkpoints, which bounds the ledger's size and the time to read it.
 const CHECKPOINT_EVERY: u64 = 512;
-
-#[derive(Clone, Debug, Default)]
-pub struct Config {
-    /// How hosts and operators reach this coordinator.
-    pub address: String,
-    pub limits: Limits,
-    pub copies: u32,
-    /// The least time to wait for a silent or late member.
-    pub patience: Option<Duration>,
-    pub store: Option<String>,
-    /// Commits wait for host disks alone, and puts go on behind them.
-    pub store_trails: bool,
-    /// Other coordinators may use the same ledger.
-    pub shared_ledger: bool,
-    /// It serves one host in its own process, so there is nobody else to wait for.
-    pub embedded: bool,
-    /// If committed steps can't be rebuilt, go back to the newest that can.
-    pub accept_data_loss: bool,
-    /// Random, and different for every process.
-    pub seed: u64,
-}
-
-impl Config {
-    fn waits_for_store(&self) -> bool {
-        self.store.is_some() && !self.store_trails
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum Action {
-    Send(Vec<HostId>, ToHost),
-    Disconnect(HostId),
-    /// Retry until the outcome is known, then call [`Coordinator::handle_appended`].
-    Append {
-        position: u64,
-        /// The [`Item::mark`] of the item before, which a ledger that went back and grew again doesn't have there.
-        after: Option<u64>,
-        item: Item,
-    },
-    /// Retry until it works, then call [`Coordinator::handle_page`].
-    Read {
-        from: u64,
-    },
-    Pulse,
-    Compact {
-        before: u64,
-        /// The [`Item::mark`] of the checkpoint in that slot. A ledger that has another history must drop nothing.
-        kept: Option<u64>,
-    },
-    /// Retry until it works, then call [`Coordinator::handle_store_holdings`].
-    SurveyStore(Query),
-    /// Retry until it works, then call [`Coordinator::handle_manifest_stored`].
-    StoreManifest(Arc<Manifest>),
-    TrimStore {
-        before: Step,
-    },
-    /// Something that an operator should be able to read afterwards.
-    Note(String),
-}
-
-/// The end of the ledger, from position `first`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Page {
-    pub first: u64,
-    pub items: Vec<Item>,
-    pub pulse: u64,
-}
-
-/// What every part of a leader works with.
-#[derive(Clone, Debug)]
-struct Context {
-    now: Time,
-    config: Config,
-    record: Record,
-    fleet: Fleet,
-    trail: Trail,
-    out: VecDeque<Action>,
-    draws: u64,
-}
-
-impl Context {
-    fn send(&mut self, to: HostId, message: ToHost) {
-        self.out.push_back(Action::Send(vec![to], message));
-    }
-
-    fn send_to_members(&mut self, message: ToHost) {
-        let members = self.record.membership.crews.iter().map(|crew| crew.host.id);
-        self.out.push_back(Action::Send(members.collect(), message));
-    }
-
-    fn send_to_all(&mut self, message: ToHost) {
-        self.out.push_back(Action::Send(self.fleet.ids().collect(), message));
-    }
-
-    fn note(&mut self, note: String) {
-        self.out.push_back(Action::Note(note));
-    }
-
-    fn random(&mut self) -> u64 {
-        self.draws += 1;
-        XxHash3_64::oneshot_with_seed(self.config.seed, &self.draws.to_le_bytes())
-    }
-
-    fn since(&self, then: Time) -> Duration {
-        self.now.saturating_sub(then)
-    }
-}
 
 #[derive(Clone, Debug)]
 enum Role {
