@@ -24,7 +24,7 @@ one of about a thousand lines.
 When the oldest shard has taken twice as long as usual, a host asks each peer that owes it a chunk, by way of a third host
 that has lines to both. Most of them are waiting too, and have nothing to say. One that sent the chunk long ago sends it
 again the same way, and keeps to that detour until its direct line has answered a ping. "Usual" is the median of the last
-five attempts' longest waits, so a slow network or a large step raises no alarm. Only the route changes: a chunk has the
+five attempts' longest waits. Only the route changes: a chunk has the
 same sender, attempt and place in the sum, and whichever copy comes second is dropped.
 
 A sender keeps a partial until its shard has finished, and a result for one window of shards more.
@@ -40,6 +40,21 @@ Calm, on the same 32 VMs, one run of 30 s each. The later runs also have [smalle
 
 A link that is cut for good is now just a long stall. It used to cost 2.2 s and one of its ends. Four cuts among 8 hosts
 cost a median of 3 ms and at worst 20, and nobody was removed. One end still goes if the detours fail too.
+
+## A slow line is not a still one
+We had thought that learning the usual wait keeps a slow network from raising alarms. But it is learnt only from attempts
+that are over. In the first, or when the network suddenly slows, every alarm had everything that was merely queued sent
+again, over two hops, which made the next alarm certain. An independent review showed it with 4 hosts and steps of
+32 MiB on one shared link of 400 Mbit/s, where a step's bytes take 4.0 s. One run of 20 s each:
+
+| | median step | bytes on the link, start included |
+| --- | --- | --- |
+| never asking | 4.15 s | 1.5 GB |
+| asking whenever a shard is overdue | 18.3 s, with two attempts voided; the first commit took 38 s | 3.1 GB, for 2 steps |
+| asking only peers whose line has brought no bytes for a usual wait | 4.14 s | 1.6 GB |
+
+Whole chunks are too coarse a sign of life on such a link, so `flow.rs` notes every part of a payload. Besides, a sender
+repeats a chunk only when it is half as old again as at its last copy, which bounds the copies where the detour is the slow part.
 
 ## What is left
 The lines to the leader and to the store have no detour. A stalled one to the leader looks like a silent host, and one

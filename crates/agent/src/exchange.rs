@@ -111,6 +111,7 @@ impl Plane {
         match (input, &mut self.open) {
             (Input::Begin(attempt, team), _) => self.begin(attempt, team),
             (Input::Peer(from, message, payload), _) => self.handle_peer(from, message, payload),
+            (Input::LineIn(peer, flow), _) => self.lines.handle_incoming(peer, flow),
             (Input::LineDown(peer), _) => {
                 let lost = self.lines.hang_up(peer);
                 lost.then(|| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
@@ -227,6 +228,9 @@ impl Plane {
         let Some(open) = &self.open else { return };
         for (seat, heads) in open.exchange.missing() {
             let peer = open.host(seat);
+            if self.lines.is_flowing(peer.id, self.overdue.usual()) {
+                continue;
+            }
             if (asked_before + 1).is_multiple_of(STRAIGHT_EVERY) {
                 self.lines.push(peer, Frame::of(&ToPeer::Missing(heads)));
             } else if let Some(via) = open.exchange.go_between(seat, asked_before as usize) {

@@ -10,6 +10,7 @@ use instep_reduce::Done;
 use instep_worker::shm::Arena;
 use tokio::sync::mpsc;
 
+use crate::flow::Flow;
 use crate::message::ToPeer;
 use crate::shelf::{Part, Parts};
 
@@ -18,6 +19,7 @@ pub enum Input {
     Round(Round, Arc<Parts>),
     Withdraw(u32),
     Peer(HostId, ToPeer, Bytes),
+    LineIn(HostId, Flow),
     LineDown(HostId),
     Summed { attempt: AttemptId, round: u32, shard: u32, partial: Bytes },
     Computed(Done),

@@ -10,6 +10,7 @@ mod desk;
 mod door;
 mod exchange;
 pub mod fetch;
+mod flow;
 mod gate;
 mod inbox;
 mod launcher;
@@ -35,6 +36,7 @@ use tokio::sync::mpsc;
 
 use self::control::Control;
 pub use self::launcher::Outcome;
+pub use self::message::{Errand, Purpose, ToPeer};
 
 pub struct Options {
     pub coordinators: Vec<String>,

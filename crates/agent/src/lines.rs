@@ -15,6 +15,7 @@ use instep_reduce::{ChunkHead, ChunkKind, Place};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
+use crate::flow::Flow;
 use crate::inbox::Inbox;
 use crate::message::{Errand, ToPeer};
 use crate::peers::Line;
@@ -25,9 +26,19 @@ pub const BACKLOG: usize = 512 << 20;
 /// A chunk that someone may yet ask for.
 struct Sent {
     head: ChunkHead,
-    to: Vec<HostId>,
+    /// Each with the age that the chunk must reach before it is sent to them once more.
+    to: Vec<(HostId, Duration)>,
     payload: Bytes,
     at: Instant,
+}
+
+impl Sent {
+    /// Whether `peer` gets another copy now. They thin out, since the last may only be slow too.
+    fn take_turn(&mut self, peer: HostId, least_age: Duration) -> bool {
+        let age = self.at.elapsed();
+        let due = self.to.iter_mut().find(|(to, next)| *to == peer && age > least_age.max(*next));
+        due.map(|(_, next)| *next = age * 3 / 2).is_some()
+    }
 }
 
 pub struct Lines {
@@ -35,6 +46,8 @@ pub struct Lines {
     security: Security,
     inbox: Inbox,
     lines: FxHashMap<HostId, Line>,
+    /// The peers' lines to us.
+    incoming: FxHashMap<HostId, Flow>,
     /// The go-between for each peer whose line has stood still.
     detours: FxHashMap<HostId, HostId>,
     /// The lines that have carried a chunk of ours in this attempt.
@@ -45,8 +58,8 @@ pub struct Lines {
 
 impl Lines {
     pub fn new(me: HostId, security: Security, inbox: Inbox) -> Self {
-        let (lines, detours, used, sent, finished) = Default::default();
-        Self { me, security, inbox, lines, detours, used, sent, finished }
+        let (lines, incoming, detours, used, sent, finished) = Default::default();
+        Self { me, security, inbox, lines, incoming, detours, used, sent, finished }
     }
 
     /// Forgets the last attempt's chunks.
@@ -92,6 +105,15 @@ impl Lines {
         self.used.contains(&peer)
     }
 
+    pub fn handle_incoming(&mut self, peer: HostId, flow: Flow) {
+        self.incoming.retain(|_, flow| !flow.is_closed());
+        self.incoming.insert(peer, flow);
+    }
+
+    pub fn is_flowing(&self, from: HostId, within: Duration) -> bool {
+        self.incoming.get(&from).is_some_and(|flow| flow.moved_within(within))
+    }
+
     pub fn handle_pong(&mut self, peer: HostId) {
         self.detours.remove(&peer);
     }
@@ -107,7 +129,8 @@ impl Lines {
                 }
             }
         }
-        self.sent.push(Sent { head, to: to.iter().map(|peer| peer.id).collect(), payload, at: Instant::now() });
+        let to = to.iter().map(|peer| (peer.id, Duration::ZERO)).collect();
+        self.sent.push(Sent { head, to, payload, at: Instant::now() });
     }
 
     /// Lets go of the chunks that have surely arrived. A shard's result proves that its partials did, and that every
@@ -123,12 +146,13 @@ impl Lines {
 
     /// Sends again, the way that the request came, those of `heads` that left longer than `age` ago.
     pub fn resend(&mut self, to: &HostInfo, via: Option<&HostInfo>, heads: &[ChunkHead], age: Duration) {
-        let is_owed = |sent: &&Sent| heads.contains(&sent.head) && sent.to.contains(&to.id) && sent.at.elapsed() > age;
+        let owed = self.sent.iter_mut().filter(|sent| heads.contains(&sent.head));
+        let due = owed.filter_map(|sent| sent.take_turn(to.id, age).then_some(&*sent));
         let frame = |Sent { head, payload, .. }: &Sent| match via {
             Some(_) => forward(to.id, Errand::Chunk(*head), payload.clone()),
             None => Frame::new(&ToPeer::Chunk(*head), payload.clone()),
         };
-        let frames: Vec<Frame> = self.sent.iter().filter(is_owed).map(frame).collect();
+        let frames: Vec<Frame> = due.map(frame).collect();
         if let Some(via) = via.filter(|_| !frames.is_empty())
             && self.detours.insert(to.id, via.id).is_none()
         {
@@ -141,4 +165,28 @@ impl Lines {
 
 pub fn forward(to: HostId, errand: Errand, payload: Bytes) -> Frame {
     Frame::new(&ToPeer::Forward { to, errand }, payload)
+}
+
+#[cfg(test)]
+mod tests {
+    use instep_protocol::AttemptId;
+
+    use super::*;
+
+    #[test]
+    fn copies_of_a_chunk_thin_out_for_each_peer_and_never_stop() {
+        let [one, other, stranger] = [1, 2, 3].map(|disk| HostId { disk, boot: 0 });
+        let head = ChunkHead { attempt: AttemptId::default(), round: 0, shard: 0, level: 0, kind: ChunkKind::Result };
+        let to = vec![(one, Duration::ZERO), (other, Duration::ZERO)];
+        let mut sent = Sent { head, to, payload: Bytes::new(), at: Instant::now() };
+        let mut ask = |peer, seconds| {
+            sent.at = Instant::now() - Duration::from_secs(seconds);
+            sent.take_turn(peer, Duration::from_millis(1_500))
+        };
+        assert_eq!(
+            [1, 3, 4, 5, 7, 9, 13, 15].map(|seconds| ask(one, seconds)),
+            [0, 1, 0, 1, 0, 1, 0, 1].map(|n| n == 1)
+        );
+        assert_eq!([other, stranger].map(|peer| ask(peer, 2)), [true, false]);
+    }
 }

@@ -13,6 +13,7 @@ use instep_storage::Disk;
 use tokio::time::timeout;
 
 use crate::Task;
+use crate::flow::Flow;
 use crate::gate::Gate;
 use crate::inbox::{Inbox, Input};
 use crate::message::{Purpose, ShardHead, ToPeer};
@@ -47,7 +48,9 @@ impl Server {
     }
 
     async fn listen(&self, from: HostId, mut reader: Reader) {
-        while let Ok(Ok((message, payload))) = timeout(IDLE, reader.recv()).await {
+        let flow = Flow::default();
+        self.inbox.post(Input::LineIn(from, flow.clone()));
+        while let Ok(Ok((message, payload))) = timeout(IDLE, flow.recv(&mut reader)).await {
             match message {
                 ToPeer::Shard(head) => self.shelve(head, payload),
                 message => self.inbox.post(Input::Peer(from, message, payload)),

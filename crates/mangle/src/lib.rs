@@ -20,7 +20,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "handshake", attack: wire::handshake, specimens: wire::greetings },
     Target { name: "frames", attack: wire::frames, specimens: wire::streams },
     Target { name: "chunks", attack: wire::chunks, specimens: Vec::new },
-    Target { name: "messages", attack: wire::messages, specimens: job::traffic },
+    Target { name: "messages", attack: wire::messages, specimens: wire::sound_messages },
     Target { name: "to-leader", attack: |input| job::attack(Channel::ToLeader, input), specimens: Vec::new },
     Target { name: "to-host", attack: |input| job::attack(Channel::ToHost, input), specimens: Vec::new },
     Target { name: "socket", attack: |input| job::attack(Channel::Socket, input), specimens: Vec::new },

@@ -3,13 +3,14 @@
 use std::fmt::Debug;
 use std::sync::Arc;
 
+use instep_agent::{Errand, Purpose, ToPeer};
 use instep_net::{Listener, Security};
 use instep_protocol::local::{Introduction, Span, ToAgent, ToWorker};
 use instep_protocol::message::{Answer, Greeting, Holdings, ToHost, ToLeader};
 use instep_protocol::record::Item;
 use instep_protocol::tensor::{DType, Op, Signature};
-use instep_protocol::{AttemptId, Rank, decode, encode, frame};
-use instep_reduce::{Action, Contributor, Exchange, Layout, Team, Tuning, sum_local};
+use instep_protocol::{AttemptId, HostId, Rank, decode, encode, frame};
+use instep_reduce::{Action, ChunkHead, ChunkKind, Contributor, Exchange, Layout, Team, Tuning, sum_local};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -85,7 +86,19 @@ pub fn messages(input: &[u8]) {
     }
     let checks = [check::<Greeting>, check::<Answer>, check::<ToLeader>, check::<ToHost>, check::<Holdings>];
     let more = [check::<Item>, check::<Introduction>, check::<ToAgent>, check::<ToWorker<Span>>, check::<Signature>];
-    checks.iter().chain(&more).for_each(|check| check(input));
+    checks.iter().chain(&more).chain(&[check::<Purpose>, check::<ToPeer>]).for_each(|check| check(input));
+}
+
+/// What a job's hosts and leader say, and what hosts say to each other about a line that stands still.
+pub fn sound_messages() -> Vec<Vec<u8>> {
+    let head = ChunkHead { attempt: AttemptId::default(), round: 1, shard: 2, level: 0, kind: ChunkKind::Result };
+    let host = HostId { disk: 3, boot: 4 };
+    let detours = [
+        ToPeer::Missing(vec![head; 2]),
+        ToPeer::Forward { to: host, errand: Errand::Missing(vec![head; 3]) },
+        ToPeer::Forwarded { from: host, errand: Errand::Chunk(head) },
+    ];
+    crate::job::traffic().into_iter().chain(detours.iter().map(encode)).collect()
 }
 
 /// An all-reduce among a few hosts, in which some chunks have other heads, lengths or contents.
