@@ -56,7 +56,13 @@ it would have gone back without a word. The command line can't be trusted to say
 at the restart. So the manifest says that commits trail, and none does until such a manifest is in the store. The price
 is that after losing the ledger and every host the operator is asked even if nothing was lost.
 
-The simulator does not run this option; `tests/test_trailing_store.py` does, with real processes.
+**The first step waits.** When an independent review put this option in the simulator, 7 of 60,000 seeds waited for an
+operator although no step had been committed and no ledger had gone back. The first snapshot's manifest is in the store
+before its entry is in the ledger. If the leader died in between and the founder's disk was lost, the next leader saw
+just what a lost ledger and 128 trailing steps would leave. Now step 1 waits for the store, so a store with no seal
+proves that the job never began.
+
+`tests/test_trailing_store.py` runs the option with real processes.
 
 ## A store that was emptied
 It takes puts as before, so `survives` went on counting on it until the next snapshot, up to a minute later. The leader

@@ -172,6 +172,12 @@ impl Record {
         !self.is_over() && self.deal.hands.len() >= self.limits.min_workers.max(1) as usize
     }
 
+    /// Whether the open attempt may be committed ahead of a store that trails. The first step may not, so that a store
+    /// without it proves that the job never began.
+    pub fn may_trail(&self) -> bool {
+        self.committed > Step(0)
+    }
+
     pub fn commit_of(&self, step: Step) -> Option<&Arc<Commit>> {
         let back = self.committed.0.checked_sub(step.0)? as usize;
         self.log.iter().nth_back(back).filter(|commit| commit.step == step)

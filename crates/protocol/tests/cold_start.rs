@@ -259,3 +259,15 @@ fn giving_up_a_half_written_step_keeps_the_steps_that_a_member_has() {
     start.connect(9, Holdings { record: Some(remembered), ..holdings(0, &[1, 2], &[]) });
     assert_eq!([start.settle(), start.settle()], [None, Some(1)]);
 }
+
+#[test]
+fn a_trailing_store_without_a_seal_proves_that_the_job_never_began() {
+    let first = Arc::new(Manifest { trailed: true, disks: vec![1], ..(*manifest(0)).clone() });
+    for (steps, end) in [(&[][..], Some(0)), (&[1], None)] {
+        let mut store = Holdings { manifests: vec![first.clone()], ..holdings(0, steps, steps) };
+        store.pieces.extend(first.pieces().map(|(key, ..)| key));
+        let mut start = Start::with(None, Some(store), Config { store_trails: true, ..Config::default() });
+        start.connect(2, Holdings::default());
+        assert_eq!(start.settle(), end);
+    }
+}

@@ -30,12 +30,6 @@ pub struct Config {
     pub seed: u64,
 }
 
-impl Config {
-    pub(super) fn waits_for_store(&self) -> bool {
-        self.store.is_some() && !self.store_trails
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {
     Send(Vec<HostId>, ToHost),

@@ -24,6 +24,10 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn waits_for_store(&self) -> bool {
+        self.config.store.is_some() && !(self.config.store_trails && self.record.may_trail())
+    }
+
     pub fn send(&mut self, to: HostId, message: ToHost) {
         self.out.push_back(Action::Send(vec![to], message));
     }

@@ -248,7 +248,7 @@ impl Negotiation {
     pub fn commit(&self, cx: &Context) -> Option<Arc<Commit>> {
         let digest = self.seats.values().next()?.vote?;
         let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-        let seal = cx.record.seal(self.rounds.clone(), self.audit.window(), cx.config.waits_for_store());
+        let seal = cx.record.seal(self.rounds.clone(), self.audit.window(), cx.waits_for_store());
         unanimous.then(|| Arc::new(Commit { digest: Some(digest), ..seal }))
     }
 

@@ -150,7 +150,10 @@ impl Survey {
     /// Whether the job's commits did not wait for the store, so that it proves steps but not that there are no more.
     fn store_trailed(&self, job: JobId) -> bool {
         let manifests = self.store.iter().flat_map(|store| &store.manifests).filter(|manifest| manifest.job == job);
-        manifests.max_by_key(|manifest| manifest.index).is_some_and(|newest| newest.trailed)
+        // The first step waits for the store in any case.
+        let sealed = self.store.iter().flat_map(|store| &store.seals).any(|seal| seal.job == job);
+        let has_begun = |newest: &Manifest| sealed || newest.step.max(self.query.from) > Step(0);
+        manifests.max_by_key(|manifest| manifest.index).is_some_and(|newest| newest.trailed && has_begun(newest))
     }
 
     fn store_vouches(&self, job: JobId) -> bool {

@@ -345,7 +345,7 @@ impl Attempt {
             return;
         }
         let rounds = self.rounds.iter().map(|running| running.plan.clone()).collect();
-        let seal = cx.record.seal(rounds, self.audit.window(), cx.has_store && !cx.store_trails);
+        let seal = cx.record.seal(rounds, self.audit.window(), cx.has_store && !cx.runs_ahead_of_store());
         cx.hello.sealed = Some((self.id, self.step));
         self.save(cx, seal.seal_key(), Source::Bytes(encode(&seal)), (to_disk, to_store));
         self.seal = Some(Arc::new(seal));
@@ -360,7 +360,7 @@ impl Attempt {
         (to_disk, to_store): (bool, bool),
     ) {
         if to_store && cx.has_store {
-            if cx.store_trails {
+            if cx.runs_ahead_of_store() {
                 cx.puts.begin(key);
             } else {
                 self.unsaved.1 += 1;

@@ -60,6 +60,10 @@ impl Context {
         self.hello.host.id
     }
 
+    fn runs_ahead_of_store(&self) -> bool {
+        self.store_trails && self.record.may_trail()
+    }
+
     /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.
     fn send(&mut self, message: ToLeader) {
         self.out.extend(self.leader.map(|link| Action::Send(link, message)));
