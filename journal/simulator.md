@@ -120,6 +120,22 @@ A run also fails after 5,000,000 events, since all other limits are in virtual t
 `cargo run --profile sim -p instep-sim -- --seeds 100000 --threads 7` then gave 0 failures in 182 s: 5.6 million steps,
 1.07 billion events, and three runs above a tenth of the bound. 2,030 appends were refused for naming another history.
 
+## A third reading
+After a leader whose ledger went back began to wait for every last member, and after the exchange was retuned, an
+independent review asked the same of the tests that had changed with them.
+
+| change | verdict | now |
+| --- | --- | --- |
+| `DataLost`, and steps given up, need a step that no shelf can rebuild | stricter: it adds to the old condition | |
+| a rewind excuses waits only until the next commit | stricter | |
+| a doubt is excused if any last member's disk is gone | the intended rule, but the leader's reason was no longer read, so it could wait for a host that was there | it may count no more absent hosts than are gone |
+| the test of an empty ledger, with real processes | weaker: no case was left that goes on unaided, and a passing sight of the reason would do | a case with all three hosts; the wait must last 6 s, and not be called a loss |
+| `intake` in place of `min_chunk`, here and in the tests of `reduce` | as strict: the same draws, and cuts from one part to every seat | |
+
+The review also found that nothing here ran a store that trails, or hosts that give up the writes of an attempt that is
+over. Seeds from 1,000,000,000 on do, so that the earlier ones keep their runs. Such a job is held to all that one with no
+store is, and the store must have every step that status says it has. That found one needless wait ([store.md](store.md)).
+
 ## Open
-- Not modelled: passing shards on to listeners, workers that run a second loop, a joiner with another model, several
+- Not modelled: detours between hosts, passing shards on to listeners, workers that run a second loop, a joiner with another model, several
   agents on one machine, and fleets above seven hosts.

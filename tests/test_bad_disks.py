@@ -140,18 +140,23 @@ def test_a_bad_ledger_first_meets_most_hosts_but_not_the_one_that_carried_on(clu
     stop_and_check(cluster)
 
 
-@pytest.mark.parametrize("back", [2, 1])
+@pytest.mark.parametrize("back", [3, 2, 1])
 def test_an_empty_ledger_needs_all_the_last_members_or_an_operators_word(cluster, back):
     start(cluster, 3, 1, ARGS, patience=60)
     coordinator = cluster.coordinators[0]
     kill(coordinator, *cluster.hosts)
     spoil(coordinator, "empty")
     restart(coordinator, *cluster.hosts[:back])
-    why = f"{3 - back} of the last 3 member hosts"
-    assert cluster.wait_status(lambda status: why in (status["waiting_for"] or ""), why)["in_doubt"]
-    coordinator.kill()
-    coordinator.command.append("--accept-data-loss")
-    coordinator.start()
+    if back < 3:
+        why = f"{3 - back} of the last 3 member hosts"
+        cluster.wait_status(lambda status: why in (status["waiting_for"] or ""), why)
+        # Longer than any grace after which a leader goes on by itself.
+        time.sleep(6)
+        status = cluster.wait_status(lambda status: True, "the same")
+        assert why in status["waiting_for"] and status["in_doubt"] and not status["data_lost"]
+        coordinator.kill()
+        coordinator.command.append("--accept-data-loss")
+        coordinator.start()
     step_on(cluster)
     stop_and_check(cluster, *cluster.hosts[:back])
 

@@ -21,5 +21,6 @@ mod worker;
 mod world;
 
 pub use oracle::{Promise, Violation};
+pub use scenario::SECOND_SERIES;
 pub use sweep::{Failure, Summary, Tally, run, sweep};
 pub use world::Verbosity;

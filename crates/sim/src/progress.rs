@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use instep_protocol::coordinator::IF_GONE;
 use instep_protocol::message::Command;
-use instep_protocol::{Time, encode};
+use instep_protocol::{Step, Time, encode};
 
 use crate::Violation;
 use crate::cluster::Cluster;
@@ -51,7 +51,8 @@ impl Progress {
 impl Cluster {
     pub fn inspect(&mut self) {
         self.progress.inspections += 1;
-        let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_recovery());
+        let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_trail());
+        let judged = judged.and_then(|()| self.check_recovery());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
     }
@@ -83,6 +84,15 @@ impl Cluster {
         Ok(())
     }
 
+    /// Status must never count on a step that the store lacks.
+    fn check_trail(&self) -> Result<(), Violation> {
+        let Some(leader) = self.leader().filter(|_| self.world.scenario.trailing_store) else { return Ok(()) };
+        let Some(behind) = leader.machine.status().store_trails_by else { return Ok(()) };
+        let step = Step(leader.machine.record().committed.0 - behind);
+        demand!(self.world.oracle.is_in_store(step, &self.world.shelves), Saved, "the store lacks step {step}");
+        Ok(())
+    }
+
     fn check_recovery(&mut self) -> Result<(), Violation> {
         let World { now, oracle, scenario, .. } = &self.world;
         let (now, calm) = (*now, self.nemesis.troubled_until.max(scenario.storm));
@@ -110,8 +120,8 @@ impl Cluster {
         let status = self.leader().map(|leader| leader.machine.status());
         let is_lost = self.leader().is_some_and(|leader| self.has_lost_data(leader.machine.record()));
         let lost = status.as_ref().is_some_and(|status| {
-            let doubts = status.waiting_for.as_ref().is_some_and(|reason| reason.ends_with(IF_GONE));
-            if status.data_lost { is_lost } else { doubts && (is_lost || self.may_doubt()) }
+            let doubt = status.waiting_for.as_ref().filter(|reason| reason.ends_with(IF_GONE));
+            if status.data_lost { is_lost } else { doubt.is_some_and(|reason| is_lost || self.may_doubt(reason)) }
         });
         self.progress.lost_since = lost.then(|| self.progress.lost_since.unwrap_or(now));
         if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) && !self.world.accepts_data_loss {

@@ -11,6 +11,9 @@ use instep_reduce::Tuning;
 use crate::nemesis::Fault;
 use crate::world::ms;
 
+/// Seeds from here on also have what was modelled later, so that the earlier ones keep their runs.
+pub const SECOND_SERIES: u64 = 1_000_000_000;
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// How many workers each machine runs.
@@ -19,7 +22,11 @@ pub struct Scenario {
     pub shared_ledger: bool,
     /// One machine, whose agent has the coordinator in its own process.
     pub embedded: bool,
+    /// There is a store that commits wait for, or one that they don't.
     pub store: bool,
+    pub trailing_store: bool,
+    /// Hosts give up what they have yet to write of an attempt that is over.
+    pub drops_writes: bool,
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
@@ -50,7 +57,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(rng: &mut Rng) -> Self {
+    pub fn draw(rng: &mut Rng, second_series: bool) -> Self {
         let mut one_in = |n: u32| rng.u32(..n) == 0;
         let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(3), one_in(2));
         let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(8), one_in(2));
@@ -73,6 +80,8 @@ impl Scenario {
             shared_ledger,
             embedded,
             store,
+            trailing_store: second_series && !store && rng.u32(..4) > 0,
+            drops_writes: second_series,
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit },
@@ -101,6 +110,10 @@ impl Scenario {
 
     pub fn workers(&self) -> u32 {
         self.crews.iter().sum()
+    }
+
+    pub fn has_store(&self) -> bool {
+        self.store || self.trailing_store
     }
 
     pub fn ends(&self) -> bool {

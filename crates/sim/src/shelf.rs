@@ -9,6 +9,8 @@ use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::{Step, Time, decode};
 use rustc_hash::FxHashSet;
 
+use crate::scenario::Scenario;
+
 #[derive(Clone, Default)]
 pub struct Shelf(pub BTreeMap<PieceKey, Bytes>);
 
@@ -55,14 +57,16 @@ pub struct Shelves {
     /// By machine.
     pub disks: Vec<Disk>,
     pub store: Option<Shelf>,
+    pub store_trails: bool,
     pub store_down_until: Time,
     /// Pieces whose last copy a fault has taken, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
 }
 
 impl Shelves {
-    pub fn new(disks: Vec<Disk>, store: bool) -> Self {
-        Self { disks, store: store.then(Shelf::default), store_down_until: Time::ZERO, destroyed: FxHashSet::default() }
+    pub fn new(disks: Vec<Disk>, scenario: &Scenario) -> Self {
+        let (store, store_trails) = (scenario.has_store().then(Shelf::default), scenario.trailing_store);
+        Self { disks, store, store_trails, store_down_until: Time::ZERO, destroyed: FxHashSet::default() }
     }
 
     pub fn is_stored(&self, key: &PieceKey) -> bool {

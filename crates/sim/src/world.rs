@@ -10,7 +10,7 @@ use instep_protocol::Time;
 use crate::ledger::{Call, Ledger};
 use crate::net::Net;
 use crate::oracle::Oracle;
-use crate::scenario::Scenario;
+use crate::scenario::{SECOND_SERIES, Scenario};
 use crate::shelf::{Disk, Shelves};
 use crate::worker::Arena;
 use crate::{Tally, Violation, agent, control, worker};
@@ -95,7 +95,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, verbosity: Verbosity) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let scenario = Scenario::draw(&mut rng);
+        let scenario = Scenario::draw(&mut rng, seed >= SECOND_SERIES);
         let (machines, seats) = (scenario.crews.len(), scenario.coordinators);
         Self {
             now: Time::ZERO,
@@ -111,7 +111,7 @@ impl World {
             arenas: Vec::new(),
             net: Net::new(machines, seats),
             ledger: Ledger::default(),
-            shelves: Shelves::new((1..=machines as u32).map(Disk::new).collect(), scenario.store),
+            shelves: Shelves::new((1..=machines as u32).map(Disk::new).collect(), &scenario),
             stopped: false,
             accepts_data_loss: false,
             may_go_back: false,

@@ -1,6 +1,6 @@
 //! A sample of the simulator's seeds. Its binary runs many more.
 
-use instep_sim::{Verbosity, run, sweep};
+use instep_sim::{SECOND_SERIES, Verbosity, run, sweep};
 
 const SEEDS_PER_CORE: u64 = 600;
 
@@ -28,6 +28,14 @@ fn the_promises_hold_under_every_kind_of_fault() {
     for what in delicate {
         assert!(summary.tally.of(what) > 0, "the sample had no {what}");
     }
+}
+
+#[test]
+fn they_hold_with_a_store_that_trails_and_writes_that_are_given_up() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(SECOND_SERIES..SECOND_SERIES + 2_000, cores);
+    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+    assert!(summary.tally.of("writes given up") > 0);
 }
 
 #[test]

@@ -48,6 +48,9 @@ impl Exchanging {
 impl Agent {
     pub(super) fn begin(&mut self, world: &mut World, attempt: AttemptId, team: Option<Team>) {
         self.begun = attempt;
+        if world.scenario.drops_writes {
+            self.drop_writes(world);
+        }
         self.workers.values_mut().for_each(|worker| worker.read = 0);
         self.exchanging = team.map(|team| {
             let exchange = Exchange::new(instep_reduce::Team {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use instep_protocol::host::{Sink, Source, Wanted};
 use instep_protocol::local::Buffer;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::PieceKey;
+use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::saved::{Keepers, part_hash};
 
 use super::{Agent, Input};
@@ -46,6 +46,19 @@ impl Agent {
         }
         let saved = self.land(world, &write);
         self.host.handle_saved(write.key, write.to, saved);
+    }
+
+    /// As the real saver does at a new attempt. One write in four is too far along to be stopped.
+    pub(super) fn drop_writes(&mut self, world: &mut World) {
+        let before = self.unsynced.len();
+        self.unsynced.retain(|_, Write { key, to, .. }| {
+            let is_wanted = match to {
+                Sink::Disk => key.kind != PieceKind::Shard,
+                Sink::Store => key.kind == PieceKind::Slice || self.host.still_puts(*key),
+            };
+            is_wanted || world.one_in(4)
+        });
+        world.tally.add("writes given up", (before - self.unsynced.len()) as u64);
     }
 
     /// Of what was being written when the process died, any part may have reached its shelf.

@@ -6,6 +6,7 @@
 //! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so a
 //! run with an old ledger and an old disk never loses a last copy of the newest step.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use instep_protocol::piece::PieceKind;
@@ -14,6 +15,7 @@ use instep_protocol::{Step, Time};
 
 use super::Fault;
 use crate::cluster::Cluster;
+use crate::scenario::Scenario;
 use crate::shelf::{Disk, Shelf};
 use crate::world::{Event, World};
 
@@ -46,7 +48,11 @@ impl Cluster {
     }
 
     pub(super) fn lose_fleet(&mut self, longest: Duration) -> Option<String> {
-        self.world.shelves.store.as_ref()?;
+        let Scenario { store, trailing_store, reckless, ref faults, .. } = self.world.scenario;
+        // A ledger that goes back needs its witness.
+        let risked = trailing_store && reckless && !faults.contains(&Fault::LedgerBack);
+        (store || risked).then_some(())?;
+        self.nemesis.went_too_far |= risked;
         for machine in 0..self.world.machines.len() {
             self.kill_machine(machine, true);
             self.replace_disk(machine, Shelf::default());
@@ -78,10 +84,13 @@ impl Cluster {
 
     /// Whether a leader may wait for an operator although nothing is lost: the ledger has gone back, there is no store,
     /// and a disk of the last members is gone. Its host could have committed more steps, and nothing would show it.
-    pub fn may_doubt(&self) -> bool {
+    /// `reason` may count no more absent members than that, or it waits for one that is there.
+    pub fn may_doubt(&self, reason: &str) -> bool {
         let World { shelves, oracle, scenario, .. } = &self.world;
         let is_gone = |id: &u32| shelves.disks.iter().all(|disk| disk.id != *id);
-        oracle.rewound && !scenario.store && oracle.last_disks().any(|id| is_gone(&id))
+        let gone: BTreeSet<u32> = oracle.last_disks().filter(is_gone).collect();
+        let awaited = reason.split_once(" of the last ").and_then(|(away, _)| away.parse().ok()).unwrap_or(1);
+        oracle.rewound && !scenario.store && awaited <= gone.len()
     }
 
     fn replace_disk(&mut self, machine: usize, rest: Shelf) {

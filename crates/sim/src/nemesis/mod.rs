@@ -156,7 +156,7 @@ impl Cluster {
                 let end = match fault {
                     Fault::LedgerDown => &mut ledger.down_until,
                     Fault::LedgerFlaky => Some(&mut ledger.flaky_until).filter(|_| scenario.shared_ledger)?,
-                    _ => Some(&mut shelves.store_down_until).filter(|_| scenario.store)?,
+                    _ => Some(&mut shelves.store_down_until).filter(|_| scenario.has_store())?,
                 };
                 *end = until.max(*end);
                 Some("all".into())

@@ -42,11 +42,11 @@ impl Applied {
     }
 }
 
-/// With a store, disks count for nothing, since all of them may go at once.
+/// With a store that commits wait for, disks count for nothing, since all of them may go at once.
 fn is_kept(shelves: &Shelves, key: &PieceKey) -> bool {
     match shelves.store {
-        Some(_) => shelves.is_stored(key),
-        None => shelves.copies(key) > 0 || shelves.destroyed.contains(key),
+        Some(_) if !shelves.store_trails => shelves.is_stored(key),
+        _ => shelves.copies(key) > 0 || shelves.is_stored(key) || shelves.destroyed.contains(key),
     }
 }
 
@@ -159,6 +159,14 @@ impl Oracle {
             let itself = (record.snapshot.as_ref() != Some(manifest)).then(|| manifest.key());
             let mut needed = manifest.pieces().map(|(key, ..)| key).chain(shards).chain(seals).chain(itself);
             needed.all(|key| shelves.copies(&key) > 0 || shelves.is_stored(&key))
+        })
+    }
+
+    /// Whether the store alone gives this step or a later one.
+    pub fn is_in_store(&self, step: Step, shelves: &Shelves) -> bool {
+        self.manifests.iter().rev().any(|manifest| {
+            let log = self.log.iter().take(step.0 as usize).skip(manifest.step.0 as usize).flat_map(Applied::shards);
+            manifest.pieces().map(|(key, ..)| key).chain(log).all(|key| shelves.is_stored(&key))
         })
     }
 
