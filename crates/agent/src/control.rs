@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use instep_net::{Frame, Listener, Outbox, Security};
 use instep_protocol::host::{Action, Host, Keep, Link, Round, Source, Team, Wanted};
-use instep_protocol::local::{Buffer, ToAgent};
+use instep_protocol::local::ToAgent;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Greeting, Hello, Holdings, ToLeader};
-use instep_protocol::piece::PieceKey;
+use instep_protocol::piece::{Buffer, PieceKey};
 use instep_protocol::{AttemptId, Serial, Step};
 use instep_storage::Disk;
 use instep_worker::heap::Heap;

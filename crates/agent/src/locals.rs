@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Outbox};
 use instep_protocol::host::Host;
-use instep_protocol::local::{Buffer, ToAgent, ToWorker};
+use instep_protocol::local::{ToAgent, ToWorker};
+use instep_protocol::piece::Buffer;
 use instep_protocol::{AttemptId, Serial};
 use instep_worker::heap::Region;
 use instep_worker::shm::{Arena, split_submission};

@@ -6,9 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use instep_net::{Frame, Listener, Outbox, Reader, Security, Writer};
 use instep_protocol::HostId;
-use instep_protocol::local::Buffer;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::PieceKey;
+use instep_protocol::piece::{Buffer, PieceKey};
 use instep_storage::Disk;
 use tokio::time::timeout;
 

@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use instep_protocol::host::Keep;
-use instep_protocol::local::{Buffer, Span};
+use instep_protocol::local::Span;
+use instep_protocol::piece::Buffer;
 
 use instep_protocol::saved::{Extent, Manifest, part_hash};
 use instep_worker::heap::{Blank, Heap, Region};

@@ -2,7 +2,8 @@
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::cursor::Samples;
-use instep_protocol::local::{Buffer, Opening, ToAgent, ToWorker};
+use instep_protocol::local::{Opening, ToAgent, ToWorker};
+use instep_protocol::piece::Buffer;
 use instep_protocol::{AttemptId, Step};
 
 use crate::Flaw;

@@ -137,12 +137,6 @@ pub enum ToWorker<B> {
     Incompatible(String),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Buffer {
-    Round { step: Step, attempt: AttemptId, round: u32 },
-    Snapshot(u64),
-}
-
 /// Bytes in the host's shared memory: `payload` of them at `offset`, then a round's `table`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Span {

@@ -2,10 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Step;
+use crate::{AttemptId, Step};
 
 /// A round's results are exchanged and logged in shards of this size; only its last may be smaller.
 pub const SHARD_BYTES: u64 = 4 << 20;
+
+/// Names the bytes in a host's memory that pieces are cut from, or fetched into.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Buffer {
+    Round { step: Step, attempt: AttemptId, round: u32 },
+    Snapshot(u64),
+}
 
 /// What a piece holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::cursor::{Cursor, Pace};
-use crate::local::Buffer;
-use crate::piece::{PieceKey, PieceKind, SHARD_BYTES};
+use crate::piece::{Buffer, PieceKey, PieceKind, SHARD_BYTES};
 use crate::{AttemptId, Epoch, HostId, JobId, Step};
 
 const PAGE: u64 = 4096;

@@ -5,10 +5,10 @@ use std::sync::LazyLock;
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::host::{Action, Host, Round, Source};
-use instep_protocol::local::{ARENA_TENSORS, Buffer, Introduction, Opening, ToAgent, ToWorker};
+use instep_protocol::local::{ARENA_TENSORS, Introduction, Opening, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Holdings, Rest, ToLeader};
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, Rank, Serial, Step, Time, decode, encode};
 use instep_reduce::{Contributor, Layout, sum_local};

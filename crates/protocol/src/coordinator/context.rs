@@ -50,6 +50,14 @@ impl Context {
         XxHash3_64::oneshot_with_seed(self.config.seed, &self.draws.to_le_bytes())
     }
 
+    /// The workers that were in a position to work, spares beyond the limit aside.
+    pub fn able(&self) -> u32 {
+        let awake = self.fleet.awake(self.now);
+        let able = awake
+            .map(|(peer, roster)| roster.alive.len().saturating_sub(roster.resting.len() + peer.beat.silent.len()));
+        (able.sum::<usize>() as u32).min(self.record.limits.max_workers)
+    }
+
     pub fn since(&self, then: Time) -> Duration {
         self.now.saturating_sub(then)
     }

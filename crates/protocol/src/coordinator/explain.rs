@@ -146,14 +146,6 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     Some(held.unwrap_or_else(|| "members to agree on their tensors".into()))
 }
 
-/// The workers that were in a position to work, spares beyond the limit aside.
-pub(super) fn able(cx: &Context) -> u32 {
-    let awake = cx.fleet.awake(cx.now);
-    let able =
-        awake.map(|(peer, roster)| roster.alive.len().saturating_sub(roster.resting.len() + peer.beat.silent.len()));
-    (able.sum::<usize>() as u32).min(cx.record.limits.max_workers)
-}
-
 fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
     let names: Vec<&str> = names.collect();
     match names.len() {

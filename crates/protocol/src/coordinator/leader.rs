@@ -375,7 +375,7 @@ impl Leader {
             step: commit.step,
             samples: *samples,
             members: membership.len() as u32,
-            able: super::explain::able(cx).max(membership.len() as u32),
+            able: cx.able().max(membership.len() as u32),
             rounds: commit.rounds.len() as u32,
             at_ms: between(Time::ZERO, cx.now),
             void_ms: between(before, times.opened),

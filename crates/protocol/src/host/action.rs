@@ -5,10 +5,10 @@ use std::sync::Arc;
 #[cfg(doc)]
 use super::Host;
 use super::Link;
-use crate::local::{Buffer, ToWorker};
+use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
 use crate::message::{Query, ToLeader};
-use crate::piece::PieceKey;
+use crate::piece::{Buffer, PieceKey};
 use crate::record::Record;
 use crate::saved::{Commit, Manifest, RoundPlan};
 use crate::tensor::Signature;

@@ -26,10 +26,10 @@ use self::supply::Supply;
 use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
-use crate::local::{Buffer, ToWorker};
+use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{Cadence, Heartbeat, Hello, Holdup, Report, Roster, ToHost, ToLeader, Trouble};
-use crate::piece::{PieceKey, PieceKind};
+use crate::piece::{Buffer, PieceKey, PieceKind};
 use crate::record::{Body, Record};
 use crate::{AttemptId, Epoch, HostId, Serial, Time};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::host::{Round, Team};
-use instep_protocol::local::Buffer;
+use instep_protocol::piece::Buffer;
 use instep_protocol::saved::part_hash;
 use instep_protocol::{AttemptId, HostId, encode};
 use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, sum_local};

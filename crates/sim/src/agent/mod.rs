@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::host::{Action, Host, Keep, Wanted};
-use instep_protocol::local::{Buffer, Introduction, ToAgent};
+use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Query, ToHost, ToLeader};
+use instep_protocol::piece::Buffer;
 use instep_protocol::record::Record;
 use instep_protocol::{AttemptId, HostId, Serial, Time};
 

@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use instep_protocol::host::{Sink, Source, Wanted};
-use instep_protocol::local::Buffer;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 use instep_protocol::saved::{Keepers, part_hash};
 
 use super::{Agent, Input};
