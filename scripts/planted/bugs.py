@@ -45,7 +45,7 @@ NO_COMPLAINT_OF_CHUNKS = [
     Edit(EXCHANGE, "self.refused.push_back((from, why));", ""),
 ]
 
-EARLY_VOTE = [Edit("protocol/src/host/attempt.rs", " && self.unsaved == (0, 0)", "")]
+EARLY_VOTE = [Edit("protocol/src/host/attempt/mod.rs", " && self.unsaved == (0, 0)", "")]
 NO_SYNC = [Edit("storage/src/disk/writer.rs", "self.file.sync_data()?;", "")]
 # The same through the page cache, where more is lost than in a device's cache.
 NO_DIRECT_WRITES = [Edit("storage/src/disk/writer.rs", "direct::enable(&file);", "")]

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 #[cfg(doc)]
 use super::Host;
-use super::Link;
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
 use crate::message::{Query, ToLeader};
@@ -13,6 +12,9 @@ use crate::record::Record;
 use crate::saved::{Commit, Manifest, RoundPlan};
 use crate::tensor::Signature;
 use crate::{AttemptId, Rank, Serial, Step};
+
+/// A coordinator's place in the list that the host was given.
+pub type Link = usize;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Action {

@@ -6,6 +6,7 @@
 
 mod action;
 mod attempt;
+mod context;
 mod manifests;
 mod puts;
 mod saving;
@@ -13,12 +14,13 @@ mod supply;
 mod tally;
 mod workers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use self::action::{Action, Keep, Round, Sink, Source, Team, Wanted};
+pub use self::action::{Action, Keep, Link, Round, Sink, Source, Team, Wanted};
 use self::attempt::Attempt;
 pub use self::attempt::Scribble;
+use self::context::Context;
 use self::manifests::Manifests;
 use self::puts::Puts;
 use self::saving::Saving;
@@ -26,10 +28,9 @@ use self::supply::Supply;
 use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
-use crate::local::ToWorker;
 use crate::membership::HostInfo;
-use crate::message::{Cadence, Heartbeat, Hello, Holdup, Report, Roster, ToHost, ToLeader, Trouble};
-use crate::piece::{Buffer, PieceKey, PieceKind};
+use crate::message::{Heartbeat, Hello, Holdup, Report, Roster, ToHost, ToLeader, Trouble};
+use crate::piece::{PieceKey, PieceKind};
 use crate::record::{Body, Record};
 use crate::{AttemptId, Epoch, HostId, Serial, Time};
 
@@ -37,54 +38,6 @@ use crate::{AttemptId, Epoch, HostId, Serial, Time};
 const CHORES_EVERY: Duration = ms(500);
 /// How long an agent without workers stays for a leader that doesn't answer.
 const LINGER_ALONE: Duration = ms(3_000);
-
-/// A coordinator's place in the list that the host was given.
-pub type Link = usize;
-
-/// What every part of the machine works with.
-#[derive(Clone, Debug)]
-struct Context {
-    now: Time,
-    hello: Hello,
-    record: Record,
-    leader: Option<Link>,
-    has_store: bool,
-    store_trails: bool,
-    puts: Puts,
-    disk_failing: bool,
-    out: VecDeque<Action>,
-}
-
-impl Context {
-    fn id(&self) -> HostId {
-        self.hello.host.id
-    }
-
-    fn runs_ahead_of_store(&self) -> bool {
-        self.store_trails && self.record.may_trail()
-    }
-
-    /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.
-    fn send(&mut self, message: ToLeader) {
-        self.out.extend(self.leader.map(|link| Action::Send(link, message)));
-    }
-
-    fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {
-        self.out.push_back(Action::Tell(serial, message));
-    }
-
-    fn save(&mut self, key: PieceKey, source: Source, to: Sink) {
-        self.out.push_back(Action::Save { key, source, to });
-    }
-
-    fn since(&self, then: Time) -> Duration {
-        self.now.saturating_sub(then)
-    }
-
-    fn cadence(&self) -> Cadence {
-        Cadence::of(self.record.membership.crews.len())
-    }
-}
 
 #[derive(Clone, Debug)]
 pub struct Host {

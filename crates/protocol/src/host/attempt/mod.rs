@@ -1,13 +1,15 @@
 //! One attempt as a host sees it: readiness goes up, rounds come down, and the host votes once all is saved.
 
+mod rounds;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::tally::Tally;
-use super::{Action, Context, Round, Sink, Source, Team};
+use super::{Action, Context, Sink, Source, Team};
 use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
-use crate::local::{ARENA_TENSORS, Opening, ToWorker};
+use crate::local::{ARENA_TENSORS, Opening};
 use crate::message::{Closing, Progress, Report, Stage, ToLeader, Trouble};
 use crate::mismatch::{Conduct, Posture};
 use crate::piece::{Buffer, SHARD_BYTES};
@@ -242,101 +244,6 @@ impl Attempt {
         if self.urgent || (ripe && !self.news.ready.is_empty()) {
             (self.urgent, self.news_bytes, self.last_report) = (false, 0, cx.now);
             cx.send(ToLeader::Report(self.id, Report::Progress(std::mem::take(&mut self.news))));
-        }
-    }
-
-    /// A round that doesn't follow the last means that messages were lost with a link. The leader voids the attempt
-    /// for that, and until then nothing more of it is summed.
-    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, plan: RoundPlan) {
-        if index as usize == self.rounds.len() && self.seal.is_none() && self.announced.is_none() && !self.severed {
-            self.announced = Some((keys, plan));
-            self.report(cx);
-        }
-    }
-
-    /// A withdrawal may have been lost with the old link, and no later round would show that. The leader voids the
-    /// attempt for the new link, and until then no further round is taken.
-    pub fn sever(&mut self) {
-        self.severed = true;
-    }
-
-    pub fn handle_withdraw(&mut self, cx: &mut Context, index: u32) {
-        let last = if self.announced.is_some() { Some(self.rounds.len()) } else { self.rounds.len().checked_sub(1) };
-        if last != Some(index as usize) {
-            return;
-        }
-        (self.announced, self.declined) = (None, false);
-        self.rounds.truncate(index as usize);
-        self.rounds.push(Running { plan: RoundPlan::default(), first_shard: self.shards(), unfinished: 0 });
-        self.tally.unround(index);
-        cx.out.push_back(Action::Withdraw(index));
-        // The leader has not heard of waits for a round that was running.
-        for seat in 0..self.seats.len() {
-            if let Posture::Waiting(key) = self.seats[seat].posture {
-                self.handle_wait(cx, seat, key);
-            }
-        }
-    }
-
-    fn shards(&self) -> u32 {
-        self.rounds.last().map_or(0, |last| last.first_shard + last.plan.keepers.len() as u32)
-    }
-
-    /// Starts the announced round if its tensors are here, or declines it if they may never be.
-    fn start_round(&mut self, cx: &mut Context) {
-        let Some((keys, _)) = self.announced.as_ref().filter(|_| !self.declined) else { return };
-        let index = self.rounds.len() as u32;
-        let ready = |key: &Key| self.tally.find(*key).filter(|slot| self.tally.is_ready(*slot));
-        let Some(slots) = keys.iter().map(ready).collect::<Option<Vec<usize>>>() else {
-            let waiting = self.seats.iter().any(|seat| matches!(seat.posture, Posture::Waiting(_)));
-            if waiting || self.seats.iter().all(|seat| seat.posture == Posture::Closed) {
-                (self.declined, self.news.declined, self.urgent) = (true, Some(index), true);
-            }
-            return;
-        };
-        let Some((_, plan)) = self.announced.take() else { return };
-        let payload: u64 = slots.iter().map(|slot| self.tally.slot(*slot).bytes).sum();
-        if payload != plan.payload || !plan.extent().is_sound() {
-            return;
-        }
-        let (mut signatures, mut places) =
-            (Vec::with_capacity(slots.len()), Vec::with_capacity(slots.len() * self.seats.len()));
-        for slot in slots {
-            self.tally.slot(slot).round = Some(index);
-            signatures.push(self.tally.slot(slot).signature.clone());
-            places.extend_from_slice(self.tally.places(slot));
-        }
-        let first_shard = self.shards();
-        self.rounds.push(Running { plan: plan.clone(), first_shard, unfinished: plan.keepers.len() });
-        cx.out.push_back(Action::Reduce(Round { index, first_shard, plan, signatures, places }));
-    }
-
-    pub fn handle_shard(&mut self, cx: &mut Context, round: u32, shard: u32, hash: u64) {
-        let buffer = self.buffer(round);
-        let Some(running) = self.rounds.get_mut(round as usize).filter(|running| running.unfinished > 0) else {
-            return;
-        };
-        running.unfinished -= 1;
-        self.digest = self.digest.wrapping_add(hash);
-        let keepers = &running.plan.keepers[shard as usize];
-        let sinks = (keepers.contains(&cx.id()), keepers.first() == Some(&cx.id()));
-        let key = Commit::shard_key(self.step, self.id, running.first_shard + shard);
-        self.save(cx, key, Source::Shard { round: buffer, shard }, sinks);
-        self.hand_out(cx, round);
-        self.vote(cx);
-    }
-
-    /// Gives a finished round to the members that wait for something in it.
-    fn hand_out(&mut self, cx: &mut Context, round: u32) {
-        if self.rounds[round as usize].unfinished > 0 {
-            return;
-        }
-        let result = ToWorker::Result { attempt: self.id, round: self.buffer(round) };
-        for seat in &mut self.seats {
-            if matches!(seat.posture, Posture::Waiting(key) if self.tally.round_of(key) == Some(round)) {
-                seat.posture = Posture::Computing;
-                cx.tell(seat.serial, result.clone());
-            }
         }
     }
 
