@@ -16,11 +16,9 @@ use crate::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Link, Message};
 use crate::notice::Notice;
 use crate::shm::Mapping;
 use crate::turn::{Fate, Turn};
+use crate::wait::{POLL, SPEAK, Wait};
 use crate::{Batch, Cursor, Epoch, Error, Image, Offer, Options, Replica, Samples, Tensor, Update, tell_user};
 
-/// How often a wait looks for Ctrl-C, and how often it says what it is waiting for.
-const POLL: Duration = Duration::from_millis(100);
-const SPEAK: Duration = Duration::from_secs(5);
 /// A state that is found wrong this often, with nothing but a snapshot and replay behind it, will never be right.
 const FAILED_REPLAYS: u32 = 3;
 
@@ -63,41 +61,6 @@ pub(crate) enum Standing {
     /// It was a member's in a committed step, and so passed an audit.
     Proven,
     Wrong,
-}
-
-/// One wait with a deadline.
-pub(crate) struct Wait {
-    since: Instant,
-    spoken: Instant,
-    what: &'static str,
-}
-
-impl Wait {
-    pub fn new(what: &'static str) -> Self {
-        let now = Instant::now();
-        Self { since: now, spoken: now, what }
-    }
-
-    fn check(&mut self, options: &mut Options, who: &str, holdup: Option<&Holdup>) -> Result<(), Error> {
-        options.interrupt.as_mut().map_or(Ok(()), |interrupt| interrupt()).map_err(Error::User)?;
-        let waited = self.since.elapsed();
-        if waited < options.timeout && self.spoken.elapsed() < SPEAK {
-            return Ok(());
-        }
-        let why = holdup.map(|holdup| format!("; the job is waiting for {}", holdup.reason)).unwrap_or_default();
-        let text = format!("{who} has been waiting {:.0} s for {}{why}", waited.as_secs_f64(), self.what);
-        match holdup {
-            _ if waited < options.timeout => {
-                self.spoken = Instant::now();
-                tell_user(&text);
-                Ok(())
-            }
-            Some(Holdup { data_lost: true, .. }) => Err(Error::DataLost(format!(
-                "a committed step can't be rebuilt: {text}\nhint: bring the disks back, or give the steps up with --accept-data-loss"
-            ))),
-            _ => Err(Error::Unreachable(text)),
-        }
-    }
 }
 
 impl<R: Replica> Job<R> {

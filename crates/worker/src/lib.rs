@@ -14,6 +14,7 @@ mod link;
 mod notice;
 pub mod shm;
 mod turn;
+mod wait;
 
 pub use instep_protocol::cursor::{Cursor, Samples};
 pub use instep_protocol::mismatch::{Kind, Mismatch};

@@ -9,8 +9,9 @@ use instep_protocol::message::Rest;
 use instep_protocol::tensor::{Key, Signature};
 use rustc_hash::FxHashMap;
 
-use crate::job::{Standing, Wait, read_round};
+use crate::job::{Standing, read_round};
 use crate::shm;
+use crate::wait::Wait;
 use crate::{DType, Error, Job, Membership, Mismatch, Op, Receipt, Replica, Tensor};
 
 /// Tensors start on a cache line of their own.
