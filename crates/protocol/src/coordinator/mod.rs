@@ -7,6 +7,7 @@ mod action;
 mod admission;
 mod context;
 mod doubt;
+mod evidence;
 mod explain;
 mod fleet;
 mod foresight;
