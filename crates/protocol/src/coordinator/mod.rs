@@ -24,6 +24,7 @@ mod snapshots;
 mod survey;
 mod trail;
 mod troubles;
+mod uncut;
 
 use std::collections::VecDeque;
 use std::time::Duration;

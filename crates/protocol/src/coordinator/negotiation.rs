@@ -8,6 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::Context;
 use super::foresight::{Foresight, Hindsight};
 use super::placement::Ring;
+use super::uncut::Uncut;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
 use crate::membership::Membership;
@@ -49,8 +50,7 @@ pub struct Negotiation {
     excused: Vec<HostId>,
     /// On how many hosts each tensor is ready, until it is ready on all.
     partial: FxHashMap<Key, usize>,
-    /// Ready everywhere, and in no round yet.
-    uncut: Vec<Key>,
+    uncut: Uncut,
     uncut_since: Time,
     wanted: FxHashSet<Key>,
     last_cut: Time,
@@ -91,7 +91,7 @@ impl Negotiation {
             ring: Ring::new(hosts().filter(|host| none_can || can_keep(host.id)), cx.record.attempt.hash),
             excused: hosts().map(|host| host.id).filter(|host| !none_can && !can_keep(*host)).collect(),
             partial: FxHashMap::default(),
-            uncut: Vec::new(),
+            uncut: Uncut::default(),
             uncut_since: cx.now,
             wanted: FxHashSet::default(),
             last_cut: Time::ZERO,
@@ -120,7 +120,7 @@ impl Negotiation {
             return;
         }
         let (mut unknown, complete) = (Vec::new(), self.hindsight.keys.len());
-        if self.uncut.is_empty() {
+        if self.uncut.keys().is_empty() {
             self.uncut_since = cx.now;
         }
         for key in progress.ready {
@@ -181,7 +181,7 @@ impl Negotiation {
             return;
         };
         *plan = RoundPlan::default();
-        self.uncut.extend(keys.into_iter().filter(|key| !outstanding.contains(key)));
+        keys.into_iter().filter(|key| !outstanding.contains(key)).for_each(|key| self.uncut.push(key));
         self.trace.rounds.pop();
         cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, index: self.rounds.len() as u32 - 1 });
     }
@@ -190,9 +190,9 @@ impl Negotiation {
     pub fn advance(&mut self, cx: &mut Context, catalogue: &Catalogue) {
         // Nothing follows a foreseen round until it is sure, and a signature may be on its way.
         let unsure = self.forecast.as_ref().is_some_and(|forecast| forecast.announced.is_some());
-        let Some((payload, _)) = sizes(catalogue, &self.uncut).filter(|_| !unsure) else { return };
+        let Some(payload) = self.uncut.payload(catalogue).filter(|_| !unsure) else { return };
         let last = self.finding == Some(Finding::Agreed) && self.partial.is_empty();
-        let wanted = self.uncut.iter().any(|key| self.wanted.contains(key));
+        let wanted = self.uncut.keys().iter().any(|key| self.wanted.contains(key));
         let is_near = |forecast: &Forecast| {
             (1..=forecast.tail).contains(&forecast.bytes) && self.closed == 0 && self.wanted.is_empty()
         };
@@ -202,12 +202,12 @@ impl Negotiation {
         let worth = (self.expected / 2).min(cx.record.log.back().map_or(0, |commit| commit.bytes()) / EARLY_ROUNDS);
         let ripe = payload >= SMALLEST_ROUND
             && (foresee || (payload >= worth && cx.since(self.last_cut) >= self.cadence.batching));
-        if !self.uncut.is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
-            let keys = std::mem::take(&mut self.uncut);
+        if !self.uncut.keys().is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
+            let keys = self.uncut.take();
             self.cut(cx, catalogue, keys, last);
         }
         if let Some(forecast) = self.forecast.as_mut().filter(|_| foresee) {
-            let keys: Vec<Key> = self.uncut.drain(..).chain(forecast.outstanding.iter().copied()).collect();
+            let keys: Vec<Key> = self.uncut.take().into_iter().chain(forecast.outstanding.iter().copied()).collect();
             forecast.announced = Some(keys.clone());
             self.cut(cx, catalogue, keys, true);
         }
