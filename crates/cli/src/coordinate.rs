@@ -52,7 +52,7 @@ pub struct JobArgs {
     /// On how many hosts each piece of the log and of a snapshot is saved.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     copies: u32,
-    /// Wait at least this many seconds for a silent or late worker.
+    /// Wait at least this many seconds for a silent or late worker, and let none go for being steadily slow.
     #[arg(long, value_name = "S", value_parser = seconds)]
     patience: Option<Duration>,
     /// If committed steps can't be rebuilt, give them up and go on from the newest that can.
