@@ -38,6 +38,11 @@ behaves as before, and so does one with `--patience`.
 | before | 0.796 | 359 / 1,165 ms | 0 |
 | brisk, and no pause in a wave of silences | 0.882 | 70 / 239 ms | 0 |
 
+Briskness uncovered a race, which the test of a 30 s pause caught. A worker woke, caught up and was admitted between two
+of its host's heartbeats. The last of them still called it silent, so it was removed again 17 ms later, "silent for
+30096 ms". Waiting until others wait had usually let the next heartbeat in first. Now a roster that offers a worker as a
+candidate ends that worker's silence.
+
 ## Laggards
 A worker that is slow by less than three typical steps was waited for in every step: with one host of eight four times
 slower, goodput fell to 0.36. We had left that, since removing whoever costs more than it brings would evict rank 0 of any

@@ -97,7 +97,10 @@ impl Leader {
                 self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
                 (peer.beat, peer.beaten, peer.bare_pings) = (beat, cx.now, 0);
             }
-            ToLeader::Roster(roster) => peer.take_roster(cx.now, roster),
+            ToLeader::Roster(roster) => {
+                self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
+                peer.take_roster(cx.now, roster);
+            }
             ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
             ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
             ToLeader::Signatures(signatures) => {

@@ -10,7 +10,7 @@ use super::patience::{PATIENCE, Patience};
 use crate::clock::ms;
 use crate::cursor::Samples;
 use crate::membership::{Crew, Proposal};
-use crate::message::{Heartbeat, Rest};
+use crate::message::{Heartbeat, Rest, Roster};
 use crate::{HostId, Time, WorkerId};
 
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
@@ -103,6 +103,14 @@ impl Liveness {
             if beat.silent.iter().all(|(still, _)| *still != serial) {
                 self.patience.handle_heard(now, WorkerId { host, serial }, silence);
             }
+        }
+    }
+
+    /// A candidate is awake, whatever the heartbeat before said. It may be a member again before the next one comes.
+    pub fn handle_roster(&mut self, now: Time, host: HostId, beat: &mut Heartbeat, roster: &Roster) {
+        let is_candidate = |serial| roster.candidates.iter().any(|member| member.serial == serial);
+        for (serial, silence) in beat.silent.extract_if(.., |(serial, _)| is_candidate(*serial)) {
+            self.patience.handle_heard(now, WorkerId { host, serial }, silence);
         }
     }
 
@@ -316,5 +324,34 @@ fn add_resting(cx: &Context, census: Census, proposal: &mut Proposal) {
             let what = if rest == Rest::Aside { "stepped aside" } else { "left" };
             proposal.because(format!("{} {what}", cx.record.membership.whereabouts(worker)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::super::leader::Leader;
+    use super::super::{Config, Coordinator};
+    use super::*;
+    use crate::membership::{HostInfo, Member, Membership};
+    use crate::message::{Hello, ToLeader};
+
+    #[test]
+    fn a_sleeper_that_is_admitted_between_two_heartbeats_is_not_removed_for_its_old_silence() {
+        let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, sealed: None });
+        let mut leader = Leader::new(&cx);
+        let member = |serial| Member { serial, pid: 0, batch: 1 };
+        let beat = Heartbeat { silent: vec![(1, ms(30_000)), (2, ms(30_000))], ..Heartbeat::default() };
+        let roster = Roster { alive: [1, 2].into(), candidates: vec![member(1)], ..Roster::default() };
+        for message in [ToLeader::Heartbeat(beat), ToLeader::Roster(roster)] {
+            leader.handle_message(&mut cx, host.id, Duration::ZERO, message);
+        }
+        let crews = vec![Crew { host: host.clone(), members: vec![member(1), member(2)] }];
+        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+        let (census, mut proposal) = (Census { waiting: 1, ..Census::default() }, Proposal::default());
+        Liveness::default().add_silent(&cx, census, &mut proposal, &mut Vec::new());
+        assert_eq!(Vec::from_iter(proposal.leave), [WorkerId { host: host.id, serial: 2 }]);
     }
 }
