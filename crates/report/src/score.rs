@@ -9,6 +9,7 @@ use instep_workload::events::{EpochChange, Event, Record};
 use serde::Serialize;
 
 use crate::account::Account;
+use crate::figures::{Spread, millis, rounded};
 use crate::page::Series;
 use crate::stalls::{self, Stall};
 use crate::usage::Usage;
@@ -50,32 +51,6 @@ pub struct Scores {
     pub epoch_changes: Vec<EpochChange>,
     #[serde(skip)]
     pub series: Series,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct Spread {
-    pub count: usize,
-    pub p50: f64,
-    pub p99: f64,
-    pub max: f64,
-}
-
-impl Spread {
-    pub fn of(mut values: Vec<f64>) -> Self {
-        values.sort_by(f64::total_cmp);
-        let (count, Some(&max)) = (values.len(), values.last()) else { return Self::default() };
-        let (p50, p99) = ((values[(count - 1) / 2] + values[count / 2]) / 2.0, values[(count * 99).div_ceil(100) - 1]);
-        Self { count, p50: rounded(p50), p99: rounded(p99), max: rounded(max) }
-    }
-}
-
-/// To four decimals, which is more than any of these figures is good for.
-pub fn rounded(value: f64) -> f64 {
-    (value * 1e4).round() / 1e4
-}
-
-pub fn millis(time: &Range<u64>) -> f64 {
-    time.end.saturating_sub(time.start) as f64 / 1e3
 }
 
 /// What a fleet did, beside what it could have done.

@@ -7,7 +7,7 @@ use instep_workload::{Do, How, Target};
 use serde::Serialize;
 
 use crate::account::Account;
-use crate::score::{Spread, millis, rounded};
+use crate::figures::{Spread, millis, rounded};
 
 const BEFORE_US: u64 = 1_000_000;
 const AFTER_US: u64 = 5_000_000;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use instep_workload::events::{Event, Record, Role};
 use serde::Serialize;
 
-use crate::score::rounded;
+use crate::figures::rounded;
 
 /// A process whose last sample is older than this is taken to be gone. Agents are sampled every five seconds.
 const FRESH_US: u64 = 6_000_000;

@@ -6,7 +6,8 @@ use instep_check::Phases;
 use serde::Serialize;
 
 use crate::Summary;
-use crate::score::{Yield, mean_phases, millis, rounded};
+use crate::figures::{millis, rounded};
+use crate::score::{Yield, mean_phases};
 
 /// About one for each pixel of a chart. A longer run has several steps to a point.
 const POINTS: usize = 1200;
