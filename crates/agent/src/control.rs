@@ -248,6 +248,7 @@ impl Control {
             }
             Action::Begin(attempt, team) => self.begin(attempt, team),
             Action::Reduce(round) => self.reduce(round),
+            Action::SumAhead(signatures, places) => self.plane.post(Input::SumAhead(signatures, places)),
             Action::Withdraw(round) => self.plane.post(Input::Withdraw(round)),
             Action::Save { key, source, to } => match self.piece(key, source) {
                 Some(piece) => self.saver.save(piece, to),

@@ -11,7 +11,7 @@ use instep_net::{Frame, Security};
 use instep_protocol::host::{Round, Team};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::{AttemptId, HostId, encode};
-use instep_reduce::{Action, BadChunk, ChunkHead, Contributor, Done, Exchange, Layout, Overdue, Tuning, sum_local};
+use instep_reduce::{Action, BadChunk, ChunkHead, Contributor, Done, Exchange, Layout, Overdue, Tuning, sum_rest};
 use instep_worker::shm::Arena;
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
@@ -36,6 +36,7 @@ pub enum Input {
     Begin(AttemptId, Option<(Team, Vec<Arc<Arena>>)>),
     Round(Round, Arc<Parts>),
     Withdraw(u32),
+    SumAhead(Vec<Arc<instep_protocol::tensor::Signature>>, Vec<u64>),
     Peer(HostId, ToPeer, Bytes),
     LineDown(HostId),
     Summed { attempt: AttemptId, round: u32, shard: u32, partial: Bytes },
@@ -77,6 +78,8 @@ struct Open {
     seats: FxHashMap<HostId, usize>,
     contributors: Arc<(Vec<Contributor>, Vec<Arc<Arena>>)>,
     stages: FxHashMap<u32, Arc<Stage>>,
+    /// Partials made ahead, by where the first contributor has the tensor.
+    ahead: FxHashMap<u64, Bytes>,
     /// For how many ticks each awaited peer has not been heard.
     silences: FxHashMap<HostId, u32>,
 }
@@ -154,6 +157,26 @@ impl Plane {
                 open.exchange.handle_round(round.index, layout.clone());
                 open.stages.insert(round.index, Arc::new(Stage { round, layout, parts }));
             }
+            (Input::SumAhead(signatures, places), Some(open)) => {
+                let (contributors, arenas) = &*open.contributors;
+                let layout = Layout::new(signatures);
+                let source = |seat: usize, tensor: usize| {
+                    let bytes = layout.signatures()[tensor].bytes();
+                    arenas[seat]
+                        .memory()
+                        .get(places[tensor * arenas.len() + seat], bytes)
+                        .expect("the machine has checked every place")
+                };
+                let partials = instep_reduce::sum_ahead(&layout, contributors, source);
+                open.ahead.extend(
+                    places
+                        .iter()
+                        .step_by(arenas.len())
+                        .copied()
+                        .zip(partials)
+                        .filter(|(_, partial)| !partial.is_empty()),
+                );
+            }
             (Input::Withdraw(round), Some(open)) => open.exchange.handle_withdraw(round),
             (Input::Summed { attempt, round, shard, partial }, Some(open))
                 if attempt == self.attempt && self.inbox.is_still(attempt) =>
@@ -193,6 +216,7 @@ impl Plane {
             Open {
                 exchange: Exchange::new(shape),
                 seats,
+                ahead: FxHashMap::default(),
                 contributors: Arc::new((contributors, arenas)),
                 stages,
                 silences,
@@ -276,6 +300,8 @@ impl Plane {
             }
             Action::SumLocal { round, shard, range } => {
                 let (stage, contributors) = (open.stages[&round].clone(), open.contributors.clone());
+                let firsts = stage.round.places.iter().step_by(contributors.0.len());
+                let ahead: Vec<Option<Bytes>> = firsts.map(|place| open.ahead.get(place).cloned()).collect();
                 self.work((range.end - range.start) * contributors.0.len() as u64, move || {
                     let (contributors, arenas) = &*contributors;
                     let source = |seat: usize, tensor: usize| {
@@ -287,7 +313,9 @@ impl Plane {
                         attempt,
                         round,
                         shard,
-                        partial: sum_local(&stage.layout, range, contributors, source),
+                        partial: sum_rest(&stage.layout, range, contributors, source, |tensor| {
+                            ahead[tensor].as_deref()
+                        }),
                     }
                 });
             }

@@ -55,12 +55,38 @@ pub fn sum_local<'a>(
     contributors: &[Contributor],
     source: impl Fn(usize, usize) -> &'a [u8],
 ) -> Bytes {
+    sum_rest(layout, range, contributors, source, |_| None)
+}
+
+/// Each tensor's whole partial, made ahead of its round.
+pub fn sum_ahead<'a>(
+    layout: &Layout,
+    contributors: &[Contributor],
+    source: impl Fn(usize, usize) -> &'a [u8],
+) -> Vec<Bytes> {
+    let all = sum_local(layout, 0..layout.bytes(), contributors, source);
+    let edge = |tensor| layout.partial_bytes(&(0..layout.offset(tensor)));
+    (0..layout.signatures().len()).map(|tensor| all.slice(edge(tensor)..edge(tensor + 1))).collect()
+}
+
+/// As [`sum_local`], but copies the partials that `ahead` has from [`sum_ahead`].
+pub fn sum_rest<'a, 'b>(
+    layout: &Layout,
+    range: Range<u64>,
+    contributors: &[Contributor],
+    source: impl Fn(usize, usize) -> &'a [u8],
+    ahead: impl Fn(usize) -> Option<&'b [u8]>,
+) -> Bytes {
     let mut out = Vec::with_capacity(layout.partial_bytes(&range));
     let mut block = Block::new();
     let mut sources = Vec::with_capacity(contributors.len());
     for (tensor, span) in layout.spans(range) {
         let signature = &layout.signatures()[tensor];
         let kernel = kernel::of(signature);
+        if let Some(partial) = ahead(tensor) {
+            out.extend_from_slice(&partial[span.start * kernel.widening()..span.end * kernel.widening()]);
+            continue;
+        }
         let data = span.start..span.end.min(signature.bytes() as usize);
         let weights = contributors.iter().map(|contributor| contributor.weight_in(signature.op));
         let counted = weights.enumerate().filter(|&(_, weight)| weight > 0);

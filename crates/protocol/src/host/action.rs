@@ -23,6 +23,8 @@ pub enum Action {
     Begin(AttemptId, Option<Team>),
     /// Sum a round with the other hosts, and call [`Host::handle_shard`] for each of its shards.
     Reduce(Round),
+    /// These tensors are ready on this host and in no round yet, so they may be summed ahead. Places are as in a round.
+    SumAhead(Vec<Arc<Signature>>, Vec<u64>),
     /// This round, the last or the next, will never finish. Go on with those after it.
     Withdraw(u32),
     /// Then call [`Host::handle_saved`]. The store is retried for as long as it matters; the disk is not.

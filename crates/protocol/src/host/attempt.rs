@@ -45,6 +45,8 @@ pub struct Attempt {
     /// Bytes until the last third of the step, if it is like the one before.
     until_end: Option<u64>,
     last_report: Time,
+    /// Slots that have become ready since the last look.
+    fresh: Vec<usize>,
     suspected: bool,
     audit: Audit,
     closed: bool,
@@ -106,6 +108,7 @@ impl Attempt {
             until_end: cx.record.log.back().map(|commit| commit.bytes() / 3 * 2),
             urgent: false,
             last_report: cx.now,
+            fresh: Vec::new(),
             suspected: false,
             audit: Audit::default(),
             closed: false,
@@ -175,6 +178,7 @@ impl Attempt {
         }
         if self.tally.submit(seat, slot, place) {
             self.news.ready.push(key);
+            self.fresh.push(slot);
             self.news_bytes += bytes;
             self.until_end = self.until_end.map(|left| left.saturating_sub(bytes));
             if self.tally.slot(slot).wanted {
@@ -235,6 +239,7 @@ impl Attempt {
     /// Tells the leader what has changed, if that is due.
     pub fn report(&mut self, cx: &mut Context) {
         self.start_round(cx);
+        self.sum_ahead(cx);
         if self.tally.is_contradictory() && !std::mem::replace(&mut self.suspected, true) {
             (self.news.suspect, self.urgent) = (true, true);
         }
@@ -242,6 +247,18 @@ impl Attempt {
         if self.urgent || (ripe && !self.news.ready.is_empty()) {
             (self.urgent, self.news_bytes, self.last_report) = (false, 0, cx.now);
             cx.send(ToLeader::Report(self.id, Report::Progress(std::mem::take(&mut self.news))));
+        }
+    }
+
+    /// If the last step had most of its bytes in its last two rounds, this one's are summed as soon as they are here.
+    fn sum_ahead(&mut self, cx: &mut Context) {
+        let mut fresh = std::mem::take(&mut self.fresh);
+        fresh.retain(|slot| self.tally.slot(*slot).round.is_none());
+        let crowded = cx.record.log.back().is_some_and(|commit| commit.rounds.len() <= 3 && commit.bytes() <= 16 << 20);
+        if crowded && !fresh.is_empty() && self.seats.len() > 2 {
+            let places = fresh.iter().flat_map(|slot| self.tally.places(*slot)).copied().collect();
+            let signatures = fresh.iter().map(|slot| self.tally.slot(*slot).signature.clone()).collect();
+            cx.out.push_back(Action::SumAhead(signatures, places));
         }
     }
 
