@@ -63,5 +63,13 @@ negotiates as usual. We first meant to void the attempt instead, which is simple
 that had read its rank, with no fault anywhere.
 
 ## What is left
-With a shuffled order no tensor is ready everywhere until the very end, so the whole 4 MiB is the last round. Summing
-inside the host as tensors arrive would hide part of it, but in arrival order, and then the bits would depend on timing.
+With a shuffled order no tensor is ready everywhere until the very end, so the whole 4 MiB is the last round: about a
+core-second of work, 0.4 of it summing inside hosts, that 32 cores need some 35 ms for. Summing in arrival order would make
+the bits depend on timing. Commit 10c8141 instead sums each tensor as soon as its own host has it, and copies that into
+the round. In six alternating pairs of runs on a busy machine, it changed a step of about 380 ms by -20, -10, 0, -12, -22 and
++31 ms. That is probably a gain of 10 ms where 30 are needed. We had no quiet machine to settle it, nor what its extra copy
+costs other jobs, so it is not in. Larger chunks and a wider window changed nothing, and one data thread cost 15 ms.
+
+On 192 one-core VMs, more rounds made steps slower, not quicker. With reports every 48 ms, and three or four rounds, the
+median step was 588, 696 and 700 ms; with 19 ms, 763; with 115 ms and two rounds, 464 and 538. So reports quicken only up to
+64 hosts.
