@@ -136,6 +136,16 @@ The review also found that nothing here ran a store that trails, or hosts that g
 over. Seeds from 1,000,000,000 on do, so that the earlier ones keep their runs. Such a job is held to all that one with no
 store is, and the store must have every step that status says it has. That found one needless wait ([store.md](store.md)).
 
+Seeds 100,000 to 400,000 then failed four times, each after the ledger had gone back:
+
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 257491, 336590 | **A reported step was computed again.** After a blackout, a dead leader's delayed pulse moved the old ledger. A standby took that for a live leader, and so took office without a survey | what moves the ledger in a standby's first 2 s proves nothing |
+| 246816 | an epoch's number was used again, and a worker kept the list of members that it had for that number | hosts send the list anew after every welcome |
+| 394904 | `--accept-data-loss` was spent on members that a host's record named, but that had exited | it holds until the next commit, and the leader surveys again if they all go |
+
 ## Open
+- A call that takes more than 2 s to reach a ledger that has meanwhile gone back can still pass for a live leader. Only a
+  sign of life that answers the standby's own question would rule that out.
 - Not modelled: detours between hosts, passing shards on to listeners, workers that run a second loop, a joiner with another model, several
   agents on one machine, and fleets above seven hosts.

@@ -17,6 +17,8 @@ const TICK: Duration = Duration::from_millis(50);
 /// Longer than every timeout that the model's faults start.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const LONGEST_LIFE: Duration = Duration::from_secs(30);
+/// Long enough for a standby to believe in a live leader.
+const PULSING: Duration = Duration::from_millis(2_200);
 
 #[derive(Clone, Debug)]
 pub struct Control {
@@ -124,10 +126,10 @@ impl Machine for Control {
                 });
             }
             Input::Watch { heard, items, warm } => {
-                let mut pulse = 0;
+                let (mut pulse, pulses_until) = (0, self.now + if warm { PULSING } else { Duration::ZERO });
                 return self.wait(&heard, |control| {
                     if control.answer_read(&items, pulse) {
-                        pulse = u64::from(warm);
+                        pulse += u64::from(control.now < pulses_until);
                     }
                 });
             }

@@ -46,7 +46,9 @@ fn a_seed_gives_the_same_run_every_time() {
 }
 
 #[test]
-fn a_compaction_that_outlives_its_checkpoint_drops_nothing() {
-    let summary = sweep(128_784..128_785, 1);
-    assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
+fn seeds_that_found_rare_bugs_pass() {
+    // journal/simulator.md and journal/ledger.md tell their stories.
+    for seed in [128_784, 246_816, 257_491, 336_590, 394_904] {
+        run(seed, Verbosity::Silent).unwrap_or_else(|failure| panic!("{failure}"));
+    }
 }

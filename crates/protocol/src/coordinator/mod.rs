@@ -38,7 +38,7 @@ use self::survey::Survey;
 use self::trail::Trail;
 use crate::clock::{AwakeClock, ms};
 use crate::message::{Answer, Command, Hello, Holdings, Holdup, Query, ToHost, ToLeader};
-use crate::record::{Entry, Item, Record};
+use crate::record::{Body, Entry, Item, Record};
 use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
@@ -61,6 +61,8 @@ enum Role {
 #[derive(Clone, Debug, Default)]
 struct Watch {
     pulse: Option<u64>,
+    /// When the ledger was first read.
+    since: Time,
     moved: Time,
     quiet_reads: u32,
     /// It has seen a live leader on this very ledger, which therefore is not an old one.
@@ -214,6 +216,9 @@ impl Coordinator {
             let holdup = self.holdup().filter(|_| self.is_leader());
             if let (Role::Leading(leader), Some(Holdup { data_lost: true, .. })) = (&mut self.role, &holdup) {
                 leader.salvage.ask(&mut self.cx);
+                if self.cx.config.accept_data_loss && self.cx.record.membership.is_empty() {
+                    self.step_down("the members that had the state are gone".into());
+                }
             }
             self.cx.send_to_all(holdup.map_or(ToHost::Ping, ToHost::Holdup));
         }
@@ -269,7 +274,8 @@ impl Coordinator {
         self.checkpoint = self.position - 1;
         self.cx.out.push_back(Action::Compact { before: self.checkpoint, kept: self.newest });
         if matches!(self.role, Role::Surveying(_)) {
-            self.cx.config.accept_data_loss = false;
+            // Members were trusted to have the state. The operator's word holds until a commit shows that they did.
+            self.cx.config.accept_data_loss &= !self.cx.record.membership.is_empty();
             self.lead();
         }
     }
@@ -278,6 +284,7 @@ impl Coordinator {
         if self.cx.record.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
+        self.cx.config.accept_data_loss &= !matches!(entry.body, Body::Commit { .. });
         match &mut self.role {
             Role::Claiming if self.cx.record.in_doubt => {
                 self.role = Role::Surveying(Box::new(Survey::begin(&mut self.cx, self.remembered.take())));

@@ -9,6 +9,8 @@ use crate::record::{Body, Item, Record};
 
 /// A standby takes over when the ledger has stood still for this long, and for this many reads.
 const TAKEOVER: (Duration, u32) = (ms(550), 3);
+/// For so long, what moves the ledger may be the last calls of a leader that died before the ledger went back.
+const ECHOES: Duration = ms(2_000);
 
 impl Coordinator {
     pub(super) fn read(&mut self, from: u64) {
@@ -77,9 +79,12 @@ impl Coordinator {
         }
 
         let seen = watch.pulse.replace(page.pulse);
+        if seen.is_none() {
+            watch.since = self.cx.now;
+        }
         if seen != Some(page.pulse) || !page.items.is_empty() {
             (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
-            watch.warm |= seen.is_some();
+            watch.warm |= self.cx.since(watch.since) >= ECHOES;
         } else {
             watch.quiet_reads += 1;
         }

@@ -199,6 +199,8 @@ impl Host {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         self.attempt.iter_mut().for_each(Attempt::sever);
+        // A ledger that went back may give an epoch's number to other members.
+        self.workers.values_mut().for_each(Worker::forget_members);
         let old = std::mem::replace(&mut self.cx.record, record);
         if old.floor != self.cx.record.floor && !self.cx.record.descends_from(&old) {
             // Steps were given up, and some may be in our workers' states.

@@ -44,6 +44,10 @@ pub struct Worker {
 }
 
 impl Worker {
+    pub fn forget_members(&mut self) {
+        self.knows_members_of = None;
+    }
+
     pub fn silence(&self, now: Time) -> Option<Duration> {
         Some(now.saturating_sub(self.heard)).filter(|silence| *silence >= SILENT)
     }
