@@ -42,8 +42,11 @@ def test_a_lost_leader_is_replaced_within_1_5_s_and_nobody_is_removed(cluster, f
     stop_and_check(cluster)
 
 
-def test_a_leader_that_wakes_commits_nothing_and_becomes_a_standby(cluster):
+@pytest.mark.parametrize("watched_s", [0, 2.2], ids=["cold", "warm"])
+def test_a_leader_that_wakes_commits_nothing_and_becomes_a_standby(cluster, watched_s):
     start(cluster, {"compute_s": 0})
+    # A standby that has watched the ledger for less than 2 s asks the hosts before it leads.
+    time.sleep(watched_s)
     for _ in range(4):
         leader = cluster.leader()
         deposed = leader.output().count("stepping down")

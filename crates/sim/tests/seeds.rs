@@ -52,3 +52,8 @@ fn seeds_that_found_rare_bugs_pass() {
         run(seed, Verbosity::Silent).unwrap_or_else(|failure| panic!("{failure}"));
     }
 }
+
+#[test]
+fn the_seed_of_the_stale_compaction_still_has_one() {
+    assert!(sweep(128_784..128_785, 1).tally.of("compactions that were meant for another history") > 0);
+}
