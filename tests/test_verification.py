@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from verification import campaign, check, record
+from verification import campaign, check, disasters, impatience, record
 
 
 @pytest.mark.alone
@@ -13,6 +13,32 @@ def test_bursts_of_faults_break_no_promise(tmp_path, seed):
     result = campaign.run_job(tmp_path, seed, faults=25)
     assert result["problems"] == []
     assert result["counts"]["receipt"] and result["counts"]["replayed"]
+
+
+@pytest.mark.alone
+def test_blinks_and_laggards_break_no_promise(tmp_path):
+    assert impatience.run_job(tmp_path, seed=2, faults=12)["problems"] == []
+
+
+@pytest.mark.alone
+@pytest.mark.parametrize("seed", [0, 2], ids=["the ledger goes back", "a store that trails is all that is left"])
+def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp_path, seed):
+    result = disasters.run_job(tmp_path, seed, faults=1)
+    assert result["problems"] == []
+    assert result["counts"]["waits"]
+
+
+@pytest.mark.alone
+def test_a_job_that_goes_back_unasked_is_caught(tmp_path, monkeypatch):
+    class Reckless(disasters.Fleet):
+        def __init__(self, *args, **kind):
+            super().__init__(*args, **kind)
+            self.controls[0].command.append(disasters.ACCEPT)
+
+    monkeypatch.setattr(disasters, "Fleet", Reckless)
+    # Only a leader that starts cold heeds the flag, and this seed loses the ledger too.
+    problems = disasters.run_job(tmp_path, seed=14, faults=1)["problems"]
+    assert any(problem.startswith("promise 2") for problem in problems)
 
 
 @pytest.fixture(scope="module")

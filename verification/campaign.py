@@ -16,7 +16,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from . import check, record
-from .fleet import HOSTS, WORKERS, Fleet, send, wait_until
+from .fleet import HOSTS, Fleet, send, wait_until
 
 HANG_S = 60
 
@@ -182,6 +182,11 @@ def recover(fleet: Fleet, hosts: int) -> float:
 def run_job(folder: Path, seed: int, faults: int) -> dict:
     """The seed's low bits choose the kind of job."""
     fleet = Fleet(folder, etcd=bool(seed & 1), store=bool(seed & 2), global_batch=seed % 3 == 0)
+    return run_bursts(fleet, Burst, seed, faults)
+
+
+def run_bursts(fleet: Fleet, burst: type[Burst], seed: int, faults: int) -> dict:
+    folder = fleet.folder
     chance, done, slowest, hang = random.Random(seed), Counter(), 0.0, None
     try:
         for machine in fleet.machines:
@@ -189,9 +194,9 @@ def run_job(folder: Path, seed: int, faults: int) -> dict:
         recover(fleet, HOSTS)
         with (folder / "faults").open("w") as log:
             while done.total() < faults:
-                done.update(Burst(fleet, chance, fleet.status()).run(log))
+                done.update(burst(fleet, chance, fleet.status()).run(log))
                 slowest = max(slowest, recover(fleet, 1))
-        if not wait_until(lambda: len(fleet.status().get("members", [])) == HOSTS * WORKERS, HANG_S):
+        if not wait_until(lambda: len(fleet.status().get("members", [])) == fleet.size, HANG_S):
             raise Hang(f"not every worker was taken back in {HANG_S} s: {json.dumps(fleet.status())}")
     except Hang as error:
         hang = str(error)
@@ -203,11 +208,11 @@ def run_job(folder: Path, seed: int, faults: int) -> dict:
     return {"faults": done, "counts": verdict.counts, "slowest_recovery_s": round(slowest, 1), "problems": problems}
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+def main(run_job=run_job, description=__doc__, jobs=8, faults=150):
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
-    parser.add_argument("--jobs", type=int, default=8, help="run side by side; each has about 20 processes")
-    parser.add_argument("--faults", type=int, default=150, help="for each job")
+    parser.add_argument("--jobs", type=int, default=jobs, help="run side by side")
+    parser.add_argument("--faults", type=int, default=faults, help="for each job")
     parser.add_argument("--seed", type=int, default=0, help="of the first job")
     args = parser.parse_args()
     seeds = range(args.seed, args.seed + args.jobs)
@@ -219,7 +224,7 @@ def main():
             print(f"seed {seed}: {problem[:1500]}")
     total = {key: sum((result[key] for result in results), Counter()) for key in ("faults", "counts")}
     problems = sum(len(result["problems"]) for result in results)
-    slowest = max(result["slowest_recovery_s"] for result in results)
+    slowest = max(result.get("slowest_recovery_s", 0) for result in results)
     print(
         json.dumps({"problems": problems, "injected": total["faults"].total(), "slowest_recovery_s": slowest, **total})
     )

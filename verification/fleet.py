@@ -14,8 +14,6 @@ from pathlib import Path
 from .etcd import Member
 
 HOSTS, WORKERS = 6, 2
-# Three hosts at least, so that every commit has its three copies.
-MIN_WORKERS = 2 * WORKERS + 1
 INSTEP = shutil.which("instep", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
 ROOT = Path(__file__).parent.parent
 
@@ -78,8 +76,9 @@ class Machine:
 class Fleet:
     """Six hosts, and either three control machines on etcd or one with its own ledger."""
 
-    def __init__(self, folder: Path, *, etcd: bool, store: bool, global_batch: bool):
-        self.folder, self.store = folder, store
+    def __init__(self, folder: Path, *, etcd: bool, store: bool, global_batch: bool, workers=WORKERS, trails=False):
+        """`store` is one that commits wait for, and `trails` a slow one that they don't."""
+        self.folder, self.store, self.size = folder, store, HOSTS * workers
         self.newest = 0  # the last step that is known to have a receipt
         # A loopback address of its own, on which nobody else takes its ports while a machine is down.
         ip = "127." + ".".join(str(1 + byte % 250) for byte in os.urandom(3))
@@ -89,19 +88,21 @@ class Fleet:
         members = [
             Member(i, [(ip, port + 1) for port in ports], folder / f"control{i}/disk/etcd") for i in range(count)
         ]
-        flags = ["--min-workers", MIN_WORKERS]
+        # Three hosts at least, so that every commit has its three copies.
+        flags = ["--min-workers", 2 * workers + 1]
         flags += ["--etcd", ",".join(members[0].url(i) for i in range(count))] if etcd else []
         flags += ["--store", f"file://{folder}/store"] if store else []
+        flags += ["--store", f"file://{folder}/store?delay_ms=100", "--store-trails"] if trails else []
         self.controls = [
             Machine(folder / f"control{i}", ["coordinator", "--listen", address, *flags], members[i] if etcd else None)
             for i, address in enumerate(self.addresses)
         ]
-        run = ["run", "--join", ",".join(self.addresses), "--workers", WORKERS, "--restarts", 10_000]
-        train = [sys.executable, "-m", "verification.worker", "--slots", HOSTS * WORKERS, "--aside", 0.001]
+        run = ["run", "--join", ",".join(self.addresses), "--workers", workers, "--restarts", 10_000]
+        train = [sys.executable, "-m", "verification.worker", "--slots", self.size, "--aside", 0.001]
         train += ["--tensors", 40, "--bytes", 200_000, "--compute-ms", 30, *(["--global-batch", 50] * global_batch)]
         self.hosts = []
         for i in range(HOSTS):
-            own = ["--first-slot", i * WORKERS, "--record", folder / f"record/host{i}"]
+            own = ["--first-slot", i * workers, "--record", folder / f"record/host{i}"]
             self.hosts.append(Machine(folder / f"host{i}", [*run, "--name", f"host{i}", "--", *train, *own]))
         self.machines = self.controls + self.hosts
 

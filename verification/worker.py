@@ -19,6 +19,7 @@ from . import model
 from .record import Recorder
 
 ATTEMPT_BITS = 16
+LAG_S = 0.5
 MISTAKES = ["shape", "dtype", "op", "missing", "extra", "twice"]
 
 
@@ -119,6 +120,8 @@ class Trainer:
         if model.draw("mistake", number) % 60 == 0 and attempt == 0:
             self.maybe_err(step, work)
 
+        time.sleep(self.lag())
+
         # In most steps nobody looks, so that all can be carried. In the rest one or two do, or everyone.
         share = [0, 0, 0, 0, 0, 0, 1.5 / self.args.slots, 1][model.draw("look", number) % 8]
         look = random.choice(["membership", "wait"]) if random.random() < share else None
@@ -146,6 +149,13 @@ class Trainer:
             )
         else:
             self.record.write("refused")
+
+    def lag(self) -> float:
+        """A file named for its slot makes a worker slow in every step, until the time at which the file is dated."""
+        try:
+            return LAG_S * (time.time() < (self.args.record / f"slow{self.slot}").stat().st_mtime)
+        except FileNotFoundError:
+            return 0
 
     def look(self, step):
         seen = step.membership
