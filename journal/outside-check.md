@@ -46,3 +46,17 @@ By the reviewer who did the repeat, and wrote none of these.
 | `5e59fef`, which narrowed `f445c2b` | Far stricter than that. It still allows a wait that was forbidden before both, and which `docs/promises.md` now lists as a limit |
 | `0170f3f` and `f18b6f6`, the keepers in doubt | A little looser than `5e59fef`: any stretch of the epoch's log may excuse the wait, not only the leader's. That could hide a needless `DataLost`, but not a lost step, since accepting it must cost none |
 | `e833149`, seed 24644 | The oracle was wrong, not the runtime. A void attempt replaced a step only after its last copy and the ledger were destroyed, and the loss was accepted. The oracle allows that only after a real loss |
+
+## The check of `9fd8127`
+Four things were new: a store that trails, a stricter cold start, detours, and quicker removals. They got campaigns of
+their own, so that the old one keeps its seeds and its menu. `check.py` is unchanged: a job that is allowed to go back is
+judged by cutting its old record at that step, and checking the new one as its sequel.
+
+First drafts of these were wrong in four ways, all found on earlier commits. No second reviewer has read the corrections.
+
+| the draft | why it was wrong | now |
+| --- | --- | --- |
+| With three of the last members away, status had to say "3 of the last" | the job waited, but for the other reason that `docs/promises.md` gives: a half-written step | either will do. With one away it must say "1 of the last" |
+| A process's steps only go up, also across an accepted loss | learners replayed 14 steps while the job waited, then loaded the snapshot again and replayed them again, to the right state | in that life alone, replays before a worker's first try are checked for their bits but not their order. Its whole state is checked at that try |
+| A wait was watched for 3 s | a leader that may give steps up waits 5 s first, so one that did so unasked would have passed | 7 s, and a test leaves the flag on to see that it is caught |
+| Short pauses amid losses would meet a brisk leader | one pause that ends makes it patient for a minute: 1 brisk removal in 86 faults | a fault that starts a new leader, loses a host in silence, then pauses another: 36 in 409 |
