@@ -57,5 +57,17 @@ a try, and longer each time, up to 64 s. The price is that a machine which is si
 turns the rule off.
 
 ## On real machines
-With 192 one-core VMs and the usual 0.35 s, two runs of 50 and 20 s each removed one healthy worker, which in the first
-was a member again 1.5 s later.
+The main job on 32 four-core VMs, where healthy hosts do fall silent:
+
+| patience | runs | vanished host's stall, median | goodput | healthy workers removed |
+| --- | --- | --- | --- | --- |
+| 600 ms | one of 90 s | 446 ms | 0.873 | 0 |
+| 300 ms | one of 90 s | 247 ms | 0.875 | 0 |
+| 300 ms, and 150 while brisk (the default) | three of 180 s | 62, 89 and 164 ms | 0.888, 0.898 and 0.895 | 16, 0 and 0 |
+
+The one healthy host was removed at the usual 300 ms, and not for briskness. (The first run had a quicker etcd than the second,
+which hides its cost.) With 192 one-core VMs and 350 ms, two early runs each removed one healthy worker, and ten later ones none.
+
+**Where briskness does little.** With all 512 workers on one machine, heartbeats are often 50 ms late, and 180 at the start.
+Twice the longest silence of the last minute is then between 200 ms and the usual limit, so the main job there gains little.
+A shorter memory might win half a point of goodput, by arithmetic, and would remove more healthy hosts. We have not tried it.
