@@ -52,7 +52,7 @@ Four things were new: a store that trails, a stricter cold start, detours, and q
 their own, so that the old one keeps its seeds and its menu. `check.py` is unchanged: a job that is allowed to go back is
 judged by cutting its old record at that step, and checking the new one as its sequel.
 
-First drafts of these were wrong in four ways, all found on earlier commits. No second reviewer has read the corrections.
+First drafts of these were wrong in four ways, all found on earlier commits. The first two corrections, and that test, are read again below.
 
 | the draft | why it was wrong | now |
 | --- | --- | --- |
@@ -60,3 +60,30 @@ First drafts of these were wrong in four ways, all found on earlier commits. No 
 | A process's steps only go up, also across an accepted loss | learners replayed 14 steps while the job waited, then loaded the snapshot again and replayed them again, to the right state | in that life alone, replays before a worker's first try are checked for their bits but not their order. Its whole state is checked at that try |
 | A wait was watched for 3 s | a leader that may give steps up waits 5 s first, so one that did so unasked would have passed | 7 s, and a test leaves the flag on to see that it is caught |
 | Short pauses amid losses would meet a brisk leader | one pause that ends makes it patient for a minute: 1 brisk removal in 86 faults | a fault that starts a new leader, loses a host in silence, then pauses another: 36 in 409 |
+
+## A second reading of those
+Three tests of `ecc4f74` were changed after they had failed. An independent review compared each with the documents and
+the runtime. Each time the test was wrong and the runtime right, and each replacement was weaker than it had to be.
+
+**Either reason for waiting.** Both limits can hold at once, and `Survey::settle` names the half-written step first. No
+document ranks them. But the replacement took any step's number, and a reason shown for a moment while hosts were still
+answering. Now the reason must still stand after the 7 s, and its step must be one that the dropped hosts' workers ended
+on. With one away it must be "1 of the last 3 member hosts", and the step must be no older than any that was applied.
+
+**Replays in any order.** A host whose record is replaced by one that went back has its workers' states loaded again
+(`give_up_states`). So `apply` sees a step twice, but no state gets it twice, which is what promise 2 is about. The
+replacement excused every order, though, and a doubled or skipped replay would have been hidden by the next load. Now a
+worker may go back once, before its first try. And every `apply` records the state that it lands on, which `check.py`
+compares with its own state of the step before. That also covers replays before `join` returns, whose order was never checked.
+
+**Seed 14 and one fault, for seed 2 and three,** in the test that leaves `--accept-data-loss` on. Only a survey acts on
+the flag, and the first commit spends it at the latest. Seed 2's first disaster leaves the leader running, so the job
+rightly waited. The test then gave the flag a second time, the coordinator refused its command line, and the run ended
+as a hang; the review reproduced that. Seed 14 was lucky twice: it drew a lost ledger, and it needed the store to be
+behind at the kill, which in 3 of 33 such disasters it was not. Now the test is back on seed 2 and names its disaster. The
+store is down until commits wait for it, the ledger restarts or is lost, and the checker must find a step that was committed
+twice. A new test covers the case that failed: a leader that has committed since it got the flag must wait.
+
+With these, 24 disasters in 4 jobs showed no problem, and workers went back 24 times in them. Two things remain. That
+test catches a job that goes on by itself, but doesn't prove the 7 s watch, since such a leader never says `MISSING`.
+And the sample of `disasters` on seed 2 still expects a wait, so it fails, falsely, if the store happens to have every step.

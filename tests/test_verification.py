@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from verification import campaign, check, disasters, impatience, record
+from verification import campaign, check, disasters, impatience, record, rewind
 
 
 @pytest.mark.alone
@@ -29,16 +29,28 @@ def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp
 
 
 @pytest.mark.alone
-def test_a_job_that_goes_back_unasked_is_caught(tmp_path, monkeypatch):
-    class Reckless(disasters.Fleet):
-        def __init__(self, *args, **kind):
-            super().__init__(*args, **kind)
-            self.controls[0].command.append(disasters.ACCEPT)
+@pytest.mark.parametrize("ledger", ["restarts", "is lost"])
+def test_a_job_that_goes_back_unasked_is_caught(tmp_path, ledger):
+    """The outage lasts until commits wait for the store, so steps are lost whatever the seed and the timing."""
 
-    monkeypatch.setattr(disasters, "Fleet", Reckless)
-    # Only a leader that starts cold heeds the flag, and this seed loses the ledger too.
-    problems = disasters.run_job(tmp_path, seed=14, faults=1)["problems"]
-    assert any(problem.startswith("promise 2") for problem in problems)
+    def with_the_flag_left_on(job):
+        job.fleet.controls[0].command.append(disasters.ACCEPT)
+        return job.lose_every_host("a long outage", ledger)
+
+    result = disasters.run_job(tmp_path, seed=2, faults=1, disaster=with_the_flag_left_on)
+    assert not result["counts"]["losses accepted"]
+    assert any(problem.startswith("promise 2") and "more than once" in problem for problem in result["problems"])
+
+
+@pytest.mark.alone
+def test_a_leader_that_has_committed_since_it_was_given_the_flag_gives_up_nothing(tmp_path):
+    def long_after_the_flag(job):
+        job.accept(then_restart=False)
+        return job.lose_every_host("a long outage", "runs on")
+
+    result = disasters.run_job(tmp_path, seed=2, faults=1, disaster=long_after_the_flag)
+    assert result["problems"] == []
+    assert result["counts"]["waits"] and result["counts"]["steps given up"]
 
 
 @pytest.fixture(scope="module")
@@ -113,6 +125,11 @@ def a_step_is_skipped(events, notes):
     events[:] = [event for event in events if (event["is"], event.get("step")) != ("apply", 100)]
 
 
+def a_nameless_worker_replays_a_step_twice(events, notes):
+    replay = first(events, "apply", step=100) | {"by": 0, "replayed": True}
+    events += [replay, replay | {"onto": first(events, "apply", step=101)["onto"]}]
+
+
 def a_sample_is_skipped(events, notes):
     first(events, "receipt", step=100)["cursor"][0] += 1
 
@@ -160,6 +177,7 @@ def an_epoch_has_other_members(events, notes):
         (2, a_step_is_committed_again),
         (2, a_step_is_applied_twice),
         (2, a_step_is_skipped),
+        (2, a_nameless_worker_replays_a_step_twice),
         (2, a_sample_is_skipped),
         (2, a_refused_try_is_committed),
         (3, a_joiner_has_other_state),
@@ -175,3 +193,26 @@ def test_the_checker_finds_what_is_forged_into_a_real_record(honest, promise, fo
     events, notes = copy.deepcopy(honest)
     forge(events, notes)
     assert promise in {broken for broken, _ in check.check(events, notes).violations}
+
+
+@pytest.mark.parametrize(
+    ("replays", "broken"),
+    [
+        ([(97, 97), (98, 98), (97, 97), (98, 98), (99, 99)], set()),
+        ([(97, 97), (98, 98), (97, 97), (98, 98), (97, 97)], {2}),
+        ([(97, 97), (98, 98), (98, 99), (99, 99)], {2}),
+        ([(97, 97), (99, 98), (97, 97)], {2}),
+    ],
+    ids=["once", "twice", "without loading", "after it skipped a step"],
+)
+@pytest.mark.alone
+def test_after_an_accepted_loss_a_learner_may_go_back(honest, replays, broken):
+    """Each replay is a step, and the step whose starting state it lands on."""
+    events, notes = honest
+    learner = [
+        first(events, "apply", step=step) | {"by": 1, "replayed": True, "onto": first(events, "apply", step=on)["onto"]}
+        for step, on in replays
+    ]
+    offer = first(events, "try", step=100)
+    after = [*learner, {key: offer[key] for key in ("is", "step", "attempt", "chain", "whole")} | {"by": 1}]
+    assert {promise for promise, _ in check.check(rewind.sequel(events, after), notes).violations} == broken

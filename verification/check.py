@@ -131,6 +131,9 @@ class Checker:
         results = {"roll call": self.roll_call(tries, lanes)}
         for group in model.groups(step, *self.shape):
             results |= group.result(lanes, weights)
+        # This holds for a worker with no name too, and for one that has loaded a snapshot in between.
+        astray = [event for event in applies if event["onto"] != self.state["chain"]]
+        self.expect(not astray, 2, f"step {step} was applied to another state than that before it: {astray[:1]}")
         digest = model.apply(self.state, step, results)
         wrong = [event for event in applies if event["digest"] != digest]
         self.expect(not wrong, 1, f"step {step}: {len(wrong)} of {len(applies)} got a wrong result: {wrong[:1]}")

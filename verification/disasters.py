@@ -73,12 +73,18 @@ class Job:
     def applied(self) -> int:
         return max((event["step"] for event in self.history if event["is"] == "apply"), default=0)
 
+    def last_steps(self, hosts) -> range:
+        """From the last step that these hosts' workers applied in this life to the last that they tried."""
+        events = [event for host in hosts for event in record.read(self.fleet.folder / "record" / host.name)[0]]
+        applied, tried = (max(event["step"] for event in events if event["is"] == kind) for kind in ("apply", "try"))
+        return range(applied, max(applied, tried) + 1)
+
     def waits(self, why):
         time.sleep(WATCH_S)
         self.expect(not self.offered(), f"a step was offered though {why}")
         self.counts["waits"] += 1
 
-    def accept(self):
+    def accept(self, then_restart=True):
         """As docs/recovery.md says. The flag is off again at the next start."""
         self.kill(self.fleet.controls)
         for control in self.fleet.controls:
@@ -86,14 +92,28 @@ class Job:
             control.start()
             control.command.remove(ACCEPT)
         self.whole()
-        self.kill(self.fleet.controls)
-        self.start(self.fleet.controls)
+        if then_restart:
+            self.kill(self.fleet.controls)
+            self.start(self.fleet.controls)
         self.counts["losses accepted"] += 1
 
-    def lose_every_host(self) -> str:
-        fleet, store, away = self.fleet, self.fleet.folder / "store", self.fleet.folder / "away"
+    def waits_for(self, reason: str, steps, why):
+        """Status must give `reason`, and still do so once all have answered. A step in it must be among `steps`."""
+        self.await_status(lambda status: re.match(reason, status.get("waiting_for") or ""), reason)
+        self.waits(why)
+        said = self.await_status(lambda status: status.get("waiting_for"), "what it waits for")["waiting_for"]
+        found = re.match(reason, said)
+        right = found and all(int(step) in steps for step in found.groups() if step)
+        self.expect(right, f"{why}, near steps {steps}, but it waits for {said}")
+
+    def any_disaster(self) -> str:
+        if not self.fleet.trails:
+            return self.hide_the_last_members()
         before = self.chance.choice(["nothing", "a host lost", "a new leader", "the store down", "a long outage"])
-        ledger = self.chance.choice(["runs on", "restarts", "is lost"])
+        return self.lose_every_host(before, ledger=self.chance.choice(["runs on", "restarts", "is lost"]))
+
+    def lose_every_host(self, before: str, ledger: str) -> str:
+        fleet, store, away = self.fleet, self.fleet.folder / "store", self.fleet.folder / "away"
         time.sleep(self.chance.uniform(0, 2))
         if before == "a host lost":
             self.kill([self.chance.choice(fleet.hosts)])
@@ -138,14 +158,16 @@ class Job:
         self.kill(fleet.machines)
         for control in fleet.controls:
             control.lose_disk(old)
+        dropped_at, stopped_at = self.last_steps(hosts[:3]), self.last_steps(hosts[3:])
         self.end_life()
 
         self.start(fleet.controls + hosts[:3])
         # With three away, it may name instead the step that they dropped out of, which only the absent can complete.
-        for back, told in (3, "3 of the last|which may be committed"), (5, "1 of the last"):
-            self.start(hosts[:back])
-            self.await_status(lambda status, told=told: re.search(told, status.get("waiting_for") or ""), told)
-            self.waits(f"{HOSTS - back} of the last members were away")
+        either = r"3 of the last \d member hosts|a host that holds the log of step (\d+), which may be committed"
+        self.waits_for(either, dropped_at, "3 of the last members were away")
+        # Two of every three keepers are here now, so nothing is half-written and they have all that was applied.
+        self.start(hosts[:5])
+        self.waits_for(r"1 of the last 3 member hosts.* after (\d+)", stopped_at, "1 of the last members was away")
         if for_good:
             # The other two have a copy of everything, so the checker allows no step back.
             hosts[5].lose_disk(old=False)
@@ -158,15 +180,14 @@ class Job:
         )
 
 
-def run_job(folder: Path, seed: int, faults: int) -> dict:
-    trails = bool(seed & 2)
-    fleet = Fleet(folder, etcd=bool(seed & 1), store=False, trails=trails, global_batch=seed % 3 == 0)
+def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster) -> dict:
+    fleet = Fleet(folder, etcd=bool(seed & 1), store=False, trails=bool(seed & 2), global_batch=seed % 3 == 0)
     job, done = Job(fleet, random.Random(seed)), Counter()
     try:
         job.start(fleet.machines)
         job.whole()
         while done.total() < faults and not job.problems:
-            done[job.lose_every_host() if trails else job.hide_the_last_members()] += 1
+            done[disaster(job)] += 1
             job.whole()
     except Hang as error:
         job.problems.append(str(error))

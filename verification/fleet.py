@@ -78,7 +78,7 @@ class Fleet:
 
     def __init__(self, folder: Path, *, etcd: bool, store: bool, global_batch: bool, workers=WORKERS, trails=False):
         """`store` is one that commits wait for, and `trails` a slow one that they don't."""
-        self.folder, self.store, self.size = folder, store, HOSTS * workers
+        self.folder, self.store, self.trails, self.size = folder, store, trails, HOSTS * workers
         self.newest = 0  # the last step that is known to have a receipt
         # A loopback address of its own, on which nobody else takes its ports while a machine is down.
         ip = "127." + ".".join(str(1 + byte % 250) for byte in os.urandom(3))

@@ -7,6 +7,7 @@ some step. Whether it may go back that far is for the caller to say, and `check`
 import gc
 import json
 import sys
+from collections import defaultdict
 from pathlib import Path
 
 from . import check, record
@@ -30,15 +31,22 @@ def up_to(events, last: int) -> list[dict]:
 def sequel(before, after) -> list[dict]:
     """One history of two lives.
 
-    Learners replay what they can while the job waits, and load the snapshot again once the loss is accepted. So
-    replays from before a worker's first try are made nameless: their bits are still checked, but not their order.
+    Learners replay what they can while the job waits, and load the snapshot again once the loss is accepted. So a
+    worker may go back once, before its first try. Its replays until then are made nameless: `check` still wants each
+    to have the right bits and to land on the state of the step before.
     """
-    history, offered = up_to(before, resumed_after(after)), set()
-    for event in after:
-        if event["is"] == "try":
-            offered.add(event["by"])
-        early = event["is"] == "apply" and event["replayed"] and event["by"] not in offered
-        history.append(event | {"by": 0} if early else event)
+    history, replays, settled = up_to(before, resumed_after(after)), defaultdict(list), {0}
+    for event in map(dict, after):
+        worker = event["by"]
+        if event["is"] == "apply" and event["replayed"] and worker not in settled:
+            if replays[worker] and event["step"] <= replays[worker][-1]["step"]:
+                for undone in replays[worker]:
+                    undone["by"] = 0
+                settled.add(worker)
+            replays[worker].append(event)
+        elif event["is"] == "try":
+            settled.add(worker)
+        history.append(event)
     return history
 
 

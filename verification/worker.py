@@ -58,12 +58,14 @@ class Trainer:
     def apply(self, update):
         self.began = time.monotonic()
         self.joining |= update.replayed
+        onto = self.state["chain"]
         digest = model.apply(self.state, update.step, update)
         self.record.write(
             "apply",
             step=update.step,
             epoch=update.epoch,
             replayed=update.replayed,
+            onto=onto,
             digest=digest,
             **self.roll(update["roll call"]),
         )
