@@ -67,8 +67,9 @@ With a shuffled order no tensor is ready everywhere until the very end, so the w
 core-second of work, 0.4 of it summing inside hosts, that 32 cores need some 35 ms for. Summing in arrival order would make
 the bits depend on timing. Commit 10c8141 instead sums each tensor as soon as its own host has it, and copies that into
 the round. In six alternating pairs of runs on a busy machine, it changed a step of about 380 ms by -20, -10, 0, -12, -22 and
-+31 ms. That is probably a gain of 10 ms where 30 are needed. We had no quiet machine to settle it, nor what its extra copy
-costs other jobs, so it is not in. Larger chunks and a wider window changed nothing, and one data thread cost 15 ms.
++31 ms. On the same machine when nearly idle, it was +1, -5 and -9. The stand-ins were later by most of what the round gained,
+since they share the cores. A gain of 5 ms where 30 are needed is not worth a second way to sum, so it is not in.
+Larger chunks and a wider window changed nothing, and one data thread cost 15 ms.
 
 On 192 one-core VMs, more rounds made steps slower, not quicker. With reports every 48 ms, and three or four rounds, the
 median step was 588, 696 and 700 ms; with 19 ms, 763; with 115 ms and two rounds, 464 and 538. So reports quicken only up to
