@@ -21,11 +21,21 @@ def test_blinks_and_laggards_break_no_promise(tmp_path):
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("seed", [0, 2], ids=["the ledger goes back", "a store that trails is all that is left"])
-def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp_path, seed):
-    result = disasters.run_job(tmp_path, seed, faults=1)
+@pytest.mark.parametrize(
+    ("seed", "disaster"),
+    [(0, disasters.Job.any_disaster), (2, lambda job: job.lose_every_host("a long outage", "runs on"))],
+    ids=["the ledger goes back", "a store that is far behind is all that is left"],
+)
+def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp_path, seed, disaster):
+    result = disasters.run_job(tmp_path, seed, faults=1, disaster=disaster)
     assert result["problems"] == []
     assert result["counts"]["waits"]
+
+
+@pytest.mark.alone
+def test_with_a_store_that_is_close_behind_the_job_waits_or_loses_nothing(tmp_path):
+    """The store may happen to have every step. If the job then goes on by itself, the checker allows no step back."""
+    assert disasters.run_job(tmp_path, seed=2, faults=1)["problems"] == []
 
 
 @pytest.mark.alone
