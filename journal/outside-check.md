@@ -84,6 +84,9 @@ behind at the kill, which in 3 of 33 such disasters it was not. Now the test is 
 store is down until commits wait for it, the ledger restarts or is lost, and the checker must find a step that was committed
 twice. A new test covers the case that failed: a leader that has committed since it got the flag must wait.
 
-With these, 24 disasters in 4 jobs showed no problem, and workers went back 24 times in them. Two things remain. That
+With these, 24 disasters in 4 jobs showed no problem, and workers went back 24 times in them. One thing remains: that
 test catches a job that goes on by itself, but doesn't prove the 7 s watch, since such a leader never says `MISSING`.
-And the sample of `disasters` on seed 2 still expects a wait, so it fails, falsely, if the store happens to have every step.
+
+The sample of `disasters` on seed 2 demanded a wait even if the store happened to have every step. It now demands one after a
+long outage, and otherwise that a job which goes on by itself loses no step that `status` had reported. An independent
+review read that change, and asked for the last part.

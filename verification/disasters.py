@@ -142,6 +142,9 @@ class Job:
             self.counts["waits"] += 1
             self.floor = promised - (ledger == "is lost")
             self.accept()
+        else:
+            last = rewind.resumed_after(record.read(fleet.folder / "record")[0])
+            self.expect(last >= said["committed"], f"went back to {last} unasked")
         return f"{before}, then every host is lost, and the ledger {ledger}"
 
     def hide_the_last_members(self) -> str:
