@@ -23,7 +23,8 @@ On the development machine, one run each:
 | before | 4,725 ms | 2,008 ms | 34 s |
 | with all but the last | 4,355 ms | 143 ms | 52 s |
 
-[docs/performance.md](../docs/performance.md) has repeated runs.
+That stall was luck. With the last change too, three runs had stalls of 0.29, 1.58 and 2.64 s, and admitted the joiner after 22 to
+42 s ([docs/performance.md](../docs/performance.md)). We have not found out which of its reads still get in the log's way.
 
 ## What it costs, and what is left
 The joiner pays: it reads a snapshot and some ten steps in the gaps of a disk that is nearly full with the log. Pushing it
