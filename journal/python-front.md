@@ -32,8 +32,21 @@ onto a copy of its own. Slices of it can't be moved; one that is found in the st
 ## Restoring in place
 Users hold references into their state, so containers and arrays are refilled where they fit. The trap is two entries
 that start as one array (`{"m": zeros, "v": zeros}`) and are rebound by `apply`: refilling both would give both the
-second's bytes. An array is therefore written once, and a second entry keeps it only if the bytes are equal, which
-also leaves tied weights tied.
+second's bytes. The first rule was that an address is written once, and a second entry keeps it only if the bytes are
+equal. That left tied weights tied, and we took it to cover views. It did not. With a flat buffer and a view of its first
+element, both have one address and different lengths, so the buffer was replaced by a copy and the views never changed
+again. Every replica made the same mistake, so the hashes agreed, and the job finished with a wrong model.
+
+| option | verdict |
+| --- | --- |
+| compare address ranges instead of addresses | Mends that case. Equal values still don't show whether two arrays were one, and a view that `apply` made is still lost. |
+| refuse all sharing but identical arrays | Flat buffers with views are how fast optimizers are written. |
+| save how the arrays overlap, and reproduce it | chosen |
+
+Each group of overlapping arrays is saved as offsets and strides. If the worker's own arrays have that layout they are
+refilled; if not, the views are made anew. The sharing counts in the hash of the model, so a joiner whose weights are not
+tied is turned away rather than rewired behind its own references. An object's `load_state_dict` is out of our hands, so
+every load is read back and compared with the snapshot. That also finds one that forgets a counter.
 
 A first version put a hash of the starting model in the saved tree, to tell a state that has grown from another model.
 The worker library does that for every language, so it was taken out again.

@@ -51,12 +51,13 @@ class Replica:
         self._apply(update)
         self.applied = update.step
 
-    def restore(self, meta: str, arrays: list[Array]) -> None:
+    def restore(self, meta: str, sharing: str, names: list[str], arrays: list[Array]) -> None:
         try:
             tree = json.loads(meta)
         except ValueError:
             raise StateMismatch("the job's state was not saved by a Python worker") from None
         in_place = isinstance(self._state, dict)
-        restored = _state.Restorer(arrays, reuse_containers=in_place).restore(tree, self.current())
+        by_name = dict(zip(names, arrays, strict=True))
+        restored = _state.restore(tree, sharing, by_name, self.current(), reuse_containers=in_place)
         if not isinstance(self._state, dict):
             self._state.load_state_dict(restored)

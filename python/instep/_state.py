@@ -6,23 +6,26 @@ The tree that is read here is written, and described, in crates/python/src/flatt
 import ast
 import copy
 import json
-from collections.abc import Iterable
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from ._errors import UnsupportedType
-from ._tensors import Array, from_torch, is_torch, numpy_dtype, to_torch
+from ._restore import Entry, restore_arrays
+from ._tensors import Array, Layout, from_torch, is_torch, numpy_dtype
 
 _PLAIN_TYPES = frozenset(map(np.dtype, "? i1 i2 i4 i8 u1 u2 u4 u8 f2 f4 f8".split()))
 
 
-def portable(value: Any, name: str) -> tuple[str, Array]:
-    """The node and the array that stand for a value which the native walk does not know."""
+def portable(value: Any, name: str) -> tuple[str, Array, Array | Layout | None]:
+    """The node and the array that stand for a value which the native walk does not know, and where the value lies."""
+    original: Array | Layout | None = None
     if is_torch(value):
         kind, array = "torch", from_torch(value, name)
+        original = array if value.is_cpu else Layout.of(value)
     elif isinstance(value, np.ndarray):
-        kind, array = "numpy", value
+        kind, array, original = "numpy", value, value
     elif isinstance(value, np.generic):
         kind, array = "scalar", np.asarray(value)
     elif isinstance(value, bytes):
@@ -34,12 +37,12 @@ def portable(value: Any, name: str) -> tuple[str, Array]:
         )
     dtype = array.dtype
     if dtype in _PLAIN_TYPES or dtype.type.__name__ == "bfloat16":
-        return f'{{"array":"{kind}"}}', array
+        return f'{{"array":"{kind}"}}', array, original
     if dtype.hasobject:
         raise UnsupportedType(f'"{name}" in the state is an array of Python objects, which can\'t be saved')
     # A type that safetensors lacks is saved as bytes, with the description that an .npy file would give it.
     described = dtype.name if dtype.type.__module__ == "ml_dtypes" else np.lib.format.dtype_to_descr(dtype)
-    return json.dumps({"array": kind, "dtype": repr(described)}), _bytes_of(array)
+    return json.dumps({"array": kind, "dtype": repr(described)}), _bytes_of(array), original
 
 
 def _bytes_of(array: Array) -> Array:
@@ -47,19 +50,42 @@ def _bytes_of(array: Array) -> Array:
     return np.ascontiguousarray(array).reshape(-1).view(np.uint8).reshape(*array.shape, array.itemsize)
 
 
-class Restorer:
-    """One pass over the tree and its arrays."""
+def restore(tree: Any, sharing: str, arrays: dict[str, Array], old: Any, *, reuse_containers: bool) -> Any:
+    """The state that a tree and its arrays describe, made of `old`'s own arrays wherever they fit."""
+    remaining = iter(arrays.items())
+    entries = []
 
-    def __init__(self, arrays: Iterable[Array], *, reuse_containers: bool) -> None:
-        self._arrays = iter(arrays)
+    def collect(node: dict[str, str], old_value: Any) -> None:
+        name, array = next(remaining)
+        entries.append(Entry(name, node["array"], _with_own_type(array, node.get("dtype")), old_value))
+
+    # Which array may keep its memory depends on all the others, so they are gathered before any is written.
+    _Walk(collect, reuse_containers=False).restore(tree, old)
+    values = iter(restore_arrays(entries, sharing))
+    return _Walk(lambda *_: next(values), reuse_containers=reuse_containers).restore(tree, old)
+
+
+def _with_own_type(array: Array, described: str | None) -> Array:
+    """Undoes `_bytes_of`, if the array was saved as bytes."""
+    if described is None:
+        return array
+    description = ast.literal_eval(described)
+    dtype = numpy_dtype(description) if isinstance(description, str) else np.lib.format.descr_to_dtype(description)
+    return array.reshape(-1).view(dtype).reshape(array.shape[:-1])
+
+
+class _Walk:
+    """One pass over the tree. `on_array` is given each array's node and old value, and returns the new value."""
+
+    def __init__(self, on_array: Callable[[dict[str, str], Any], Any], *, reuse_containers: bool) -> None:
+        self._on_array = on_array
         self._reuse_containers = reuse_containers
-        self._written: set[int] = set()
 
     def restore(self, node: Any, old: Any = None) -> Any:
         """The value that `node` describes: `old` itself, refilled, if it is of the right kind."""
         match node:
-            case {"array": kind}:
-                return self._array(kind, node.get("dtype"), old)
+            case {"array": _}:
+                return self._on_array(node, old)
             case {"dict": items}:
                 return self._dict(items, old)
             case {"tuple": items}:
@@ -91,45 +117,3 @@ class Restorer:
         for key in stale:
             del target[key]
         return target
-
-    def _array(self, kind: str, described: str | None, old: Any) -> Any:
-        new = next(self._arrays)
-        if described is not None:
-            description = ast.literal_eval(described)
-            dtype = (
-                numpy_dtype(description) if isinstance(description, str) else np.lib.format.descr_to_dtype(description)
-            )
-            new = new.reshape(-1).view(dtype).reshape(new.shape[:-1])
-        if kind == "bytes":
-            return new.tobytes()
-        if kind == "scalar":
-            return new.copy()[()]
-        if kind == "numpy":
-            return old if isinstance(old, np.ndarray) and self._refill(old, new) else new.copy()
-        if not is_torch(old):
-            return to_torch(new.copy())
-        if old.device.type == "cpu":
-            return old if self._refill(from_torch(old, "state"), new) else to_torch(new.copy())
-        if old.shape != new.shape or numpy_dtype(old.dtype) != new.dtype:
-            return to_torch(new.copy(), old.device)
-        old.detach().copy_(to_torch(new.copy()))
-        return old
-
-    def _refill(self, old: Array, new: Array) -> bool:
-        repeats_elements = any(
-            stride == 0 and extent > 1 for stride, extent in zip(old.strides, old.shape, strict=True)
-        )
-        if (
-            old.shape != new.shape
-            or old.dtype != new.dtype
-            or not old.flags.writeable
-            or (repeats_elements and old.size)
-        ):
-            return False
-        # Entries that share memory here, such as tied weights, go on doing so only if they are equal in the job.
-        address = old.ctypes.data
-        if address in self._written:
-            return bool(np.array_equal(_bytes_of(old), _bytes_of(new)))
-        self._written.add(address)
-        np.copyto(old, new)
-        return True

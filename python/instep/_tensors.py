@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,47 @@ _INTEGER_OF_SIZE = {1: "int8", 2: "int16"}
 def is_torch(value: object) -> bool:
     torch = sys.modules.get("torch")
     return torch is not None and isinstance(value, torch.Tensor)
+
+
+class Layout(NamedTuple):
+    """Where the elements of an array or a tensor lie. crates/python/src/sharing.rs has the same rules."""
+
+    device: str
+    """Names the address space, and is empty for host memory."""
+    address: int
+    """Of the first element."""
+    itemsize: int
+    axes: tuple[tuple[int, int], ...]
+    """Each axis's extent, and its stride in bytes, which is zero if the extent is one."""
+
+    @classmethod
+    def of(cls, value: Any) -> "Layout":
+        if isinstance(value, np.ndarray):
+            device, address, strides = "", value.ctypes.data, list(value.strides)
+        else:
+            device = "" if value.device.type == "cpu" else str(value.device)
+            address, strides = value.data_ptr(), [stride * value.itemsize for stride in value.stride()]
+        axes = tuple((extent, stride if extent > 1 else 0) for extent, stride in zip(value.shape, strides, strict=True))
+        return cls(device, address, value.itemsize, axes)
+
+    @property
+    def start(self) -> int:
+        """The lowest address of any element."""
+        return self.address + sum((extent - 1) * min(stride, 0) for extent, stride in self.axes)
+
+    @property
+    def end(self) -> int:
+        """The address just past the highest element."""
+        return self.address + sum((extent - 1) * max(stride, 0) for extent, stride in self.axes) + self.itemsize
+
+    def may_overlap_itself(self) -> bool:
+        """Whether two of its own elements may be the same memory, as in a broadcast or a sliding window."""
+        inner_bytes = self.itemsize
+        for stride, extent in sorted((abs(stride), extent) for extent, stride in self.axes if extent > 1):
+            if stride < inner_bytes:
+                return True
+            inner_bytes += (extent - 1) * stride
+        return False
 
 
 def numpy_dtype(dtype: Any) -> np.dtype[Any]:

@@ -126,10 +126,15 @@ pub fn contiguous_copy<'py>(array: &Bound<'py, PyUntypedArray>) -> PyResult<Boun
     }
 }
 
+/// The address of an array's first element.
+pub fn address(array: &Bound<'_, PyUntypedArray>) -> usize {
+    // SAFETY: the pointer is that of a live array.
+    unsafe { (*array.as_array_ptr()).fields.data as usize }
+}
+
 /// Where a contiguous array lies.
 fn addresses(array: &Bound<'_, PyUntypedArray>) -> Range<usize> {
-    // SAFETY: the pointer is that of a live array.
-    let start = unsafe { (*array.as_array_ptr()).fields.data } as usize;
+    let start = address(array);
     start..start + array.len() * array.dtype().itemsize()
 }
 

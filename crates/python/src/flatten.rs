@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 
 use crate::array::{Element, Pinned};
 use crate::error::{misuse, unsupported};
+use crate::sharing::{self, Layout};
 
 /// Deeper than any real state, and shallow enough that a container that holds itself can't overflow the stack.
 const MAX_DEPTH: usize = 64;
@@ -28,13 +29,24 @@ pub struct Leaf {
 pub struct Flat {
     pub tree: String,
     pub leaves: Vec<Leaf>,
+    /// See [`sharing::describe`].
+    pub sharing: String,
 }
 
-/// `portable(value, name)` turns whatever is not a plain NumPy array into its node and such an array, or raises.
+/// Where the user's own value lies, as `portable` tells it.
+#[derive(FromPyObject)]
+enum Original<'py> {
+    InHostMemory(Bound<'py, PyUntypedArray>),
+    OnAccelerator(Layout),
+}
+
+/// `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
+/// [`Original`] unless it is immutable. Or else it raises.
 pub fn flatten(state: &Bound<'_, PyAny>, portable: &Bound<'_, PyAny>) -> PyResult<Flat> {
-    let mut walk = Walk { flat: Flat::default(), path: String::new(), portable };
+    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable };
     walk.value(state, 0)?;
     make_names_unique(&mut walk.flat.leaves);
+    walk.flat.sharing = sharing::describe(walk.layouts);
     Ok(walk.flat)
 }
 
@@ -52,6 +64,8 @@ fn make_names_unique(leaves: &mut [Leaf]) {
 struct Walk<'a, 'py> {
     flat: Flat,
     path: String,
+    /// With the index of the leaf.
+    layouts: Vec<(usize, Layout)>,
     portable: &'a Bound<'py, PyAny>,
 }
 
@@ -63,6 +77,7 @@ impl<'py> Walk<'_, 'py> {
         if let Ok(array) = value.cast::<PyUntypedArray>()
             && let Some(element) = Element::described_by(&array.dtype())
         {
+            self.layouts.push((self.flat.leaves.len(), Layout::of(array)));
             self.array(r#"{"array":"numpy"}"#, element, array)
         } else if scalar(value, &mut self.flat.tree)? {
             Ok(())
@@ -73,10 +88,15 @@ impl<'py> Walk<'_, 'py> {
         } else if let Ok(tuple) = value.cast::<PyTuple>() {
             self.sequence(r#"{"tuple":["#, tuple.iter(), "]}", depth)
         } else {
-            let (node, array): (String, Bound<'py, PyUntypedArray>) =
+            let (node, array, original): (String, Bound<'py, PyUntypedArray>, Option<Original<'py>>) =
                 self.portable.call1((value, &self.path))?.extract()?;
             let element = Element::described_by(&array.dtype())
                 .ok_or_else(|| unsupported(format!("{:?} in the state is {}", self.path, array.dtype())))?;
+            let layout = original.map(|original| match original {
+                Original::InHostMemory(array) => Layout::of(&array),
+                Original::OnAccelerator(layout) => layout,
+            });
+            self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
             self.array(&node, element, &array)
         }
     }

@@ -9,6 +9,7 @@ mod guarded;
 mod job;
 mod replica;
 mod results;
+mod sharing;
 mod step;
 
 use pyo3::prelude::*;

@@ -15,6 +15,7 @@ pub struct PythonReplica {
     /// An `instep._replica.Replica`.
     object: Py<PyAny>,
     meta: String,
+    sharing: String,
     leaves: Vec<Leaf>,
     /// Results that the last `apply` kept a reference to. Their memory is about to be reused.
     kept: Vec<Range<usize>>,
@@ -22,13 +23,13 @@ pub struct PythonReplica {
 
 impl PythonReplica {
     pub fn new(object: Py<PyAny>) -> Self {
-        Self { object, meta: String::new(), leaves: Vec::new(), kept: Vec::new() }
+        Self { object, meta: String::new(), sharing: String::new(), leaves: Vec::new(), kept: Vec::new() }
     }
 
     fn flatten(&mut self, py: Python<'_>) -> PyResult<()> {
         let object = self.object.bind(py);
         let flat = flatten(&object.call_method0(intern!(py, "current"))?, &object.getattr(intern!(py, "portable"))?)?;
-        (self.meta, self.leaves) = (flat.tree, flat.leaves);
+        (self.meta, self.sharing, self.leaves) = (flat.tree, flat.sharing, flat.leaves);
         Ok(())
     }
 
@@ -58,7 +59,7 @@ impl Replica for PythonReplica {
             shape: array.shape.clone(),
             data: array.bytes(),
         });
-        Image { meta: &self.meta, arrays: arrays.collect() }
+        Image { meta: &self.meta, sharing: &self.sharing, arrays: arrays.collect() }
     }
 
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError> {
@@ -72,7 +73,8 @@ impl Replica for PythonReplica {
                 // SAFETY: the view is read-only, and is reclaimed below while the image is still borrowed.
                 views.push(unsafe { array::view(py, element, shape, *data, false) }?);
             }
-            let outcome = self.object.call_method1(py, "restore", (image.meta, &views));
+            let names: Vec<&str> = image.arrays.iter().map(|array| array.name).collect();
+            let outcome = self.object.call_method1(py, "restore", (image.meta, image.sharing, names, &views));
             views.into_iter().try_for_each(|view| array::reclaim(view).map(drop))?;
             outcome?;
             Ok(())

@@ -150,7 +150,11 @@ fn prefetch(_address: *const u8) {
 impl Replica for State {
     fn view(&self) -> Image<'_> {
         let array = |name, data| Array { name, dtype: "U64", shape: [<[u8]>::len(data) as u64 / 8][..].into(), data };
-        Image { meta: "{}", arrays: vec![array("head", self.head.as_flattened()), array("body", &self.body)] }
+        Image {
+            meta: "{}",
+            sharing: "",
+            arrays: vec![array("head", self.head.as_flattened()), array("body", &self.body)],
+        }
     }
 
     fn restore(&mut self, image: &Image<'_>) -> Result<(), Failure> {

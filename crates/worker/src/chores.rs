@@ -12,7 +12,7 @@ use instep_protocol::saved::{part_hash, part_range};
 use crate::image::Flat;
 use crate::link::Voice;
 use crate::shm::{Mapping, SLICES};
-use crate::{Error, Replica};
+use crate::{Error, Image, Replica};
 
 /// Hashing up to this many blocks is quicker than starting a thread.
 const INLINE_BLOCKS: u64 = 2;
@@ -101,6 +101,19 @@ impl<R: Replica> Guarded<R> {
         // ends every thread that has the view and drops ours. Callers in this crate keep it only within one call.
         let flat = unsafe { std::mem::transmute::<Flat<'_>, Flat<'static>>(flat) };
         Ok(self.view.insert(Arc::new(flat)).clone())
+    }
+
+    /// Replaces the state with a snapshot's, and checks that it reads back as that.
+    pub fn restore(&mut self, image: &Image<'_>) -> Result<(), Error> {
+        self.get_mut().restore(image).map_err(Error::User)?;
+        self.flat()?;
+        match self.replica.view().inequality(image) {
+            None => Ok(()),
+            Some(inequality) => Err(Error::StateMismatch(format!(
+                "after loading the job's snapshot, this worker's state is not the job's: {inequality}\n\
+                 hint: `load_state_dict` must bring back exactly what `state_dict` gave, shared memory included"
+            ))),
+        }
     }
 
     /// Starts hashing the state as it is before `step`.

@@ -14,6 +14,8 @@ use crate::Shape;
 pub struct Image<'a> {
     /// Whatever is not an array, such as nesting and scalars. Equal states must have equal text.
     pub meta: &'a str,
+    /// How the arrays share memory, in any notation. Empty if they don't. It counts as part of the model.
+    pub sharing: &'a str,
     pub arrays: Vec<Array<'a>>,
 }
 
@@ -26,28 +28,28 @@ pub struct Array<'a> {
     pub data: &'a [u8],
 }
 
-/// The text, and each array's name, type, shape and length.
-type Header<'a> = (&'a str, Vec<(&'a str, &'a str, Shape, u64)>);
+/// The two texts, and each array's name, type, shape and length.
+type Header<'a> = (&'a str, &'a str, Vec<(&'a str, &'a str, Shape, u64)>);
 
 impl<'a> Image<'a> {
     /// Reads a saved state.
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (len, rest) = bytes.split_first_chunk()?;
         let header = rest.get(..usize::try_from(u64::from_le_bytes(*len)).ok()?)?;
-        let (meta, listed): Header = decode(header).ok()?;
+        let (meta, sharing, listed): Header = decode(header).ok()?;
         let mut end = 8 + header.len();
         let arrays = listed.into_iter().map(|(name, dtype, shape, len)| {
             let start = end.next_multiple_of(ALIGN as usize);
             end = start.checked_add(usize::try_from(len).ok()?)?;
             Some(Array { name, dtype, shape, data: bytes.get(start..end)? })
         });
-        Some(Self { meta, arrays: arrays.collect::<Option<_>>()? })
+        Some(Self { meta, sharing, arrays: arrays.collect::<Option<_>>()? })
     }
 
-    /// The hash of the arrays' names, types and shapes.
+    /// The hash of the arrays' names, types and shapes, and of how they share memory.
     pub(crate) fn model(&self) -> u64 {
         let forms = self.arrays.iter().map(|array| xxh3_64(&encode(&(array.name, array.dtype, &array.shape))));
-        forms.fold(0, u64::wrapping_add)
+        forms.fold(xxh3_64(self.sharing.as_bytes()), u64::wrapping_add)
     }
 
     /// The plainest way in which this state is not of the job's model.
@@ -61,7 +63,26 @@ impl<'a> Image<'a> {
             });
         let lacking = || jobs.arrays.iter().find(|theirs| self.arrays.iter().all(|ours| ours.name != theirs.name));
         let theirs = || lacking().map(|theirs| format!("the job has {:?}, and this worker doesn't", theirs.name));
-        ours.or_else(theirs).unwrap_or_else(|| "its arrays differ".into())
+        let sharing = || (self.sharing != jobs.sharing).then(|| "its arrays share memory in another way".into());
+        ours.or_else(theirs).or_else(sharing).unwrap_or_else(|| "its arrays differ".into())
+    }
+
+    /// The plainest way in which this state is not exactly the job's, if there is one.
+    pub(crate) fn inequality(&self, jobs: &Image) -> Option<String> {
+        if self.model() != jobs.model() {
+            return Some(self.difference(jobs));
+        }
+        let mut pairs = self.arrays.iter().zip(&jobs.arrays);
+        if let Some((ours, _)) = pairs.find(|(ours, theirs)| ours.data != theirs.data) {
+            return Some(format!("{:?} has other values", ours.name));
+        }
+        let mut pairs = self.meta.bytes().zip(jobs.meta.bytes());
+        let at = pairs.position(|(ours, theirs)| ours != theirs).unwrap_or(self.meta.len().min(jobs.meta.len()));
+        let excerpt = |meta: &str| {
+            String::from_utf8_lossy(&meta.as_bytes()[at.saturating_sub(40)..meta.len().min(at + 20)]).into_owned()
+        };
+        (self.meta != jobs.meta)
+            .then(|| format!("it has `{}` where the job has `{}`", excerpt(self.meta), excerpt(jobs.meta)))
     }
 }
 
@@ -77,7 +98,7 @@ impl<'a> Flat<'a> {
     pub fn of(image: &Image<'a>) -> Self {
         let listed =
             image.arrays.iter().map(|array| (array.name, array.dtype, array.shape.clone(), array.data.len() as u64));
-        let encoded = encode::<Header>(&(image.meta, listed.collect()));
+        let encoded = encode::<Header>(&(image.meta, image.sharing, listed.collect()));
         let header = [&(encoded.len() as u64).to_le_bytes()[..], &encoded].concat();
         let mut bytes = header.len() as u64;
         let place = |array: &Array<'a>| {
@@ -141,6 +162,7 @@ mod tests {
             |name, len: usize| Array { name, dtype: "U8", shape: Shape::from_slice(&[len as u64]), data: &data[..len] };
         let image = Image {
             meta: "{}",
+            sharing: "",
             arrays: vec![array("a", 5), array("none", 0), array("b", 64), array("c", 33), array("end", 0)],
         };
         let flat = Flat::of(&image);

@@ -327,7 +327,7 @@ impl<R: Replica> Job<R> {
         }
         self.standing = Standing::Wrong;
         // The agent takes the state for loaded and would go on from it, so after a failure this worker is out.
-        self.state.get_mut().restore(&image).inspect_err(|_| self.link.close()).map_err(Error::User)?;
+        self.state.restore(&image).inspect_err(|_| self.link.close())?;
         (self.standing, self.applied, self.model) = (Standing::Replayed, step, model);
         (self.offer, self.present) = (None, false);
         self.do_chores()

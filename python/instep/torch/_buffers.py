@@ -10,6 +10,7 @@ import torch
 
 from .._replica import Update
 from .._step import Step
+from .._tensors import Layout
 from ._wire import BUFFER, CHANGED, tensor_like
 
 
@@ -17,7 +18,13 @@ class Buffers:
     def __init__(self, model: torch.nn.Module) -> None:
         self._model = model
         saved = {id(value) for value in model.state_dict(keep_vars=True).values()}
-        self._shadows = {name: live.detach().clone() for name, live in model.named_buffers() if id(live) in saved}
+        parameters = [Layout.of(parameter) for parameter in model.parameters() if _has_memory(parameter)]
+        # A view of a parameter follows the optimizer, and resetting it from a shadow would undo every step.
+        self._shadows = {
+            name: live.detach().clone()
+            for name, live in model.named_buffers()
+            if id(live) in saved and not _overlaps(live, parameters)
+        }
 
     def _live(self, name: str) -> torch.Tensor:
         # Looked up each time, since a module may replace a buffer instead of writing to it.
@@ -62,3 +69,16 @@ class Buffers:
             if changed:
                 shadow.copy_(tensor_like(shadow, update[BUFFER + name]))
         self.reset()
+
+
+def _has_memory(tensor: torch.Tensor) -> bool:
+    return tensor.layout == torch.strided and tensor.numel() > 0
+
+
+def _overlaps(tensor: torch.Tensor, others: list[Layout]) -> bool:
+    if not _has_memory(tensor):
+        return False
+    layout = Layout.of(tensor)
+    start, end = layout.start, layout.end
+    # PyTorch has no negative strides, so an address is also a start.
+    return any(other.device == layout.device and other.address < end and start < other.end for other in others)

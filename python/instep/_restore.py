@@ -1,0 +1,170 @@
+"""Restores a state's arrays in place wherever they fit, so that they share memory exactly as the job's do.
+
+crates/python/src/sharing.rs writes the description of the sharing.
+"""
+
+import bisect
+import json
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ._errors import StateMismatch
+from ._tensors import Array, Layout, from_torch, is_torch, numpy_dtype, to_torch
+
+
+@dataclass(slots=True)
+class Entry:
+    """One array of the job's state, and what this worker has in its place."""
+
+    name: str
+    kind: str
+    """`numpy`, `torch`, `scalar` or `bytes`."""
+    saved: Array
+    old: Any
+
+    def old_layout(self) -> Layout | None:
+        """Where the old value lies, if it is of the saved kind, type and shape."""
+        is_array = is_torch(self.old) if self.kind == "torch" else isinstance(self.old, np.ndarray)
+        if is_array and self.old.shape == self.saved.shape and numpy_dtype(self.old.dtype) == self.saved.dtype:
+            return Layout.of(self.old)
+        return None
+
+    def is_on_accelerator(self) -> bool:
+        return is_torch(self.old) and self.old.device.type != "cpu"
+
+    def old_array(self) -> Array:
+        return from_torch(self.old, self.name) if is_torch(self.old) else self.old
+
+    def write_old(self) -> bool:
+        """Writes the saved values over the old ones. Returns `False` if the old array can't be written."""
+        if self.is_on_accelerator():
+            if Layout.of(self.old).may_overlap_itself():
+                return False
+            self.old.detach().copy_(to_torch(self.saved.copy()))
+            return True
+        # A view may be read-only although its memory is not.
+        target = self.old_array().view(np.ndarray)
+        try:
+            target.flags.writeable = True
+        except ValueError:
+            return False
+        np.copyto(target, self.saved)
+        return True
+
+    def old_is_right(self) -> bool:
+        return self.old_array().tobytes() == self.saved.tobytes()
+
+    def wrap(self, array: Array) -> Any:
+        """A new value of this entry's kind."""
+        if self.kind == "torch":
+            return to_torch(array, self.old.device if is_torch(self.old) else "cpu")
+        return array
+
+
+@dataclass(slots=True)
+class _Member:
+    """An entry, and where it lies in memory that the job's arrays share."""
+
+    index: int
+    entry: Entry
+    layout: Layout
+    """Its address counts from the start of that memory."""
+
+    def old_base(self) -> tuple[str, int] | None:
+        """The device and address at which the shared memory must start if the old array is to be kept."""
+        old = self.entry.old_layout()
+        if old is None or old.axes != self.layout.axes:
+            return None
+        return old.device, old.address - self.layout.address
+
+
+class _Claims:
+    """The memory that has been restored. Arrays that overlap here but not in the job can't both keep theirs."""
+
+    def __init__(self) -> None:
+        self._ranges: list[tuple[str, int, int]] = []
+
+    def take(self, device: str, start: int, end: int) -> bool:
+        at = bisect.bisect(self._ranges, (device, start, end))
+        for other_device, other_start, other_end in self._ranges[max(at - 1, 0) : at + 1]:
+            if other_device == device and other_start < end and start < other_end:
+                return False
+        self._ranges.insert(at, (device, start, end))
+        return True
+
+
+def restore_arrays(entries: list[Entry], sharing: str) -> list[Any]:
+    """Returns each entry's value: the old one, refilled, or else a new one."""
+    claims = _Claims()
+    shared: dict[int, Any] = {}
+    for group in json.loads(sharing or "[]"):
+        members = []
+        for index, offset, strides in group:
+            saved = entries[index].saved
+            layout = Layout("", offset, saved.itemsize, tuple(zip(saved.shape, strides, strict=True)))
+            members.append(_Member(index, entries[index], layout))
+        shared |= _restore_group(members, claims)
+    return [shared[index] if index in shared else _restore_alone(entry, claims) for index, entry in enumerate(entries)]
+
+
+def _restore_alone(entry: Entry, claims: _Claims) -> Any:
+    if entry.kind == "bytes":
+        return entry.saved.tobytes()
+    if entry.kind == "scalar":
+        return entry.saved.copy()[()]
+    old = entry.old_layout()
+    if old is not None and entry.saved.nbytes == 0:
+        return entry.old
+    fits = old is not None and not old.may_overlap_itself() and claims.take(old.device, old.start, old.end)
+    if fits and (entry.write_old() or entry.old_is_right()):
+        return entry.old
+    return entry.wrap(entry.saved.copy())
+
+
+def _restore_group(members: list[_Member], claims: _Claims) -> dict[int, Any]:
+    size = max(member.layout.end for member in members)
+    bases = {member.old_base() for member in members}
+    base = bases.pop() if len(bases) == 1 else None
+    if base is not None and claims.take(base[0], base[1], base[1] + size):
+        unwritten = [member for member in members if not member.entry.write_old()]
+        if all(member.entry.old_is_right() for member in unwritten):
+            return {member.index: member.entry.old for member in members}
+
+    # The sharing was made by `apply`, so this worker's arrays don't have it yet.
+    if any(member.entry.is_on_accelerator() for member in members):
+        names = ", ".join(f'"{member.entry.name}"' for member in members)
+        raise StateMismatch(
+            f"{names} share memory in the job's state but not in this worker's, and are on an accelerator, where "
+            "that can't be restored\nhint: make the views before join(), or store copies"
+        )
+    memory = _reusable_memory(members, size, claims)
+    if memory is None:
+        memory = _new_memory(members, size)
+    values = {}
+    for member in members:
+        entry, strides = member.entry, [stride for _, stride in member.layout.axes]
+        view: Array = np.ndarray(entry.saved.shape, entry.saved.dtype, memory, member.layout.address, strides)
+        np.copyto(view, entry.saved)
+        is_in_place = member.old_base() == ("", memory.ctypes.data)
+        values[member.index] = entry.old if is_in_place else entry.wrap(view)
+    return values
+
+
+def _reusable_memory(members: list[_Member], size: int, claims: _Claims) -> Array | None:
+    """The bytes of an old array that holds all the others, such as a flat buffer, which the user may refer to."""
+    for member in members:
+        base = member.old_base()
+        if base is None or member.entry.saved.nbytes != size:
+            continue
+        old = member.entry.old_array()
+        if old.flags.forc and old.flags.writeable and claims.take(base[0], base[1], base[1] + size):
+            return np.asarray(old).ravel(order="K").view(np.uint8)
+    return None
+
+
+def _new_memory(members: list[_Member], size: int) -> Array:
+    widest = max(members, key=lambda member: member.entry.saved.dtype.alignment)
+    padding = -widest.layout.address % widest.entry.saved.dtype.alignment
+    return np.zeros(padding + size, np.uint8)[padding:]
