@@ -58,6 +58,20 @@ because the runtime hashes the state in the background while the next forward pa
 of everyone, silently another training. Replicating the flags themselves would overrule a script that is started again with
 other layers frozen, and would hash what a loop toggles within a step. So the state holds only what `on_apply` changed.
 
+## Changes outside the step
+The first check read the version counters of the optimizer's own parameters. A second optimizer in the loop changed
+others, so it was not seen. Reading every parameter's counter seemed enough, until we tried: a fused AdamW leaves the counter
+at zero, and so does any optimizer that writes through `.data`, as hand-written ones often do.
+
+| check, for 400 parameters of 210 MB, on one thread | time | misses |
+| --- | --- | --- |
+| version counters alone | 0.02 ms | fused kernels, `.data`, NumPy, a replaced parameter |
+| copy everything after `apply`, and compare | 155 ms, and twice the memory | nothing |
+| counters, addresses, 16 elements of each parameter, and a moving window (chosen) | 1.6 ms after `apply`, 1.2 ms a check | one write to a few elements through `.data` |
+
+AdamW's own step on that model takes 323 ms. The check runs before the commit and again when the loop goes on, because a
+change after the last commit would otherwise be saved in the last snapshot.
+
 ## The loader
 A `DataLoader` can't un-order a batch. Restarting it at each resize forks its processes again, so the sampler instead
 remembers what it ordered, and drains the batches that turn out wrong.

@@ -76,7 +76,7 @@ class Job:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         # After an error the state may be half updated, so it must not go into a snapshot.
-        self._close(leave=error is None or (isinstance(error, SystemExit) and error.code in (0, None)))
+        self._close(leave=is_clean_exit(error))
 
     def _at_exit(self) -> None:
         self._close(leave=self._loop_ended)
@@ -89,6 +89,11 @@ class Job:
         resized, self._epoch = receipt.epoch != self._epoch, receipt.epoch
         if resized and self._on_resize is not None:
             self._on_resize(receipt)
+
+
+def is_clean_exit(error: BaseException | None) -> bool:
+    """Whether a `with` block that ends with `error` has ended well."""
+    return error is None or (isinstance(error, SystemExit) and error.code in (0, None))
 
 
 def join(

@@ -1,7 +1,7 @@
 """`join` for PyTorch: the core's job and step, with the gradients and the optimizer taken care of."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -40,13 +40,13 @@ class Step:
         return self._step.membership
 
     def commit(self) -> Receipt | None:
-        """Averages, saves, clips, and steps the optimizer and the scheduler. `None` if the step is refused.
+        """Averages, saves, clips, and steps the optimizers and the schedulers. `None` if the step is refused.
 
         Either way, it leaves no gradients behind, and the buffers are the job's.
         """
         # After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
         if not self._submitted:
-            self._training.check_untouched()
+            self._training.guard.check()
             self._gradients.finish(self._step)
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
@@ -61,12 +61,13 @@ class Step:
 
 
 class Job:
-    """An `instep.Job` whose state is a model and its optimizer."""
+    """An `instep.Job` whose state is a model and its optimizers."""
 
     def __init__(self, job: _job.Job, training: Training, gradients: Gradients) -> None:
         self._job = job
         self._training = training
         self._gradients = gradients
+        self._in_loop = False
         self.worker = job.worker
         self.aside = job.aside
         self.upcoming = job.upcoming
@@ -88,11 +89,16 @@ class Job:
 
     def steps(self, until: int | None = None) -> Iterator[Step]:
         """Yields the steps to be done, each with no gradients yet, and catches up between them when it must."""
+        self._training.guard.check()
+        self._in_loop = True
         with _with_advice():
             for step in self._job.steps(until):
                 self._training.buffers.reset()
                 self._gradients.begin(step)
                 yield Step(step, self._training, self._gradients)
+                # A replay would cover a change up, and the last snapshot would save it.
+                self._training.guard.check()
+        self._in_loop = False
         self._training.buffers.reset()
         self._gradients.discard()
 
@@ -105,6 +111,14 @@ class Job:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
         self._gradients.close()
+        # After a `break`, leaving may save a last snapshot.
+        in_loop, self._in_loop = self._in_loop, False
+        if in_loop and _job.is_clean_exit(error):
+            try:
+                self._training.guard.check()
+            except UsageError as changed:
+                self._job.__exit__(UsageError, changed, None)
+                raise
         self._job.__exit__(kind, error, traceback)
 
 
@@ -121,11 +135,11 @@ def _with_advice() -> Iterator[None]:
 
 def join(
     model: torch.nn.Module,
-    optimizer: torch.optim.Optimizer,
+    optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer],
     *,
     batch: int | None = None,
     global_batch: int | None = None,
-    scheduler: LRScheduler | None = None,
+    scheduler: LRScheduler | Sequence[LRScheduler | None] | None = None,
     scaler: GradScaler | None = None,
     clip_grad_norm: float | None = None,
     wire_dtype: torch.dtype | None = None,
@@ -139,9 +153,10 @@ def join(
     """Joins the job, and loads its state into the model and the optimizer. Each loss must be a mean over its samples.
 
     Args:
-        scheduler: Stepped once for each committed step.
+        optimizer: One, or a list of several with different parameters, which are stepped in that order.
+        scheduler: One, or a list of several. Each is stepped once for each committed step.
         scaler: Scale the loss with it; `commit` unscales and updates.
-        clip_grad_norm: The largest norm of the averaged gradient.
+        clip_grad_norm: The largest norm of the averaged gradient, over the parameters of all optimizers.
         wire_dtype: The type that gradients are sent and logged in, such as `torch.bfloat16`. By default, their own.
         overlap: False submits nothing before `commit`.
         extra_state: More objects to replicate and save, such as an average of the weights.
@@ -152,10 +167,14 @@ def join(
     """
     if wire_dtype not in (None, torch.float16, torch.bfloat16, torch.float32, torch.float64):
         raise UsageError(f"wire_dtype must be torch.float16, bfloat16, float32 or float64, not {wire_dtype!r}")
+    optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
+    if not optimizers or not all(hasattr(each, "param_groups") for each in optimizers):
+        raise UsageError(f"optimizer must be an optimizer or a list of them, not {optimizer!r}")
+    schedulers = scheduler if isinstance(scheduler, Sequence) else [scheduler]
     training = Training(
         model,
-        optimizer,
-        scheduler=scheduler,
+        optimizers,
+        schedulers=[each for each in schedulers if each is not None],
         scaler=scaler,
         clip_grad_norm=clip_grad_norm,
         extra_state=extra_state or {},
