@@ -71,7 +71,7 @@ No rule is broken under one fault. Two guarantees are narrower than they sound:
   The rule for a survey's commits is therefore "readable", not "on every keeper".
 
 Not modelled: the store, compaction, old host disks, mismatches, more than one round or one worker a host, a last
-round that is announced beforehand, what follows a blackout's survey, and the shells. The worker is a small stand-in.
+round that is announced beforehand, what follows a blackout's survey, and the shells. The worker is the real machine.
 
 ## An independent review
 The runtime was read against the design by someone who had not written it, with most care for the races between an

@@ -15,7 +15,10 @@ busy machine: 13 ms a run.
 ## Choices
 - **The oracle hears only workers,** and looks at the disks for "saved". Gradients are fresh random numbers, so a
   contribution from any other turn shows in the sum.
-- **Workers are a model,** since the library blocks and maps memory. It must be changed along with `job.rs` and `turn.rs`.
+- **Workers run the real rules** (`protocol/worker`); only the user's loop and the memory are modelled. At first they
+  were a hand copy of the library, because that blocks and maps memory. The copy had drifted: it never told its agent of
+  a notice that came during `commit`, and it had no limit on failed replays. The machine's effects are calls to a trait
+  and not a queue of actions, since its next decision needs their results (a hash, or an error of the user's `apply`).
 - **Each run has some kinds of fault,** not all. Half the runs also bring faults on just after a save or an append.
 - **A state is a few words that claim to be large,** which gives snapshots of several slices at no cost.
 

@@ -94,8 +94,9 @@ impl Site {
             Action::Send(_, ToLeader::Heartbeat(_)) => {}
             Action::Send(link, message) => return Some((link, message)),
             Action::Tell(_, message) => {
-                let answer = self.worker.hear(&message, self.flaw, facts)?;
-                self.machine.handle_worker(NOW, SERIAL, answer);
+                for answer in self.worker.hear(message, self.flaw, facts) {
+                    self.machine.handle_worker(NOW, SERIAL, answer);
+                }
             }
             Action::Begin(..) => self.exchanging = None,
             Action::Reduce(_) => {

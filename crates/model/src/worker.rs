@@ -1,81 +1,162 @@
-//! A worker, reduced to what the rules are about: which steps it has applied, and which samples it computed on.
+//! A worker: its real machine, in a process reduced to what the rules are about. That is which steps it has applied,
+//! and which samples it computed on.
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::cursor::Samples;
-use instep_protocol::local::{Opening, ToAgent, ToWorker};
+use instep_protocol::local::{AttemptStart, Chore, ToAgent, ToWorker};
+use instep_protocol::message::Holdup;
 use instep_protocol::piece::Buffer;
+use instep_protocol::tensor::Key;
+use instep_protocol::worker::{self, Error, LocalAttempt, Next, Outcome, Process, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step};
 
 use crate::Flaw;
 use crate::oracle::Fact;
 
 pub const STATE_BYTES: u64 = 16;
+const SOUND: &str = "nothing in the model makes a worker fail";
 
-#[derive(Clone, Debug, Default, Hash)]
+#[derive(Clone, Debug, Default)]
 pub struct Worker {
-    applied: Step,
-    turn: Option<Turn>,
+    machine: worker::Worker<Buffer>,
+    memory: Memory,
 }
 
-#[derive(Clone, Debug, Hash)]
-struct Turn {
-    opening: Opening,
-    /// What its gradients are of, which is the opening's samples unless a carry was wrong.
-    computed: Samples,
-    closed: bool,
+#[derive(Clone, Debug, Default)]
+struct Memory {
+    applied: Step,
+    /// The samples that its gradients are of. They are the attempt's unless a carry was wrong.
+    computed: Option<Samples>,
+    /// It has called `commit` with those gradients.
+    contributed: bool,
+}
+
+/// The process during one move.
+struct Modelled<'a> {
+    memory: &'a mut Memory,
+    flaw: Option<Flaw>,
+    facts: &'a mut Vec<Fact>,
+    sent: Vec<ToAgent>,
 }
 
 impl Worker {
     /// The step that it has been offered and has not called `commit` for.
     pub fn open_step(&self) -> Option<Step> {
-        self.turn.as_ref().filter(|turn| !turn.closed).map(|turn| turn.opening.step)
+        self.machine.attempt().filter(|attempt| !attempt.is_closed()).map(|attempt| attempt.start().step)
     }
 
-    /// Calls `commit`.
-    pub fn close(&mut self, facts: &mut Vec<Fact>) -> Option<ToAgent> {
-        let turn = self.turn.as_mut()?;
-        turn.closed = true;
-        let Opening { attempt, rank, .. } = turn.opening;
-        facts.push(Fact::Contributed(attempt, rank, turn.computed.clone()));
-        Some(ToAgent::Close { attempt, hashes: Hashes { state_bytes: STATE_BYTES, window: 0, duty: 0 }, last: false })
+    /// Calls `commit`, and returns what it sends.
+    pub fn close(&mut self, facts: &mut Vec<Fact>) -> Vec<ToAgent> {
+        let (Some(attempt), Some(computed)) = (self.machine.attempt(), &self.memory.computed) else {
+            return Vec::new();
+        };
+        facts.push(Fact::Contributed(attempt.start().attempt, attempt.start().rank, computed.clone()));
+        self.memory.contributed = true;
+        let mut process = Modelled { memory: &mut self.memory, flaw: None, facts, sent: Vec::new() };
+        assert!(self.machine.poll_commit(&mut process).expect(SOUND).is_pending());
+        process.sent
     }
 
-    pub fn hear(&mut self, message: &ToWorker<Buffer>, flaw: Option<Flaw>, facts: &mut Vec<Fact>) -> Option<ToAgent> {
-        match message {
-            ToWorker::Open(opening) => {
-                let mut computed = opening.samples.clone();
-                if let Some(void) = self.turn.take() {
-                    facts.push(Fact::Refused(void.opening.attempt));
-                    if void.opening.carries_into(opening, false) || flaw == Some(Flaw::CarryAnything) {
-                        computed = void.computed;
-                        facts.extend(void.closed.then_some(Fact::Carried));
-                    }
-                }
-                self.turn =
-                    Some(Turn { opening: Opening { members: None, ..opening.clone() }, computed, closed: false });
-                return None;
-            }
-            &ToWorker::Apply { attempt, step, .. } => {
-                facts.push(Fact::Applied { attempt, step, onto: std::mem::replace(&mut self.applied, step) });
-                match self.end_turn() {
-                    Some(own) if own == attempt => return None,
-                    other => facts.extend(other.map(Fact::Refused)),
-                }
-            }
-            ToWorker::Load { step, .. } => (self.applied, self.turn) = (*step, None),
-            ToWorker::Void { .. } => facts.extend(self.end_turn().map(Fact::Refused)),
-            ToWorker::Chore(chore) => {
-                let hashes = chore.copy.iter().chain(&chore.hash).map(|slice| (*slice, 0)).collect();
-                let snapshot = chore.snapshot;
-                return Some(ToAgent::Copied { snapshot, place: 0, state_bytes: STATE_BYTES, model: 0, hashes });
-            }
-            ToWorker::Holdup(_) | ToWorker::End { .. } => return None,
-            other => unreachable!("nothing in the model should lead to {other:?}"),
+    /// Runs the user's loop up to its next call of `commit`, and returns what it sends.
+    pub fn hear(&mut self, message: ToWorker<Buffer>, flaw: Option<Flaw>, facts: &mut Vec<Fact>) -> Vec<ToAgent> {
+        // The search decides where the loop ends.
+        if !matches!(message, ToWorker::End { .. }) {
+            self.machine.receive(message);
         }
-        Some(ToAgent::Reached(self.applied))
+        let mut process = Modelled { memory: &mut self.memory, flaw, facts, sent: Vec::new() };
+        loop {
+            if self.machine.attempt().is_none() {
+                if self.machine.poll_next_step(&mut process, None).expect(SOUND) == Next::Pending {
+                    return process.sent;
+                }
+            } else if self.machine.update_attempt(&mut process).expect(SOUND).outcome().is_some() {
+                assert!(self.machine.poll_commit(&mut process).expect(SOUND).is_ready());
+            } else {
+                return process.sent;
+            }
+        }
+    }
+}
+
+impl Process for Modelled<'_> {
+    type Buffer = Buffer;
+    type Error = Error;
+
+    fn send(&mut self, message: ToAgent) -> Result<(), Error> {
+        self.sent.push(message);
+        Ok(())
     }
 
-    fn end_turn(&mut self) -> Option<AttemptId> {
-        self.turn.take().map(|turn| turn.opening.attempt)
+    fn has_unread_messages(&self) -> bool {
+        false
+    }
+
+    fn has_notice(&self) -> bool {
+        false
+    }
+
+    fn note_holdup(&mut self, _: Holdup) {}
+
+    fn note_drift(&mut self, step: Step) {
+        unreachable!("the step after {step} was not the next to be replayed");
+    }
+
+    fn load(&mut self, snapshot: Snapshot<Buffer>) -> Result<(), Error> {
+        self.memory.applied = snapshot.step;
+        Ok(())
+    }
+
+    fn apply(&mut self, StepResults { attempt, step, .. }: StepResults<Buffer>) -> Result<(), Error> {
+        self.facts.push(Fact::Applied { attempt, step, onto: self.memory.applied });
+        self.memory.applied = step;
+        self.memory.computed = None;
+        Ok(())
+    }
+
+    fn hash_window(&mut self, _: Step) -> Result<u64, Error> {
+        Ok(0)
+    }
+
+    fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
+        let hashes = chore.copy.iter().chain(&chore.hash).map(|slice| (*slice, 0)).collect();
+        self.send(ToAgent::Copied { snapshot: chore.snapshot, place: 0, state_bytes: STATE_BYTES, model: 0, hashes })
+    }
+
+    fn start_audit(&mut self, _: &LocalAttempt<Buffer>) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn finish_audit(&mut self) -> Hashes {
+        Hashes { state_bytes: STATE_BYTES, window: 0, duty: 0 }
+    }
+
+    fn begin_attempt(&mut self, attempt: &LocalAttempt<Buffer>) {
+        self.memory.computed.get_or_insert_with(|| attempt.start().samples.clone());
+    }
+
+    fn carry_attempt(&mut self, from: AttemptId, _: &LocalAttempt<Buffer>) {
+        self.facts.push(Fact::Refused(from));
+        if std::mem::take(&mut self.memory.contributed) {
+            self.facts.push(Fact::Carried);
+        }
+    }
+
+    fn end_attempt(&mut self, local: &LocalAttempt<Buffer>) {
+        let AttemptStart { attempt, .. } = *local.start();
+        if let Some(Outcome::Aborted(_)) = local.outcome() {
+            self.facts.push(Fact::Refused(attempt));
+        }
+        self.memory.contributed = false;
+        if self.flaw != Some(Flaw::CarryAnything) {
+            self.memory.computed = None;
+        }
+    }
+
+    fn keep_results(&mut self, _: AttemptId, _: Buffer) -> Result<(), Error> {
+        unreachable!("no worker in the model waits for a result");
+    }
+
+    fn has_result(&self, _: Key) -> bool {
+        false
     }
 }

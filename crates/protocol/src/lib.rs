@@ -20,6 +20,7 @@ pub mod saved;
 pub mod status;
 pub mod tensor;
 pub mod trace;
+pub mod worker;
 
 pub use ids::*;
 

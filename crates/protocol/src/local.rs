@@ -57,7 +57,7 @@ pub type Crews = Vec<(HostId, Vec<Serial>)>;
 
 /// Everything a member needs to know about an attempt.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Opening {
+pub struct AttemptStart {
     pub attempt: AttemptId,
     pub step: Step,
     pub epoch: Epoch,
@@ -71,15 +71,6 @@ pub struct Opening {
     pub duty: Duty,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],
-}
-
-impl Opening {
-    /// Whether what a worker submitted for `self`, which is void, may count for `next`.
-    ///
-    /// The worker alone decides this, between two of its own calls, so looking and carrying can't race.
-    pub fn carries_into(&self, next: &Self, tied: bool) -> bool {
-        !tied && self.step == next.step && self.samples == next.samples
-    }
 }
 
 /// Which slices of its state after `step` a worker copies, and which it only hashes.
@@ -111,7 +102,7 @@ pub enum ToWorker<B> {
         rounds: Vec<B>,
     },
     /// Also says that any earlier attempt is void.
-    Open(Opening),
+    Open(AttemptStart),
     /// A round that holds what the worker waits for.
     Result {
         attempt: AttemptId,

@@ -64,7 +64,7 @@ impl Cluster {
                 let overdue = *now > since.max(self.nemesis.troubled_until) + BLAME_WITHIN;
                 demand!(!overdue || !oracle.has_culprit(attempt), Blame, "{} gets no error", name(&worker.id));
             }
-            let unnoticed = worker.drifted.is_some_and(|at| worker.applied.0 > at.0 + scenario.words);
+            let unnoticed = worker.user.drifted.is_some_and(|at| worker.applied().0 > at.0 + scenario.words);
             demand!(!unnoticed, Joiner, "the drift of {} has passed its window", name(&worker.id));
         }
         Ok(())
@@ -104,7 +104,7 @@ impl Cluster {
         let recent = oracle.log().last_chunk::<STEADY>();
         let steady = recent
             .is_some_and(|[first, .., last]| first.at > calm && first.epoch == last.epoch && last.members == staff);
-        let drifting = self.workers.iter().flatten().any(|worker| worker.drifts || worker.drifted.is_some());
+        let drifting = self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some());
         let ends = scenario.ends() || self.world.stopped;
         if ends {
             self.progress.is_done = self.progress.finished.len() == scenario.crews.len();

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use instep_protocol::worker;
+
 use crate::{Cursor, DType, Epoch, Image, Mismatch, Rank, Samples, Shape, StepNumber};
 
 pub type UserError = Box<dyn std::error::Error + Send + Sync>;
@@ -122,4 +124,18 @@ pub enum Error {
     System(String),
     #[error("{0}")]
     User(UserError),
+}
+
+impl From<worker::Error> for Error {
+    fn from(error: worker::Error) -> Self {
+        match error {
+            worker::Error::Refused => Self::Refused,
+            worker::Error::Mismatch(mismatch) => Self::Mismatch(mismatch),
+            worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
+            worker::Error::ReplayDiverges(_) | worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
+            worker::Error::NoAttempt | worker::Error::SubmittedAfterCommit(_) | worker::Error::NoSuchRoot { .. } => {
+                Self::Misuse(error.to_string())
+            }
+        }
+    }
 }

@@ -1,7 +1,8 @@
 //! The library that a training process links: shared memory and one local socket. It never touches the network.
 //!
-//! Start at [`Job::join`]. The agent's side of the shared memory is here too, in [`shm`] and [`heap`],
-//! so that the layout and all `unsafe` have one home.
+//! Start at [`Job::join`]. It is a shell around [`instep_protocol::worker::Worker`], which has the rules.
+//! The agent's side of the shared memory is here too, in [`shm`] and [`heap`], so
+//! that the layout and all `unsafe` have one home.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
 mod api;
@@ -12,8 +13,9 @@ mod image;
 mod job;
 mod link;
 mod notice;
+mod process;
 pub mod shm;
-mod turn;
+mod step;
 mod wait;
 
 pub use instep_protocol::cursor::{Cursor, Samples};
@@ -25,7 +27,7 @@ pub use self::api::*;
 pub use self::image::{Array, Image};
 pub use self::job::Job;
 pub use self::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Reception, socket_address};
-pub use self::turn::{Handle, Reserved};
+pub use self::step::{Handle, Reserved};
 
 /// One write, so that the lines of many workers don't mingle. Unlike `eprintln!`, it doesn't panic on a full disk.
 fn tell_user(line: &str) {

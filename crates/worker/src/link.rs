@@ -1,6 +1,5 @@
 //! The worker's socket to its agent, and the thread that shows the agent that the process is awake.
 
-use std::collections::VecDeque;
 use std::io::{self, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::os::linux::net::SocketAddrExt;
@@ -10,6 +9,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use instep_protocol::local::{Span, ToWorker};
+use instep_protocol::worker::Worker;
 use instep_protocol::{WorkerId, decode, encode, frame};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
@@ -82,14 +82,18 @@ fn gone(error: impl std::fmt::Display) -> Error {
     Error::Unreachable(format!("lost the link to this host's agent: {error}"))
 }
 
-pub(crate) type Message = ToWorker<Span>;
+/// A buffer that the agent keeps unchanged until the worker releases the message that named it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pinned {
+    pub span: Span,
+    /// How many messages came before that one.
+    message: u64,
+}
 
 pub(crate) struct Link {
     pub voice: Arc<Voice>,
     pub worker: WorkerId,
     pub heap: Mapping,
-    /// Messages that are not handled yet, each with how many came before it.
-    pub inbox: VecDeque<(u64, Message)>,
     received: u64,
     unparsed: Vec<u8>,
     owner: u32,
@@ -130,8 +134,7 @@ impl Link {
         thread
             .spawn(move || beating.beat(die_with_agent))
             .map_err(|error| Error::System(format!("can't start a thread: {error}")))?;
-        let (inbox, unparsed) = Default::default();
-        Ok(Self { voice, worker: reception.worker, heap, inbox, received: 0, unparsed, owner: std::process::id() })
+        Ok(Self { voice, worker: reception.worker, heap, received: 0, unparsed: Vec::new(), owner: std::process::id() })
     }
 
     /// Whether the agent has sent something that `receive` has not fetched.
@@ -139,10 +142,10 @@ impl Link {
         self.voice.arena.header().sent.load(Ordering::Acquire) > self.received
     }
 
-    /// Moves what has arrived into the inbox, waiting at most this long for something to.
-    pub fn receive(&mut self, longest: Duration) -> Result<(), Error> {
+    /// Passes the messages that have arrived to the worker, waiting at most this long for one. Returns whether any had.
+    pub fn receive(&mut self, worker: &mut Worker<Pinned>, longest: Duration) -> Result<bool, Error> {
         if !longest.is_zero() && !wait_for(&self.voice.socket, PollFlags::IN, longest) {
-            return Ok(());
+            return Ok(false);
         }
         self.unparsed.reserve(16 << 10);
         match rustix::net::recv(
@@ -156,18 +159,23 @@ impl Link {
         }
         let mut parsed = 0;
         while let Some((head, len)) = frame::split(&self.unparsed[parsed..]).map_err(gone)? {
-            self.inbox.push_back((self.received, decode(head).map_err(gone)?));
+            let message: ToWorker<Span> = decode(head).map_err(gone)?;
+            if let Some(message) = message.resolve(|span| Some(Pinned { span, message: self.received })) {
+                worker.receive(message);
+            }
             self.received += 1;
             parsed += len;
         }
         self.unparsed.drain(..parsed);
-        Ok(())
+        Ok(parsed > 0)
     }
 
-    /// Lets the agent reuse the buffers of every message that has left the inbox.
-    pub fn release(&self) {
-        let done = self.inbox.front().map_or(self.received, |(before, _)| *before);
-        self.voice.arena.header().released.store(done, Ordering::Release);
+    /// Lets the agent reuse the buffers that the worker is done with. During an attempt the user may be reading some.
+    pub fn release(&self, worker: &Worker<Pinned>) {
+        if worker.attempt().is_none() {
+            let done = worker.oldest_buffer().map_or(self.received, |buffer| buffer.message);
+            self.voice.arena.header().released.store(done, Ordering::Release);
+        }
     }
 
     pub fn close(&self) {

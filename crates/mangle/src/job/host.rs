@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::host::{Action, Host, Round, Source};
-use instep_protocol::local::{ARENA_TENSORS, Introduction, Opening, ToAgent, ToWorker};
+use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Holdings, Rest, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
@@ -31,7 +31,7 @@ pub struct Agent {
     starting: u32,
     workers: Vec<Serial>,
     /// Steps that they compute until the next tick, and what they have said.
-    computing: Vec<(Serial, Opening)>,
+    computing: Vec<(Serial, AttemptStart)>,
     said: VecDeque<(Serial, ToAgent)>,
     was_wrong: bool,
     attempt: AttemptId,
@@ -62,8 +62,8 @@ impl Agent {
         self.machine.handle_tick(now);
     }
 
-    fn submit(&mut self, serial: Serial, opening: &Opening, mangler: &mut Mangler) {
-        let Opening { attempt, step, .. } = *opening;
+    fn submit(&mut self, serial: Serial, opening: &AttemptStart, mangler: &mut Mangler) {
+        let AttemptStart { attempt, step, .. } = *opening;
         if self.machine.open_attempt() != Some(attempt) || !self.workers.contains(&serial) {
             return;
         }

@@ -115,7 +115,7 @@ impl Cluster {
         }
         self.back_up_a_disk();
         // A drifted replica that outlives all sound ones is the only truth there is, so each drift is seen out first.
-        if self.workers.iter().flatten().any(|worker| worker.drifts || worker.drifted.is_some()) {
+        if self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some()) {
             return;
         }
         let world = &mut self.world;
@@ -176,24 +176,25 @@ impl Cluster {
 
     fn hit_worker(&mut self, fault: Fault, until: Time) -> Option<String> {
         let pid = self.any_worker()?;
-        let undisturbed = self.workers.iter().flatten().all(|worker| worker.whim.is_none() && !worker.noticed);
+        let undisturbed =
+            self.workers.iter().flatten().all(|worker| worker.user.whim.is_none() && !worker.user.noticed);
         let (world, worker) = (&mut self.world, self.workers[pid].as_mut()?);
         let name = worker::name(&worker.id);
         match fault {
             Fault::KillWorker => self.end_worker(pid, true),
             Fault::PauseWorker => pause(&mut world.arenas[pid].paused_until, world.now, until),
             Fault::NoticeWorker => {
-                worker.noticed = true;
+                worker.user.noticed = true;
                 world.after(ms(1), Event::Worker(pid, worker::Input::Poke));
             }
             _ => {
                 // Only where others can outvote it, and between steps, as a faulty `apply` would.
                 let [first, .., last] = world.oracle.log().last_chunk::<3>()?;
                 let settled = first.at > self.nemesis.troubled_until && first.epoch == last.epoch && undisturbed;
-                if !settled || last.members < 3 || worker.applied != last.step || world.scenario.ends() {
+                if !settled || last.members < 3 || worker.applied() != last.step || world.scenario.ends() {
                     return None;
                 }
-                worker.drifts = true;
+                worker.user.drifts = true;
             }
         }
         Some(name)
@@ -202,13 +203,13 @@ impl Cluster {
     fn sway_user(&mut self, fault: Fault, time: Duration) -> Option<String> {
         let pid = self.any_worker()?;
         let (rng, worker) = (&mut self.world.rng, self.workers[pid].as_mut()?);
-        worker.whim = Some(match fault {
+        worker.user.whim = Some(match fault {
             Fault::Mistake => Whim::Err(pick(rng, &Mistake::ALL), pick(rng, &[1, 1, 2, 3])),
             Fault::Dawdle => Whim::Dawdle(time.min(ms(3_000))),
             Fault::Aside => Whim::Aside(time),
             _ => Whim::Abandon,
         });
-        Some(format!("{} ({:?})", worker::name(&worker.id), worker.whim?))
+        Some(format!("{} ({:?})", worker::name(&worker.id), worker.user.whim?))
     }
 
     fn hit_machine(&mut self, fault: Fault, until: Time) -> Option<String> {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use instep_protocol::cursor::{Cursor, Pace, Samples};
-use instep_protocol::local::Opening;
+use instep_protocol::local::AttemptStart;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::record::Record;
 use instep_protocol::saved::Manifest;
@@ -117,8 +117,13 @@ impl Oracle {
     }
 
     /// A worker begins an attempt, or is carried into it.
-    pub fn enters(&mut self, opening: &Opening, members: &Arc<[WorkerId]>, entrant: Entrant) -> Result<(), Violation> {
-        let Opening { attempt, step, epoch, rank, .. } = *opening;
+    pub fn enters(
+        &mut self,
+        opening: &AttemptStart,
+        members: &Arc<[WorkerId]>,
+        entrant: Entrant,
+    ) -> Result<(), Violation> {
+        let AttemptStart { attempt, step, epoch, rank, .. } = *opening;
         if let Some(state) = &entrant.state {
             self.holds(entrant.id, Step(step.0 - 1), state)?;
         }
@@ -161,7 +166,7 @@ impl Oracle {
         Ok(())
     }
 
-    pub fn submits(&mut self, opening: &Opening, signature: Vec<u8>, data: Bytes) {
+    pub fn submits(&mut self, opening: &AttemptStart, signature: Vec<u8>, data: Bytes) {
         let seen = self.attempts.get_mut(&opening.attempt);
         if let Some(entrant) = seen.and_then(|seen| seen.entrants.get_mut(opening.rank.0 as usize)?.as_mut()) {
             entrant.tensors.push((signature, data));

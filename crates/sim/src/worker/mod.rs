@@ -1,36 +1,35 @@
-//! A model of a worker process. This file follows the library's `job.rs`, and `turn` its `turn.rs`.
+//! A worker process: the worker's real machine, driven by a model of the user's loop.
 
+mod process;
 mod script;
 mod state;
-mod turn;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::local::{Chore, Introduction, Opening, ToAgent, ToWorker};
+use instep_protocol::audit::Hashes;
+use instep_protocol::local::{Introduction, ToWorker};
 use instep_protocol::message::Rest;
-use instep_protocol::saved::part_hash;
-use instep_protocol::{AttemptId, Epoch, Step, WorkerId, audit};
+use instep_protocol::tensor::Key;
+use instep_protocol::worker::{self, Error, Next};
+use instep_protocol::{AttemptId, Step, Time, WorkerId, encode};
 
+use self::process::Simulated;
 pub use self::script::Mistake;
-use self::state::read_round;
+use self::script::Move;
 pub use self::state::{Arena, State};
-use self::turn::{Fate, Turn};
-use crate::oracle::{Application, broken};
-use crate::world::{Event, Pid, World, ms, trace};
+use crate::oracle::broken;
+use crate::world::{Event, Pid, World, ms};
 use crate::{Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
 /// How long the library waits for the last snapshot.
 const LONGEST_REST: Duration = ms(30_000);
-const MODEL: u64 = 7;
-
-type Message = ToWorker<Bytes>;
 
 pub enum Input {
-    Told(Message),
+    Told(ToWorker<Bytes>),
     Wake,
     /// Look again, since a signal has come.
     Poke,
@@ -47,37 +46,45 @@ pub enum Whim {
     Aside(Duration),
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Standing {
-    Initial,
-    Sound,
-    Wrong,
-}
-
 pub struct Worker {
-    pid: Pid,
+    machine: worker::Worker<Bytes>,
     pub id: WorkerId,
-    state: State,
-    /// Its next `apply` goes wrong; and the step whose `apply` did.
-    pub drifts: bool,
-    pub drifted: Option<Step>,
-    pub applied: Step,
-    standing: Standing,
-    inbox: VecDeque<Message>,
-    members: Arc<[WorkerId]>,
-    offer: Option<Opening>,
-    turn: Option<Turn>,
-    chores: Vec<Chore>,
-    next_place: u64,
-    present: bool,
-    /// It is in the user's code, and handles no message.
-    busy: bool,
-    ending: Option<Rest>,
+    pub user: User,
     resting: bool,
-    pub noticed: bool,
-    pub whim: Option<Whim>,
     /// Whether it failed, once it has exited.
     pub exit: Option<bool>,
+}
+
+/// The user's side of a worker: the state, and what the loop is doing.
+pub struct User {
+    pid: Pid,
+    state: State,
+    /// Its next `apply` goes wrong.
+    pub drifts: bool,
+    /// The step whose `apply` went wrong.
+    pub drifted: Option<Step>,
+    pub noticed: bool,
+    pub whim: Option<Whim>,
+    /// It is in the user's code, and handles no message.
+    busy: bool,
+    step: UserStep,
+    /// The hashes of the last audit.
+    hashes: Hashes,
+    /// Where in the arena the next slice of a snapshot goes.
+    next_place: u64,
+}
+
+/// The step that the user's loop is in, or was in last.
+#[derive(Default)]
+struct UserStep {
+    /// When it entered its present attempt.
+    since: Time,
+    attempt: AttemptId,
+    script: VecDeque<Move>,
+    mistaken: bool,
+    /// The script has looked at the attempt. The oracle gets this, and not the machine's opinion.
+    tied: bool,
+    results: Vec<Key>,
 }
 
 pub fn name(worker: &WorkerId) -> String {
@@ -96,230 +103,137 @@ impl Worker {
         );
         let state = State((0..words).map(|_| world.rng.u64(..)).collect());
         world.oracle.initial_states.push(state.clone());
-        Self {
+        let user = User {
             pid,
-            id,
             state,
             drifts: false,
             drifted: None,
-            applied: Step(0),
-            standing: Standing::Initial,
-            inbox: VecDeque::new(),
-            members: Arc::default(),
-            offer: None,
-            turn: None,
-            chores: Vec::new(),
-            next_place: 0,
-            present: false,
-            busy: false,
-            ending: None,
-            resting: false,
             noticed: false,
             whim: None,
-            exit: None,
-        }
-    }
-
-    pub fn handle(&mut self, world: &mut World, input: Input) {
-        match input {
-            Input::Told(message) => self.inbox.push_back(message),
-            Input::Wake => self.busy = false,
-            Input::Poke => {}
-            Input::RestedEnough => {
-                world.count("rests that timed out");
-                self.exit = Some(false);
-            }
-        }
-        while !self.busy && self.exit.is_none() {
-            let moved = match self.turn {
-                Some(_) => self.play(world),
-                None if self.resting => self.rest(world),
-                None => self.next_step(world),
-            };
-            if !moved {
-                break;
-            }
-        }
+            busy: false,
+            step: UserStep::default(),
+            hashes: Hashes::default(),
+            next_place: 0,
+        };
+        Self { machine: worker::Worker::default(), id, user, resting: false, exit: None }
     }
 
     pub fn agent(&self) -> Pid {
         self.id.host.boot as Pid
     }
 
-    fn say(&self, world: &mut World, message: ToAgent) {
-        world.after(SOCKET_DELAY, Event::Agent(self.agent(), agent::Input::Said(self.id.serial, message)));
+    pub fn applied(&self) -> Step {
+        self.machine.applied()
     }
 
-    fn work(&mut self, world: &mut World, time: Duration) {
-        self.busy = true;
-        world.after(time, Event::Worker(self.pid, Input::Wake));
+    /// The attempt whose outcome it is waiting to hear, and since when.
+    pub fn awaits(&self) -> Option<(AttemptId, Time)> {
+        let attempt = self.machine.attempt().filter(|attempt| attempt.outcome().is_none())?;
+        Some((attempt.start().attempt, self.user.step.since))
     }
 
-    fn announce(&mut self, world: &mut World, rest: Rest) {
-        trace!(world, Story, "{} rests after step {}: {rest:?}", name(&self.id), self.applied);
-        self.present = false;
-        self.say(world, ToAgent::Rest(rest));
-    }
-
-    /// One pass of the loop between steps. Returns false if it must wait for a message.
-    fn next_step(&mut self, world: &mut World) -> bool {
-        let done = self.standing != Standing::Wrong && world.scenario.until.is_some_and(|until| self.applied >= until);
-        if let Some(rest) = self.ending.or(done.then_some(Rest::Ended)) {
-            self.announce(world, rest);
-            self.resting = true;
-            world.after(LONGEST_REST, Event::Worker(self.pid, Input::RestedEnough));
-        } else if let Some(message) = self.inbox.pop_front() {
-            self.handle_between_steps(world, message);
-        } else if !self.present && self.standing != Standing::Initial {
-            self.present = true;
-            self.say(world, ToAgent::Reached(self.applied));
-        } else if let Some(opening) = self.offer.take() {
-            self.begin(world, opening);
-        } else if self.noticed {
-            self.ending = Some(Rest::Noticed);
-        } else {
-            return false;
-        }
-        true
-    }
-
-    fn rest(&mut self, world: &mut World) -> bool {
-        let next = self.inbox.iter().position(|message| matches!(message, ToWorker::Released | ToWorker::Chore(_)));
-        match next.and_then(|at| self.inbox.remove(at)) {
-            Some(ToWorker::Released) => self.exit = Some(false),
-            Some(message) => self.handle_anytime(world, message),
-            None => return false,
-        }
-        true
-    }
-
-    fn handle_between_steps(&mut self, world: &mut World, message: Message) {
-        self.present &= !matches!(message, ToWorker::Void { .. } | ToWorker::Forgotten(_));
-        match message {
-            ToWorker::Load { step, image, healing, .. } => self.load(world, step, &image, healing),
-            ToWorker::Apply { attempt, step, epoch, window, rounds } if self.standing != Standing::Wrong => {
-                self.offer = None;
-                if step == self.applied.next() && self.window(step) == window {
-                    world.count("steps replayed");
-                    self.apply(world, attempt, step, epoch, &rounds);
-                    self.present = true;
-                    self.say(world, ToAgent::Reached(step));
-                    let time = world.up_to(world.scenario.compute / 8);
-                    self.work(world, time);
-                } else {
-                    trace!(world, Story, "{} after step {} can't replay step {step}", name(&self.id), self.applied);
-                    if self.drifted.is_none() {
-                        let what = format!(
-                            "{} is sound after step {}, but can't replay step {step}",
-                            name(&self.id),
-                            self.applied
-                        );
-                        world.check(broken(Promise::Joiner, what));
-                    }
-                    self.standing = Standing::Wrong;
-                    self.say(world, ToAgent::Drifted);
-                }
+    pub fn handle(&mut self, world: &mut World, input: Input) {
+        match input {
+            Input::Told(message) => self.machine.receive(message),
+            Input::Wake => self.user.busy = false,
+            Input::Poke => {}
+            Input::RestedEnough => {
+                world.count("rests that timed out");
+                self.exit = Some(false);
             }
-            ToWorker::Open(mut opening) => {
-                self.learn_members(&mut opening);
-                let fits = opening.step == self.applied.next() && self.standing != Standing::Wrong;
-                self.offer = fits.then_some(opening);
-            }
-            ToWorker::Void { attempt, mismatch } => {
-                if let (Some(opening), Some(_)) = (self.offer.take_if(|offer| offer.attempt == attempt), &mismatch) {
-                    self.begin(world, opening);
-                    self.turn.iter_mut().for_each(|turn| turn.fate = Some(Fate::Void(mismatch.clone())));
-                }
-            }
-            ToWorker::Forgotten(_) => self.offer = None,
-            other => self.handle_anytime(world, other),
         }
-    }
-
-    fn handle_anytime(&mut self, world: &mut World, message: Message) {
-        match message {
-            ToWorker::Chore(chore) => {
-                self.chores.push(chore);
-                self.do_chores(world);
-            }
-            ToWorker::End { unless_bound: true, .. }
-                if world.scenario.until.is_some_and(|until| until > self.applied) => {}
-            ToWorker::End { rest, .. } => self.ending = Some(rest),
-            ToWorker::Incompatible(_) if world.accepts_data_loss => self.exit = Some(true),
-            ToWorker::Incompatible(why) => world.check(broken(Promise::Contract, why)),
-            _ => {}
-        }
-    }
-
-    fn do_chores(&mut self, world: &mut World) {
-        for chore in std::mem::take(&mut self.chores) {
-            if chore.step > self.applied {
-                self.chores.push(chore);
-            } else if chore.step == self.applied && self.standing != Standing::Wrong {
-                self.copy(world, &chore);
+        while !self.user.busy && self.exit.is_none() {
+            let polled = match self.machine.attempt() {
+                Some(_) => self.play(world),
+                None if self.resting => self.await_release(world),
+                None => self.next_step(world),
+            };
+            match polled {
+                Ok(Poll::Ready(())) => {}
+                Ok(Poll::Pending) => break,
+                Err(error) => self.fail(world, error),
             }
         }
     }
 
-    fn copy(&mut self, world: &mut World, chore: &Chore) {
-        let (place, word_bytes, mut hashes) = (self.next_place, world.scenario.word_bytes, Vec::new());
-        for &index in chore.copy.iter().chain(&chore.hash) {
-            let (slice, len) = self.state.slice(word_bytes, index, chore.count);
-            hashes.push((index, part_hash(index.into(), &slice)));
-            world.arenas[self.pid].slices.insert(self.next_place, slice);
-            self.next_place += len;
+    /// An error that the user's loop doesn't catch.
+    fn fail(&mut self, world: &mut World, error: Error) {
+        match error {
+            Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
+            Error::Incompatible(_) if world.accepts_data_loss => {}
+            _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
-        let state_bytes = world.scenario.words * word_bytes;
-        let copied = ToAgent::Copied { snapshot: chore.snapshot, place, state_bytes, model: MODEL, hashes };
-        // A thread of its own says this, so it keeps no order with the rest.
-        let time = world.about(ms(3));
-        world.after(time, Event::Agent(self.agent(), agent::Input::Said(self.id.serial, copied)));
+        self.exit = Some(true);
     }
 
-    fn learn_members(&mut self, opening: &mut Opening) {
-        if let Some(crews) = opening.members.take() {
-            let all = crews
-                .iter()
-                .flat_map(|&(host, ref serials)| serials.iter().map(move |&serial| WorkerId { host, serial }));
-            self.members = all.collect();
+    fn next_step(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        let until = world.scenario.until;
+        match self.machine.poll_next_step(&mut Simulated::new(self.id, &mut self.user, world), until)? {
+            Next::Progress | Next::Step => {}
+            Next::Pending => return Ok(Poll::Pending),
+            Next::Ended(_) => {
+                self.resting = true;
+                world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough));
+            }
         }
+        Ok(Poll::Ready(()))
     }
 
-    fn window(&self, step: Step) -> u64 {
-        self.state.hash(audit::window(step, self.state.0.len() as u64))
+    fn await_release(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        let released = self.machine.poll_released(&mut Simulated::new(self.id, &mut self.user, world))?;
+        self.exit = released.is_ready().then_some(false);
+        Ok(released)
     }
 
-    fn load(&mut self, world: &mut World, step: Step, image: &[u8], healing: bool) {
-        trace!(world, Story, "{} loads step {step}, healing: {healing}", name(&self.id));
-        world.count(if self.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
-        (self.state, self.standing, self.applied) = (State::parse(image), Standing::Sound, step);
-        (self.offer, self.present) = (None, false);
-        world.check(world.oracle.holds(self.id, step, &self.state));
-        self.do_chores(world);
-        let time = world.about(ms(5));
-        self.work(world, time);
-    }
-
-    fn apply(&mut self, world: &mut World, attempt: AttemptId, step: Step, epoch: Epoch, rounds: &[Bytes]) {
-        let tensors: Vec<_> = rounds.iter().flat_map(read_round).collect();
-        let update =
-            tensors.iter().fold(step.0, |sum, (signature, data)| sum.wrapping_add(part_hash(signature.key().0, data)));
-        self.state.apply(update);
-        self.applied = step;
-        if std::mem::take(&mut self.drifts) {
-            self.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
-            self.drifted = Some(step);
-        }
-        let application = Application {
-            attempt,
-            step,
-            epoch,
-            shards: rounds.iter().map(state::shards_of).sum(),
-            tensors: &tensors,
-            update,
+    /// Makes the script's next move, unless that must wait for a message.
+    fn play(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        let machine = &mut self.machine;
+        let next = self.user.step.script.pop_front().expect("a script ends its attempt");
+        let process = &mut Simulated::new(self.id, &mut self.user, world);
+        let polled = match next {
+            Move::Compute(time) => {
+                machine.update_attempt(process)?;
+                process.work(time);
+                Ok(Poll::Ready(()))
+            }
+            Move::Tie => {
+                machine.tie(process)?;
+                process.user.step.tied = true;
+                Ok(Poll::Ready(()))
+            }
+            Move::Submit(ref signature) => {
+                machine.prepare_submission(process, &signature.name, signature.op)?;
+                let start = machine.attempt().expect("it may submit").start();
+                let (encoded, data) = (encode(signature), script::gradient(process.world, signature));
+                process.world.oracle.submits(start, encoded.clone(), data.clone());
+                process.world.arenas[process.user.pid].tensors.push((encoded, data));
+                Ok(Poll::Ready(()))
+            }
+            Move::Wait(key) => {
+                let polled = machine.poll_result(process, key);
+                process.user.step.tied = true;
+                polled
+            }
+            Move::Commit => machine.poll_commit(process).map(|polled| polled.map(drop)),
+            Move::Abandon => machine.poll_abandon(process),
         };
-        let judged = world.oracle.applies(world.now, &application, &world.shelves);
-        world.check(judged);
-        self.do_chores(world);
+        let polled = match polled {
+            // The loop catches these, and goes on to its next step.
+            Err(Error::Refused) => machine.poll_abandon(process)?,
+            Err(Error::Mismatch(mismatch)) => {
+                process.report_mismatch(mismatch);
+                machine.poll_abandon(process)?
+            }
+            other => other?,
+        };
+        if polled.is_pending() {
+            process.user.step.script.push_front(next);
+        } else if machine.attempt().is_none()
+            && let Some(Whim::Aside(time)) = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_)))
+        {
+            machine.rest(process, Rest::Aside)?;
+            process.work(time);
+        }
+        Ok(polled)
     }
 }

@@ -9,7 +9,7 @@ use super::tally::Tally;
 use super::{Action, Context, Sink, Source, Team};
 use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
-use crate::local::{ARENA_TENSORS, Opening};
+use crate::local::{ARENA_TENSORS, AttemptStart};
 use crate::message::{Closing, Progress, Report, Stage, ToLeader, Trouble};
 use crate::mismatch::{Conduct, Posture};
 use crate::piece::{Buffer, SHARD_BYTES};
@@ -128,7 +128,7 @@ impl Attempt {
     }
 
     /// Without the member list, which the caller adds if the worker needs it.
-    pub fn opening(&self, cx: &Context, seat: usize) -> Opening {
+    pub fn opening(&self, cx: &Context, seat: usize) -> AttemptStart {
         let (record, Seat { rank, duty, .. }) = (&cx.record, &self.seats[seat]);
         let members = record.membership.crews.iter().flat_map(|crew| &crew.members);
         let mut deal = [0; 3];
@@ -137,7 +137,7 @@ impl Attempt {
             *samples =
                 record.pace.quota(member.batch, other as u64, record.deal.hands.len() as u64).saturating_add(*samples);
         }
-        Opening {
+        AttemptStart {
             attempt: self.id,
             step: self.step,
             epoch: self.epoch,

@@ -1,0 +1,266 @@
+//! The worker's part in one attempt: submitting, waiting for results, and learning the outcome.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use super::{Error, Process, StepResults, Worker};
+use crate::WorkerId;
+use crate::local::{AttemptStart, ToAgent, ToWorker};
+use crate::message::Rest;
+use crate::mismatch::Mismatch;
+use crate::tensor::{Key, Op};
+
+/// What became of an attempt.
+#[derive(Clone, Debug, Hash)]
+pub enum Outcome<B> {
+    /// It was committed, with these rounds of results.
+    Committed(Vec<B>),
+    /// It was aborted, possibly because of a mismatch.
+    Aborted(Option<Box<Mismatch>>),
+    /// It ended so long ago that nobody knows how.
+    Forgotten,
+}
+
+/// How far the user's code has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Computing,
+    /// The agent has been told that the worker waits for this result.
+    Waiting(Key),
+    /// The agent has been told of `commit`. `last` says that the worker has asked to leave after this step.
+    Closed {
+        last: bool,
+    },
+}
+
+/// One step as the user's loop sees it. When its submissions are carried, it passes from one attempt to the next.
+#[derive(Clone, Debug, Hash)]
+pub struct LocalAttempt<B> {
+    start: AttemptStart,
+    members: Arc<[WorkerId]>,
+    /// The user has seen something of this attempt, so what they submit may depend on it.
+    tied: bool,
+    phase: Phase,
+    outcome: Option<Outcome<B>>,
+}
+
+/// A step that this worker took part in, and that is committed and applied.
+#[derive(Clone, Debug)]
+pub struct Receipt {
+    pub start: AttemptStart,
+    pub members: Arc<[WorkerId]>,
+}
+
+impl<B> LocalAttempt<B> {
+    pub fn start(&self) -> &AttemptStart {
+        &self.start
+    }
+
+    /// The members in rank order.
+    pub fn members(&self) -> &Arc<[WorkerId]> {
+        &self.members
+    }
+
+    /// Whether the agent has been told of `commit`.
+    pub fn is_closed(&self) -> bool {
+        matches!(self.phase, Phase::Closed { .. })
+    }
+
+    /// `None` while the worker has not heard of the attempt's end.
+    pub fn outcome(&self) -> Option<&Outcome<B>> {
+        self.outcome.as_ref()
+    }
+
+    /// Whether what was submitted for this attempt, which is aborted, may count for `next`.
+    ///
+    /// The worker alone decides this, between two of the user's calls, so looking and carrying can't race.
+    fn carries_into(&self, next: &AttemptStart) -> bool {
+        !self.tied && self.start.step == next.step && self.start.samples == next.samples
+    }
+}
+
+impl<B> Worker<B> {
+    /// The attempt that the user's loop is in.
+    pub fn attempt(&self) -> Option<&LocalAttempt<B>> {
+        self.attempt.as_ref()
+    }
+
+    pub(super) fn begin<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+        start: AttemptStart,
+        outcome: Option<Outcome<B>>,
+    ) -> Result<(), P::Error> {
+        assert!(self.attempt.is_none() && self.replica.is_ready_for(start.step), "step {} is not next", start.step);
+        let attempt =
+            LocalAttempt { start, members: self.members.clone(), tied: false, phase: Phase::Computing, outcome };
+        process.start_audit(&attempt)?;
+        process.begin_attempt(&attempt);
+        self.attempt = Some(attempt);
+        Ok(())
+    }
+
+    /// Handles messages until the attempt's outcome is known. Later ones stay in the inbox, for after the attempt.
+    #[inline]
+    pub fn update_attempt<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+    ) -> Result<&mut LocalAttempt<B>, P::Error> {
+        while self.attempt.as_ref().is_some_and(|attempt| attempt.outcome.is_none()) {
+            let Some(message) = self.inbox.pop_front() else { break };
+            self.handle_in_attempt(process, message)?;
+        }
+        Ok(self.attempt.as_mut().ok_or(Error::NoAttempt)?)
+    }
+
+    fn handle_in_attempt<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+        message: ToWorker<B>,
+    ) -> Result<(), P::Error> {
+        self.presence.note(&message);
+        let local = self.attempt.as_mut().ok_or(Error::NoAttempt)?;
+        let ours = local.start.attempt;
+        match message {
+            ToWorker::Open(next) if next.attempt == ours => {}
+            ToWorker::Open(next) if local.carries_into(&next) => self.carry(process, next)?,
+            ToWorker::Apply { attempt, rounds, .. } if attempt == ours => {
+                local.outcome = Some(Outcome::Committed(rounds));
+            }
+            ToWorker::Void { attempt, mismatch } if attempt == ours => local.outcome = Some(Outcome::Aborted(mismatch)),
+            ToWorker::Forgotten(attempt) if attempt == ours => local.outcome = Some(Outcome::Forgotten),
+            ToWorker::Result { attempt, round } if attempt == ours => process.keep_results(attempt, round)?,
+            // The job has moved on without this attempt.
+            ToWorker::Open(_) | ToWorker::Apply { .. } | ToWorker::Load { .. } => {
+                local.outcome = Some(Outcome::Aborted(None));
+                self.inbox.push_front(message);
+            }
+            other => self.handle_anytime(process, other)?,
+        }
+        Ok(())
+    }
+
+    fn carry<P: Process<Buffer = B>>(&mut self, process: &mut P, mut next: AttemptStart) -> Result<(), P::Error> {
+        self.learn_members(&mut next);
+        let attempt = self.attempt.as_mut().ok_or(Error::NoAttempt)?;
+        let aborted = std::mem::replace(&mut attempt.start, next);
+        attempt.members = self.members.clone();
+        attempt.phase = Phase::Computing;
+        if attempt.start.duty != aborted.duty {
+            process.start_audit(attempt)?;
+        }
+        process.carry_attempt(aborted.attempt, attempt);
+        Ok(())
+    }
+
+    /// The user reads the membership, which ties the step to this attempt.
+    pub fn tie<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<&LocalAttempt<B>, P::Error> {
+        let attempt = self.update_attempt(process)?;
+        attempt.tied = true;
+        Ok(attempt)
+    }
+
+    /// Checks that the user may submit a tensor now. The submission itself goes through shared memory.
+    #[inline]
+    pub fn prepare_submission<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+        name: &str,
+        op: Op,
+    ) -> Result<(), P::Error> {
+        let attempt = self.update_attempt(process)?;
+        if attempt.is_closed() {
+            return Err(Error::SubmittedAfterCommit(name.into()).into());
+        }
+        attempt.phase = Phase::Computing;
+        if let Op::Broadcast(root) = op {
+            // A rank means something only within its epoch.
+            attempt.tied = true;
+            if root.0 as usize >= attempt.members.len() && attempt.outcome.is_none() {
+                return Err(Error::NoSuchRoot { root, members: attempt.members.len() }.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for the result of one tensor, which ties the step. It is ready once the process has that result.
+    pub fn poll_result<P: Process<Buffer = B>>(&mut self, process: &mut P, key: Key) -> Result<Poll<()>, P::Error> {
+        let attempt = self.update_attempt(process)?;
+        attempt.tied = true;
+        match &mut attempt.outcome {
+            Some(Outcome::Aborted(mismatch)) => {
+                return Err(mismatch.take().map_or(Error::Refused, Error::Mismatch).into());
+            }
+            Some(Outcome::Forgotten) => return Err(Error::Refused.into()),
+            Some(Outcome::Committed(_)) => return Err(Error::NoAttempt.into()),
+            None if process.has_result(key) => return Ok(Poll::Ready(())),
+            None => {}
+        }
+        if attempt.phase != Phase::Waiting(key) {
+            if !attempt.is_closed() {
+                attempt.phase = Phase::Waiting(key);
+            }
+            process.send(ToAgent::Wait(attempt.start.attempt, key))?;
+        }
+        Ok(Poll::Pending)
+    }
+
+    /// Closes the attempt and waits for its outcome. A committed step is applied; a refused one has no receipt.
+    pub fn poll_commit<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<Option<Receipt>>, P::Error> {
+        let until = self.until;
+        let attempt = self.update_attempt(process)?;
+        if attempt.outcome.is_some() {
+            return self.conclude(process).map(Poll::Ready);
+        }
+        if !attempt.is_closed() {
+            let last = process.has_notice() || until.is_some_and(|until| until <= attempt.start.step);
+            attempt.phase = Phase::Closed { last };
+            let hashes = process.finish_audit();
+            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last })?;
+        }
+        // If the step can't be saved, the leader must know that this worker is due to leave.
+        if process.has_notice() && !self.notice_reported {
+            self.notice_reported = true;
+            process.send(ToAgent::Noticed)?;
+        }
+        Ok(Poll::Pending)
+    }
+
+    fn conclude<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Option<Receipt>, P::Error> {
+        let local = self.attempt.take().ok_or(Error::NoAttempt)?;
+        process.end_attempt(&local);
+        let closed = local.is_closed();
+        let LocalAttempt { start, members, phase, outcome, .. } = local;
+        match outcome {
+            Some(Outcome::Committed(rounds)) => {
+                let AttemptStart { attempt, step, epoch, .. } = start;
+                self.replica.apply(process, StepResults { attempt, step, epoch, rounds, replayed: false })?;
+                if phase == (Phase::Closed { last: true }) && process.has_notice() {
+                    self.ending = Some(Rest::Noticed);
+                }
+                Ok(Some(Receipt { start, members }))
+            }
+            Some(Outcome::Aborted(Some(mismatch))) => Err(Error::Mismatch(mismatch).into()),
+            // An attempt that this worker never closed can't have been committed.
+            Some(Outcome::Forgotten) if closed => Err(Error::OutcomeUnknown(start.step).into()),
+            Some(Outcome::Aborted(None) | Outcome::Forgotten) | None => Ok(None),
+        }
+    }
+
+    /// Ends the attempt, if there is one, that the user has walked away from.
+    pub fn poll_abandon<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
+        if self.attempt.is_none() {
+            return Ok(Poll::Ready(()));
+        }
+        if self.update_attempt(process)?.is_closed() {
+            // A wait for the outcome was interrupted. The step may still commit, and must then be applied.
+            return Ok(self.poll_commit(process)?.map(drop));
+        }
+        let attempt = self.attempt.take().ok_or(Error::NoAttempt)?;
+        process.end_attempt(&attempt);
+        if attempt.outcome.is_none() {
+            process.send(ToAgent::Abandon(attempt.start.attempt))?;
+        }
+        Ok(Poll::Ready(()))
+    }
+}

@@ -1,0 +1,50 @@
+//! The errors that the worker's rules give to the user's calls.
+
+use std::fmt;
+
+use crate::mismatch::Mismatch;
+use crate::{Rank, Step};
+
+/// Why a call of the user's fails, apart from failures of the [`super::Process`] itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Error {
+    /// The attempt was aborted, so the result that the user waits for will never exist.
+    Refused,
+    Mismatch(Box<Mismatch>),
+    /// The worker had called `commit` for this step, and nobody remembers whether the attempt was committed.
+    OutcomeUnknown(Step),
+    /// Loading a snapshot and replaying the log up to this step keeps giving a wrong state.
+    ReplayDiverges(Step),
+    /// The job can't use this worker, for the given reason.
+    Incompatible(String),
+    /// The call needs an attempt, and the worker is in none.
+    NoAttempt,
+    /// The tensor of this name came too late.
+    SubmittedAfterCommit(String),
+    /// The root of a broadcast is not a member.
+    NoSuchRoot {
+        root: Rank,
+        members: usize,
+    },
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Refused => f.write_str("the step was refused; go on with the loop"),
+            Self::Mismatch(mismatch) => mismatch.fmt(f),
+            Self::OutcomeUnknown(step) => {
+                write!(f, "this worker was away so long that the verdict on step {step} is unknown")
+            }
+            Self::ReplayDiverges(step) => write!(
+                f,
+                "replaying the log up to step {step} gives this worker another state than the job's\n\
+                 hint: `apply` must give the same bits everywhere, and nothing else may change the state"
+            ),
+            Self::Incompatible(why) => f.write_str(why),
+            Self::NoAttempt => f.write_str("no step is open: it has been committed, or the loop has moved on"),
+            Self::SubmittedAfterCommit(name) => write!(f, "{name:?} was submitted after commit"),
+            Self::NoSuchRoot { root, members } => write!(f, "can't broadcast from rank {root} among {members} members"),
+        }
+    }
+}

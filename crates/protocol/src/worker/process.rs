@@ -1,0 +1,84 @@
+//! The seam between the worker's rules and the process that they run in.
+
+use super::{Error, LocalAttempt};
+use crate::audit::Hashes;
+use crate::local::{Chore, ToAgent};
+use crate::message::Holdup;
+use crate::tensor::Key;
+use crate::{AttemptId, Epoch, Step};
+
+/// A snapshot that is to replace the worker's state.
+#[derive(Clone, Debug)]
+pub struct Snapshot<B> {
+    pub step: Step,
+    /// The hash of the names, types and shapes that the job was founded with.
+    pub model: u64,
+    pub image: B,
+    /// The state that it replaces is the user's own, so the two models have not been compared yet.
+    pub first: bool,
+}
+
+/// The results of a step that is to be applied.
+#[derive(Clone, Debug)]
+pub struct StepResults<B> {
+    pub attempt: AttemptId,
+    pub step: Step,
+    pub epoch: Epoch,
+    pub rounds: Vec<B>,
+    /// This worker took no part in the attempt.
+    pub replayed: bool,
+}
+
+/// Everything that [`super::Worker`] does to the world, or asks of it. No method waits for a message.
+///
+/// The coordinator and the host queue their effects as actions. A worker's effects are calls, because its next
+/// decision depends on their results, and because an error of the user's `apply` must reach the user's own call.
+pub trait Process {
+    /// Names bytes in the host's shared memory.
+    type Buffer;
+    type Error: From<Error>;
+
+    fn send(&mut self, message: ToAgent) -> Result<(), Self::Error>;
+
+    /// Whether the agent has sent messages that have not been passed to [`super::Worker::receive`] yet.
+    fn has_unread_messages(&self) -> bool;
+
+    /// Whether the process has been told to leave, as by SIGTERM.
+    fn has_notice(&self) -> bool;
+
+    /// The agent has said why the job is not moving.
+    fn note_holdup(&mut self, holdup: Holdup);
+
+    /// The state after `step` was found to be wrong, and will be loaded again.
+    fn note_drift(&mut self, step: Step);
+
+    fn load(&mut self, snapshot: Snapshot<Self::Buffer>) -> Result<(), Self::Error>;
+
+    fn apply(&mut self, results: StepResults<Self::Buffer>) -> Result<(), Self::Error>;
+
+    /// Hashes the blocks of the state that [`crate::audit::window`] names for `step`.
+    fn hash_window(&mut self, step: Step) -> Result<u64, Self::Error>;
+
+    /// Starts copying slices of the state for a snapshot. The process sends [`ToAgent::Copied`] when it is done.
+    fn start_copy(&mut self, chore: Chore) -> Result<(), Self::Error>;
+
+    /// Starts hashing the state as the attempt's duty demands.
+    fn start_audit(&mut self, attempt: &LocalAttempt<Self::Buffer>) -> Result<(), Self::Error>;
+
+    /// The hashes of the last audit that was started.
+    fn finish_audit(&mut self) -> Hashes;
+
+    /// Empties the queue of submissions, and labels it with the attempt.
+    fn begin_attempt(&mut self, attempt: &LocalAttempt<Self::Buffer>);
+
+    /// Relabels the submissions of the aborted attempt `from`, and forgets its results.
+    fn carry_attempt(&mut self, from: AttemptId, into: &LocalAttempt<Self::Buffer>);
+
+    /// The worker is done with the attempt. If that was committed, `apply` is called next.
+    fn end_attempt(&mut self, attempt: &LocalAttempt<Self::Buffer>);
+
+    /// Keeps the tensors of one round for the user, until the attempt is carried or ends.
+    fn keep_results(&mut self, attempt: AttemptId, round: Self::Buffer) -> Result<(), Self::Error>;
+
+    fn has_result(&self, key: Key) -> bool;
+}

@@ -1,0 +1,326 @@
+//! Scripts of messages and calls, each beside the effects that it must have.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use super::*;
+use crate::audit::{Duty, Hashes};
+use crate::cursor::Cursor;
+use crate::local::Chore;
+use crate::message::Holdup;
+use crate::tensor::{Key, Op};
+use crate::{AttemptId, Epoch, HostId, Rank};
+
+/// The hash of every window of a sound state.
+const WINDOW: u64 = 7;
+
+/// A process that writes down what is done to it. A buffer is the key of the one tensor in it.
+#[derive(Default)]
+struct Recorder {
+    effects: Vec<String>,
+    results: Vec<Key>,
+    notice: bool,
+    unread: bool,
+}
+
+impl Process for Recorder {
+    type Buffer = Key;
+    type Error = Error;
+
+    fn send(&mut self, message: ToAgent) -> Result<(), Error> {
+        self.effects.push(match message {
+            ToAgent::Reached(step) => format!("send reached {step}"),
+            ToAgent::Wait(attempt, key) => format!("send wait #{} for {}", attempt.index, key.0),
+            ToAgent::Close { attempt, last: false, .. } => format!("send close #{}", attempt.index),
+            ToAgent::Close { attempt, last: true, .. } => format!("send last close #{}", attempt.index),
+            ToAgent::Abandon(attempt) => format!("send abandon #{}", attempt.index),
+            other => format!("send {other:?}"),
+        });
+        Ok(())
+    }
+
+    fn has_unread_messages(&self) -> bool {
+        self.unread
+    }
+
+    fn has_notice(&self) -> bool {
+        self.notice
+    }
+
+    fn note_holdup(&mut self, _: Holdup) {}
+
+    fn note_drift(&mut self, step: Step) {
+        self.effects.push(format!("drift after {step}"));
+    }
+
+    fn load(&mut self, snapshot: Snapshot<Key>) -> Result<(), Error> {
+        self.effects.push(format!("load {}", snapshot.step));
+        Ok(())
+    }
+
+    fn apply(&mut self, results: StepResults<Key>) -> Result<(), Error> {
+        self.effects.push(format!("{} {}", if results.replayed { "replay" } else { "apply" }, results.step));
+        Ok(())
+    }
+
+    fn hash_window(&mut self, _: Step) -> Result<u64, Error> {
+        Ok(WINDOW)
+    }
+
+    fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
+        self.effects.push(format!("copy {}", chore.step));
+        Ok(())
+    }
+
+    fn start_audit(&mut self, attempt: &LocalAttempt<Key>) -> Result<(), Error> {
+        if attempt.start().duty != Duty::Window {
+            self.effects.push(format!("audit {:?}", attempt.start().duty));
+        }
+        Ok(())
+    }
+
+    fn finish_audit(&mut self) -> Hashes {
+        Hashes::default()
+    }
+
+    fn begin_attempt(&mut self, attempt: &LocalAttempt<Key>) {
+        self.effects.push(format!("begin #{}", attempt.start().attempt.index));
+    }
+
+    fn carry_attempt(&mut self, from: AttemptId, into: &LocalAttempt<Key>) {
+        self.effects.push(format!("carry #{} into #{}", from.index, into.start().attempt.index));
+        self.results.clear();
+    }
+
+    fn end_attempt(&mut self, _: &LocalAttempt<Key>) {
+        self.results.clear();
+    }
+
+    fn keep_results(&mut self, _: AttemptId, round: Key) -> Result<(), Error> {
+        self.results.push(round);
+        Ok(())
+    }
+
+    fn has_result(&self, key: Key) -> bool {
+        self.results.contains(&key)
+    }
+}
+
+#[derive(Default)]
+struct Script {
+    worker: Worker<Key>,
+    process: Recorder,
+}
+
+impl Script {
+    /// A worker that has loaded step 4, and is computing step 5 in attempt 1.
+    fn computing() -> Self {
+        let mut script = Self::default();
+        assert_eq!(script.hear([load(4, false), ToWorker::Open(start(1, 5))]).next_step(None), Ok(Next::Step));
+        script.expect(&["load 4", "send reached 4", "begin #1"]);
+        script
+    }
+
+    fn hear(&mut self, messages: impl IntoIterator<Item = ToWorker<Key>>) -> &mut Self {
+        messages.into_iter().for_each(|message| self.worker.receive(message));
+        self
+    }
+
+    fn next_step(&mut self, until: Option<u64>) -> Result<Next, Error> {
+        loop {
+            match self.worker.poll_next_step(&mut self.process, until.map(Step))? {
+                Next::Progress => {}
+                other => return Ok(other),
+            }
+        }
+    }
+
+    /// The attempt that the receipt is for.
+    fn commit(&mut self) -> Result<Poll<Option<u64>>, Error> {
+        let polled = self.worker.poll_commit(&mut self.process)?;
+        Ok(polled.map(|receipt| receipt.map(|receipt| receipt.start.attempt.index)))
+    }
+
+    fn wait(&mut self, key: u64) -> Result<Poll<()>, Error> {
+        self.worker.poll_result(&mut self.process, Key(key))
+    }
+
+    #[track_caller]
+    fn expect(&mut self, effects: &[&str]) {
+        assert_eq!(std::mem::take(&mut self.process.effects), effects);
+    }
+}
+
+fn id(index: u64) -> AttemptId {
+    AttemptId { index, hash: index }
+}
+
+fn start(attempt: u64, step: u64) -> AttemptStart {
+    AttemptStart {
+        attempt: id(attempt),
+        step: Step(step),
+        epoch: Epoch(1),
+        rank: Rank(0),
+        members: Some(Arc::new(vec![(HostId::default(), vec![1, 2])])),
+        samples: std::iter::once(0..2).collect(),
+        total_samples: 4,
+        after: Cursor::default(),
+        duty: Duty::Window,
+        seat: [0, 2, 2],
+    }
+}
+
+fn load(step: u64, healing: bool) -> ToWorker<Key> {
+    ToWorker::Load { step: Step(step), model: 0, image: Key(step), healing }
+}
+
+fn apply(attempt: u64, step: u64, window: u64) -> ToWorker<Key> {
+    ToWorker::Apply { attempt: id(attempt), step: Step(step), epoch: Epoch(1), window, rounds: vec![Key(step)] }
+}
+
+fn chore(step: u64) -> ToWorker<Key> {
+    ToWorker::Chore(Chore { snapshot: 0, step: Step(step), count: 1, copy: vec![0], hash: Vec::new() })
+}
+
+#[test]
+fn a_step_is_applied_only_once_it_is_committed() {
+    let mut script = Script::computing();
+    assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
+    script.expect(&["send close #1"]);
+    assert_eq!(script.hear([apply(1, 5, WINDOW)]).commit(), Ok(Poll::Ready(Some(1))));
+    script.expect(&["apply 5"]);
+}
+
+#[test]
+fn submissions_are_carried_into_the_next_attempt_which_is_closed_and_audited_anew() {
+    let mut script = Script::computing();
+    assert_eq!(script.commit(), Ok(Poll::Pending));
+    let next = AttemptStart { duty: Duty::Whole, ..start(2, 5) };
+    assert_eq!(script.hear([ToWorker::Open(next)]).commit(), Ok(Poll::Pending));
+    assert_eq!(script.hear([apply(2, 5, WINDOW)]).commit(), Ok(Poll::Ready(Some(2))));
+    script.expect(&["send close #1", "audit Whole", "carry #1 into #2", "send close #2", "apply 5"]);
+}
+
+#[test]
+fn nothing_is_carried_once_the_user_has_seen_the_attempt_or_the_samples_change() {
+    let other_samples = AttemptStart { samples: std::iter::once(2..4).collect(), ..start(2, 5) };
+    let cases: [(fn(&mut Script), _); 4] = [
+        (|script| assert!(script.worker.tie(&mut script.process).is_ok()), start(2, 5)),
+        (|script| assert_eq!(script.wait(1), Ok(Poll::Pending)), start(2, 5)),
+        (|it| assert!(it.worker.prepare_submission(&mut it.process, "w", Op::Broadcast(Rank(1))).is_ok()), start(2, 5)),
+        (|_| {}, other_samples),
+    ];
+    for (call, next) in cases {
+        let mut script = Script::computing();
+        call(&mut script);
+        script.process.effects.clear();
+        assert_eq!(script.hear([ToWorker::Open(next)]).commit(), Ok(Poll::Ready(None)));
+        assert_eq!(script.next_step(None), Ok(Next::Step));
+        script.expect(&["begin #2"]);
+    }
+}
+
+#[test]
+fn a_wait_gets_only_results_of_its_own_attempt() {
+    let mut script = Script::computing();
+    assert_eq!(script.wait(9), Ok(Poll::Pending));
+    assert_eq!(script.hear([ToWorker::Result { attempt: id(0), round: Key(9) }]).wait(9), Ok(Poll::Pending));
+    assert_eq!(script.hear([ToWorker::Result { attempt: id(1), round: Key(9) }]).wait(9), Ok(Poll::Ready(())));
+    assert_eq!(script.hear([ToWorker::Open(start(2, 5))]).wait(9), Err(Error::Refused));
+    script.expect(&["send wait #1 for 9"]);
+}
+
+#[test]
+fn a_forgotten_attempt_is_an_error_only_if_it_may_have_been_committed() {
+    assert_eq!(Script::computing().hear([ToWorker::Forgotten(id(1))]).commit(), Ok(Poll::Ready(None)));
+    let mut script = Script::computing();
+    assert_eq!(script.commit(), Ok(Poll::Pending));
+    assert_eq!(script.hear([ToWorker::Forgotten(id(1))]).commit(), Err(Error::OutcomeUnknown(Step(5))));
+}
+
+#[test]
+fn an_open_attempt_can_be_abandoned_but_a_closed_one_is_seen_through() {
+    let mut script = Script::computing();
+    assert_eq!(script.worker.poll_abandon(&mut script.process), Ok(Poll::Ready(())));
+    script.expect(&["send abandon #1"]);
+
+    let mut script = Script::computing();
+    assert_eq!(script.commit(), Ok(Poll::Pending));
+    assert_eq!(script.worker.poll_abandon(&mut script.process), Ok(Poll::Pending));
+    let late = script.worker.prepare_submission(&mut script.process, "w", Op::Sum);
+    assert_eq!(late, Err(Error::SubmittedAfterCommit("w".into())));
+    script.hear([apply(1, 5, WINDOW)]);
+    assert_eq!(script.worker.poll_abandon(&mut script.process), Ok(Poll::Ready(())));
+    script.expect(&["send close #1", "apply 5"]);
+}
+
+#[test]
+fn a_worker_that_was_left_behind_replays_and_keeps_later_buffers_until_then() {
+    let mut script = Script::computing();
+    assert_eq!(script.hear([apply(2, 5, WINDOW), apply(3, 6, WINDOW)]).commit(), Ok(Poll::Ready(None)));
+    assert_eq!(script.worker.oldest_buffer(), Some(&Key(5)));
+    assert_eq!(script.next_step(None), Ok(Next::Pending));
+    script.expect(&["replay 5", "send reached 5", "replay 6", "send reached 6"]);
+    assert_eq!(script.worker.oldest_buffer(), None);
+}
+
+#[test]
+fn an_offer_is_not_begun_while_newer_messages_are_unread() {
+    let mut script = Script::default();
+    script.process.unread = true;
+    assert_eq!(script.hear([load(4, false), ToWorker::Open(start(1, 5))]).next_step(None), Ok(Next::Pending));
+    script.process.unread = false;
+    assert_eq!(script.hear([ToWorker::Open(start(2, 5))]).next_step(None), Ok(Next::Step));
+    script.expect(&["load 4", "send reached 4", "begin #2"]);
+}
+
+#[test]
+fn a_wrong_state_is_not_used_until_it_is_loaded_again() {
+    let mut script = Script::default();
+    script.hear([load(4, false), apply(1, 5, !WINDOW), apply(1, 5, WINDOW), chore(4), ToWorker::Open(start(2, 5))]);
+    assert_eq!(script.next_step(None), Ok(Next::Pending));
+    script.expect(&["load 4", "drift after 4", "send Drifted", "send reached 4"]);
+    assert_eq!(script.hear([load(4, true), apply(1, 5, WINDOW)]).next_step(None), Ok(Next::Pending));
+    script.expect(&["load 4", "replay 5", "send reached 5"]);
+}
+
+#[test]
+fn the_third_failed_replay_is_an_error() {
+    let mut script = Script::default();
+    for _ in 0..2 {
+        assert_eq!(script.hear([load(4, false), apply(1, 5, !WINDOW)]).next_step(None), Ok(Next::Pending));
+    }
+    assert_eq!(script.hear([load(4, true), apply(1, 5, !WINDOW)]).next_step(None), Err(Error::ReplayDiverges(Step(4))));
+}
+
+#[test]
+fn a_snapshot_task_starts_at_exactly_its_step() {
+    let mut script = Script::default();
+    script.hear([load(4, false), chore(3), chore(5), apply(1, 5, WINDOW), apply(2, 6, WINDOW)]);
+    assert_eq!(script.next_step(None), Ok(Next::Pending));
+    script.expect(&["load 4", "replay 5", "copy 5", "send reached 5", "replay 6", "send reached 6"]);
+}
+
+#[test]
+fn a_notice_ends_the_loop_for_good_after_the_step_in_hand() {
+    let mut script = Script::computing();
+    script.process.notice = true;
+    assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
+    assert_eq!(script.hear([apply(1, 5, WINDOW), ToWorker::Open(start(2, 6))]).commit(), Ok(Poll::Ready(Some(1))));
+    assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
+    script.expect(&["send last close #1", "send Noticed", "apply 5", "send Rest(Noticed)"]);
+    assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
+}
+
+#[test]
+fn a_loop_that_has_ended_helps_with_the_last_snapshot_and_may_start_again() {
+    let mut script = Script::default();
+    assert_eq!(script.hear([load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
+    let finish = ToWorker::End { rest: Rest::Ended, unless_bound: true };
+    script.hear([apply(1, 5, WINDOW), chore(4), finish, ToWorker::Released]);
+    assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
+    assert!(script.worker.has_ended());
+    assert_eq!(script.next_step(None), Ok(Next::Pending));
+    script.expect(&["load 4", "send Rest(Ended)", "copy 4", "replay 5", "send reached 5"]);
+    assert!(!script.worker.has_ended());
+}

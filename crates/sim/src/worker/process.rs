@@ -1,0 +1,232 @@
+//! The effects of the worker's rules on a simulated process. The oracle is told of each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use instep_protocol::audit::{self, Hashes};
+use instep_protocol::local::{AttemptStart, Chore, ToAgent};
+use instep_protocol::message::Holdup;
+use instep_protocol::mismatch::Mismatch;
+use instep_protocol::saved::part_hash;
+use instep_protocol::tensor::Key;
+use instep_protocol::worker::{Error, LocalAttempt, Outcome, Process, Snapshot, StepResults};
+use instep_protocol::{AttemptId, Step, WorkerId};
+
+use super::script::{self, Move};
+use super::state::{read_round, shards_of};
+use super::{Input, SOCKET_DELAY, State, User, UserStep, Whim, name};
+use crate::oracle::{Application, Entrant, broken};
+use crate::world::{Event, Pid, World, ms, trace};
+use crate::{Promise, agent};
+
+const MODEL: u64 = 7;
+
+pub struct Simulated<'a> {
+    id: WorkerId,
+    pub user: &'a mut User,
+    pub world: &'a mut World,
+}
+
+impl<'a> Simulated<'a> {
+    pub fn new(id: WorkerId, user: &'a mut User, world: &'a mut World) -> Self {
+        Self { id, user, world }
+    }
+
+    /// The user's code runs for this long.
+    pub fn work(&mut self, time: Duration) {
+        self.user.busy = true;
+        self.world.after(time, Event::Worker(self.user.pid, Input::Wake));
+    }
+
+    /// A call of the user's has failed with this error.
+    pub fn report_mismatch(&mut self, mismatch: Box<Mismatch>) {
+        self.world.count("mismatch errors");
+        let judged = self.world.oracle.is_refused(self.user.step.attempt, Some(mismatch));
+        self.world.check(judged);
+    }
+
+    fn send_after(&mut self, delay: Duration, message: ToAgent) {
+        self.world.after(delay, Event::Agent(self.id.host.boot as Pid, agent::Input::Said(self.id.serial, message)));
+    }
+
+    fn window(&self, step: Step) -> u64 {
+        self.user.state.hash(audit::window(step, self.world.scenario.words))
+    }
+
+    /// Puts the user's step, with all that it has submitted, into an attempt.
+    fn enter(&mut self, start: &AttemptStart, members: &Arc<[WorkerId]>) {
+        let Self { id, user, world } = self;
+        user.step.since = world.now;
+        user.step.attempt = start.attempt;
+        let arena = &mut world.arenas[user.pid];
+        arena.attempt = start.attempt;
+        let entrant = Entrant {
+            id: *id,
+            samples: start.samples.clone(),
+            state: user.drifted.is_none().then(|| user.state.clone()),
+            tensors: arena.tensors.clone(),
+            mistaken: user.step.mistaken,
+            tied: user.step.tied,
+        };
+        let judged = world.oracle.enters(start, members, entrant);
+        world.check(judged);
+    }
+}
+
+impl Process for Simulated<'_> {
+    type Buffer = Bytes;
+    type Error = Error;
+
+    fn send(&mut self, message: ToAgent) -> Result<(), Error> {
+        match message {
+            ToAgent::Rest(rest) => trace!(self.world, Story, "{} rests: {rest:?}", name(&self.id)),
+            ToAgent::Drifted if self.user.drifted.is_none() => {
+                let what = format!("{} has a sound state, but can't replay the next step", name(&self.id));
+                self.world.check(broken(Promise::Joiner, what));
+            }
+            _ => {}
+        }
+        self.send_after(SOCKET_DELAY, message);
+        Ok(())
+    }
+
+    fn has_unread_messages(&self) -> bool {
+        false
+    }
+
+    fn has_notice(&self) -> bool {
+        self.user.noticed
+    }
+
+    fn note_holdup(&mut self, _: Holdup) {}
+
+    fn note_drift(&mut self, step: Step) {
+        trace!(self.world, Story, "{} distrusts its state after step {step}", name(&self.id));
+    }
+
+    fn load(&mut self, snapshot: Snapshot<Bytes>) -> Result<(), Error> {
+        let Self { id, user, world } = self;
+        trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
+        world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
+        user.state = State::parse(&snapshot.image);
+        world.check(world.oracle.holds(*id, snapshot.step, &user.state));
+        let time = world.about(ms(5));
+        self.work(time);
+        Ok(())
+    }
+
+    fn apply(&mut self, results: StepResults<Bytes>) -> Result<(), Error> {
+        let Self { id, user, world } = self;
+        let StepResults { attempt, step, epoch, rounds, replayed } = results;
+        let tensors: Vec<_> = rounds.iter().flat_map(read_round).collect();
+        let update =
+            tensors.iter().fold(step.0, |sum, (signature, data)| sum.wrapping_add(part_hash(signature.key().0, data)));
+        user.state.apply(update);
+        if std::mem::take(&mut user.drifts) {
+            user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
+            user.drifted = Some(step);
+        }
+        let shards = rounds.iter().map(shards_of).sum();
+        let application = Application { attempt, step, epoch, shards, tensors: &tensors, update };
+        let judged = world.oracle.applies(world.now, &application, &world.shelves);
+        world.check(judged);
+        if replayed {
+            world.count("steps replayed");
+            let time = world.up_to(world.scenario.compute / 8);
+            self.work(time);
+        } else {
+            trace!(world, Messages, "{} has its receipt for step {step}", name(id));
+        }
+        Ok(())
+    }
+
+    fn hash_window(&mut self, step: Step) -> Result<u64, Error> {
+        Ok(self.window(step))
+    }
+
+    fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
+        let Self { user, world, .. } = self;
+        let (place, word_bytes, mut hashes) = (user.next_place, world.scenario.word_bytes, Vec::new());
+        for &index in chore.copy.iter().chain(&chore.hash) {
+            let (slice, len) = user.state.slice(word_bytes, index, chore.count);
+            hashes.push((index, part_hash(index.into(), &slice)));
+            world.arenas[user.pid].slices.insert(user.next_place, slice);
+            user.next_place += len;
+        }
+        let state_bytes = world.scenario.words * word_bytes;
+        // A thread of its own says this, so it keeps no order with the rest.
+        let time = world.about(ms(3));
+        self.send_after(time, ToAgent::Copied { snapshot: chore.snapshot, place, state_bytes, model: MODEL, hashes });
+        Ok(())
+    }
+
+    fn start_audit(&mut self, attempt: &LocalAttempt<Bytes>) -> Result<(), Error> {
+        let (AttemptStart { step, duty, .. }, words) = (attempt.start(), self.world.scenario.words);
+        self.user.hashes = Hashes {
+            state_bytes: words * self.world.scenario.word_bytes,
+            window: self.window(*step),
+            duty: self.user.state.hash(duty.blocks(words)),
+        };
+        Ok(())
+    }
+
+    fn finish_audit(&mut self) -> Hashes {
+        self.user.hashes
+    }
+
+    fn begin_attempt(&mut self, attempt: &LocalAttempt<Bytes>) {
+        let Self { user, world, .. } = self;
+        let whim = user.whim.take().filter(|_| world.now <= world.scenario.storm);
+        let mistake = if let Some(Whim::Err(mistake, times)) = whim {
+            user.whim = (times > 1).then(|| Whim::Err(mistake, times - 1));
+            Some(mistake)
+        } else {
+            None
+        };
+        let mut script = script::write(world, attempt.start().step, mistake);
+        match whim {
+            Some(Whim::Dawdle(time)) => script.push_front(Move::Compute(time)),
+            Some(Whim::Abandon) => script.insert(world.rng.usize(..script.len()), Move::Abandon),
+            Some(Whim::Aside(_)) => {
+                user.whim = whim;
+                if world.one_in(2) {
+                    script.push_front(Move::Abandon);
+                }
+            }
+            Some(Whim::Err(..)) | None => {}
+        }
+        world.arenas[user.pid].tensors.clear();
+        user.step = UserStep { script, mistaken: mistake.is_some(), ..UserStep::default() };
+        self.enter(attempt.start(), attempt.members());
+    }
+
+    fn carry_attempt(&mut self, from: AttemptId, into: &LocalAttempt<Bytes>) {
+        self.world.count("turns carried");
+        let judged = self.world.oracle.is_refused(from, None);
+        self.world.check(judged);
+        self.user.step.results.clear();
+        self.enter(into.start(), into.members());
+    }
+
+    fn end_attempt(&mut self, attempt: &LocalAttempt<Bytes>) {
+        let Some(Outcome::Aborted(_)) = attempt.outcome() else { return };
+        let AttemptStart { attempt, step, .. } = *attempt.start();
+        trace!(self.world, Story, "{} is refused step {step} by #{}", name(&self.id), attempt.index);
+        self.world.count("turns refused");
+        let judged = self.world.oracle.is_refused(attempt, None);
+        self.world.check(judged);
+    }
+
+    fn keep_results(&mut self, attempt: AttemptId, round: Bytes) -> Result<(), Error> {
+        let tensors = read_round(&round);
+        self.user.step.results.extend(tensors.iter().map(|(signature, _)| signature.key()));
+        let judged = self.world.oracle.receives(attempt, &tensors);
+        self.world.check(judged);
+        Ok(())
+    }
+
+    fn has_result(&self, key: Key) -> bool {
+        self.user.step.results.contains(&key)
+    }
+}

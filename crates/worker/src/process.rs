@@ -1,0 +1,180 @@
+//! The effects of the worker's rules on a real process: its socket, its shared memory and the user's state.
+
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use instep_protocol::audit::{self, Hashes};
+use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Chore, Span, ToAgent};
+use instep_protocol::message::Holdup;
+use instep_protocol::tensor::{Key, Signature};
+use instep_protocol::worker::{LocalAttempt, Process, Snapshot, StepResults};
+use instep_protocol::{AttemptId, Step};
+use rustc_hash::FxHashMap;
+
+use crate::chores::Guarded;
+use crate::link::{Link, Pinned};
+use crate::notice::Notice;
+use crate::shm::Mapping;
+use crate::{Error, Image, Replica, Tensor, Update, tell_user};
+
+pub(crate) struct RealProcess<R> {
+    pub state: Guarded<R>,
+    pub link: Link,
+    pub name: String,
+    /// The hash of the names, types and shapes that it joined with.
+    model: u64,
+    notice: Notice,
+    /// Why the job was not moving, and when the agent said so.
+    pub holdup: Option<(Holdup, Instant)>,
+    /// The last attempt that it took part in, from which later samples are predicted.
+    pub last_start: Option<AttemptStart>,
+    pub submissions: Submissions,
+    pub results: FxHashMap<Key, Tensor<'static>>,
+}
+
+/// How much of the arena the user's present step has filled.
+#[derive(Default)]
+pub(crate) struct Submissions {
+    /// Counts the steps that the user was offered, so that a handle of an earlier one is recognised.
+    pub offer: u64,
+    pub next_place: u64,
+    /// The length of the queue in bytes.
+    pub queued: u64,
+    /// Room to encode a signature in, which saves an allocation for each tensor.
+    pub scratch: Vec<u8>,
+}
+
+impl<R: Replica> RealProcess<R> {
+    pub fn new(state: Guarded<R>, link: Link, notice: Notice) -> Self {
+        Self {
+            model: state.get().view().model(),
+            name: link.worker.to_string(),
+            state,
+            link,
+            notice,
+            holdup: None,
+            last_start: None,
+            submissions: Submissions::default(),
+            results: FxHashMap::default(),
+        }
+    }
+
+    fn restore(&mut self, snapshot: Snapshot<Pinned>) -> Result<(), Error> {
+        let Snapshot { step, model, image: Pinned { span, .. }, first } = snapshot;
+        let image = self.link.heap.lend(span.offset, span.payload).and_then(Image::parse);
+        let image = image.ok_or_else(|| Error::System(format!("the snapshot of step {step} can't be read")))?;
+        if first && model != self.model && image.model() != self.model {
+            let difference = self.state.get().view().difference(&image);
+            return Err(Error::StateMismatch(format!("this worker has another model than the job: {difference}")));
+        }
+        self.state.restore(&image)?;
+        self.model = model;
+        Ok(())
+    }
+}
+
+impl<R: Replica> Process for RealProcess<R> {
+    type Buffer = Pinned;
+    type Error = Error;
+
+    fn send(&mut self, message: ToAgent) -> Result<(), Error> {
+        self.link.voice.say(&message)
+    }
+
+    fn has_unread_messages(&self) -> bool {
+        self.link.has_news()
+    }
+
+    fn has_notice(&self) -> bool {
+        self.notice.is_given()
+    }
+
+    fn note_holdup(&mut self, holdup: Holdup) {
+        self.holdup = Some((holdup, Instant::now()));
+    }
+
+    fn note_drift(&mut self, step: Step) {
+        tell_user(&format!("the state of worker {} after step {step} is not the job's; loading it anew", self.name));
+    }
+
+    fn load(&mut self, snapshot: Snapshot<Pinned>) -> Result<(), Error> {
+        // The agent takes the state for loaded and would go on from it, so after a failure this worker is out.
+        self.restore(snapshot).inspect_err(|_| self.link.close())
+    }
+
+    fn apply(&mut self, results: StepResults<Pinned>) -> Result<(), Error> {
+        let StepResults { step, epoch, rounds, replayed, .. } = results;
+        let mut tensors = Vec::new();
+        for round in rounds {
+            read_round(&self.link.heap, round.span, |_, tensor| tensors.push(tensor))?;
+        }
+        let applied = self.state.get_mut().apply(&Update { step, epoch, replayed, tensors });
+        // After a failure the state may be half changed, so this worker can take no further part.
+        applied.inspect_err(|_| self.link.close()).map_err(Error::User)
+    }
+
+    fn hash_window(&mut self, step: Step) -> Result<u64, Error> {
+        let flat = self.state.flat()?;
+        Ok(flat.hash_blocks(audit::window(step, flat.blocks())))
+    }
+
+    fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
+        self.state.start_copy(chore, self.model, self.link.voice.clone())
+    }
+
+    fn start_audit(&mut self, attempt: &LocalAttempt<Pinned>) -> Result<(), Error> {
+        self.state.start_audit(attempt.start().step, attempt.start().duty)
+    }
+
+    fn finish_audit(&mut self) -> Hashes {
+        self.state.hashes()
+    }
+
+    fn begin_attempt(&mut self, attempt: &LocalAttempt<Pinned>) {
+        self.link.voice.arena.begin(attempt.start().attempt.hash);
+        self.last_start = Some(attempt.start().clone());
+        self.submissions.offer += 1;
+        self.submissions.next_place = ARENA_TENSORS.start;
+        self.submissions.queued = 0;
+    }
+
+    fn carry_attempt(&mut self, _from: AttemptId, into: &LocalAttempt<Pinned>) {
+        self.link.voice.arena.header().attempt.store(into.start().attempt.hash, Ordering::Release);
+        self.last_start = Some(into.start().clone());
+        self.results.clear();
+    }
+
+    fn end_attempt(&mut self, _: &LocalAttempt<Pinned>) {
+        // The agent may still be reading the arena, so that is left alone until another attempt begins.
+        self.results.clear();
+    }
+
+    fn keep_results(&mut self, _: AttemptId, round: Pinned) -> Result<(), Error> {
+        read_round(&self.link.heap, round.span, |signature, tensor| {
+            self.results.insert(Key::of(signature), tensor);
+        })
+    }
+
+    fn has_result(&self, key: Key) -> bool {
+        self.results.contains_key(&key)
+    }
+}
+
+/// Visits each tensor of a round, with its encoded signature.
+fn read_round(heap: &Mapping, round: Span, mut visit: impl FnMut(&[u8], Tensor<'static>)) -> Result<(), Error> {
+    let mut read = || {
+        let (payload, mut table) =
+            heap.lend(round.offset, round.payload + round.table)?.split_at(round.payload as usize);
+        let mut at = 0;
+        while !table.is_empty() {
+            let (signature, rest) = postcard::take_from_bytes::<Signature<&str>>(table).ok()?;
+            let data = payload.get(at..)?.get(..signature.bytes() as usize)?;
+            at += signature.padded_bytes() as usize;
+            let Signature { name, dtype, shape, .. } = signature;
+            visit(&table[..table.len() - rest.len()], Tensor { name, dtype, shape, data });
+            table = rest;
+        }
+        Some(())
+    };
+    read().ok_or_else(|| Error::System("the results in shared memory can't be read".into()))
+}

@@ -1,0 +1,113 @@
+//! The user's calls inside a step: submitting tensors into shared memory, waiting for results, and committing.
+
+use instep_protocol::local::{ARENA_TENSORS, AttemptStart};
+use instep_protocol::tensor::{Key, Signature};
+use instep_protocol::worker::{self, Worker};
+
+use crate::shm;
+use crate::{DType, Error, Job, Membership, Op, Receipt, Replica, Tensor};
+
+/// Tensors start on a cache line of their own.
+const TENSOR_ALIGN: u64 = 64;
+const LONGEST_NAME: usize = 4096;
+
+/// Stands for a submitted tensor's result.
+#[derive(Clone, Copy, Debug)]
+pub struct Handle {
+    offer: u64,
+    key: Key,
+}
+
+/// A tensor that is being written in place, and is not submitted yet.
+#[derive(Debug)]
+pub struct Reserved {
+    offer: u64,
+    place: u64,
+    signature: Vec<u8>,
+}
+
+impl<R: Replica> Job<R> {
+    /// Who takes part in this step. Reading it ties the step to that epoch: a resize then refuses it.
+    pub fn membership(&mut self) -> Result<Membership, Error> {
+        self.fetch_messages()?;
+        let attempt = self.machine.tie(&mut self.process)?;
+        let AttemptStart { epoch, rank, total_samples, .. } = *attempt.start();
+        Ok(Membership { epoch, rank, members: self.member_names.of(attempt.members()), total_samples })
+    }
+
+    /// Copies a tensor into shared memory and submits it. It never waits for other workers.
+    pub fn submit(&mut self, name: &str, dtype: DType, shape: &[u64], op: Op, data: &[u8]) -> Result<Handle, Error> {
+        let (reserved, room) = self.reserve(name, dtype, shape, op)?;
+        if room.len() != data.len() {
+            return Err(Error::Misuse(format!(
+                "{name:?} needs {} bytes for its type and shape, and has {}",
+                room.len(),
+                data.len()
+            )));
+        }
+        shm::copy_past_cache(room, data);
+        self.publish(reserved)
+    }
+
+    /// Lends shared memory to write a tensor into, which saves the copy. It must not be written after `publish`.
+    pub fn reserve(&mut self, name: &str, dtype: DType, shape: &[u64], op: Op) -> Result<(Reserved, &mut [u8]), Error> {
+        if name.len() > LONGEST_NAME {
+            return Err(Error::Misuse(format!("a tensor's name may have {LONGEST_NAME} bytes, not {}", name.len())));
+        }
+        self.fetch_messages()?;
+        self.machine.prepare_submission(&mut self.process, name, op)?;
+        let submissions = &mut self.process.submissions;
+        let signature = Signature { name, dtype, op, shape: shape.into() };
+        let (place, bytes) = (submissions.next_place, signature.bytes());
+        let end = place.checked_add(bytes).filter(|end| *end <= ARENA_TENSORS.end);
+        let end = end
+            .ok_or_else(|| Error::Misuse(format!("{name:?} takes the step beyond {} GiB", ARENA_TENSORS.end >> 30)))?;
+        submissions.next_place = end.next_multiple_of(TENSOR_ALIGN);
+        let signature = postcard::to_extend(&signature, std::mem::take(&mut submissions.scratch))
+            .map_err(|error| Error::System(error.to_string()))?;
+        let memory = self.process.link.voice.arena.memory();
+        // A front may give the user pointers to them that outlive the job.
+        memory.lend(place, bytes);
+        // SAFETY: the arena is writable, these bytes were not lent before in this step, and `self` stays borrowed.
+        let room = unsafe { memory.get_mut(place, bytes) };
+        Ok((Reserved { offer: submissions.offer, place, signature }, room))
+    }
+
+    /// Submits a tensor that was written in place.
+    pub fn publish(&mut self, reserved: Reserved) -> Result<Handle, Error> {
+        let Reserved { offer, place, mut signature } = reserved;
+        let submissions = &mut self.process.submissions;
+        if offer != submissions.offer || self.machine.attempt().is_none_or(|attempt| attempt.is_closed()) {
+            return Err(worker::Error::NoAttempt.into());
+        }
+        // SAFETY: only the thread that has the job mutably pushes.
+        let pushed = unsafe { self.process.link.voice.arena.push(&mut submissions.queued, place, &signature) };
+        pushed.ok_or_else(|| Error::Misuse("too many tensors in one step".into()))?;
+        let key = Key::of(&signature);
+        signature.clear();
+        submissions.scratch = signature;
+        Ok(Handle { offer, key })
+    }
+
+    /// The result, before the commit. This ties the step to its epoch.
+    pub fn wait(&mut self, handle: Handle) -> Result<Tensor<'_>, Error> {
+        if handle.offer != self.process.submissions.offer {
+            return Err(Error::Misuse("this handle is of an earlier step".into()));
+        }
+        self.wait_until("a tensor's result", |machine, process| machine.poll_result(process, handle.key))?;
+        Ok(self.process.results[&handle.key].clone())
+    }
+
+    /// Waits for the verdict. If the step is committed, applies it and returns its receipt.
+    pub fn commit(&mut self) -> Result<Option<Receipt>, Error> {
+        let Some(receipt) = self.wait_until("the verdict on its step", Worker::poll_commit)? else { return Ok(None) };
+        let members = self.member_names.of(&receipt.members);
+        let AttemptStart { step, epoch, rank, samples, after: cursor, .. } = receipt.start;
+        Ok(Some(Receipt { step, epoch, rank, members, samples, cursor }))
+    }
+
+    /// Ends a step that the user has walked away from.
+    pub(crate) fn abandon(&mut self) -> Result<(), Error> {
+        self.wait_until("the verdict on its step", Worker::poll_abandon)
+    }
+}
