@@ -38,6 +38,10 @@ counter!(
     Term(u64)
 );
 counter!(
+    /// Rises when an operator accepts a loss or changes the store. Only the newest generation's steps count.
+    Generation(u32)
+);
+counter!(
     /// A member's place in its epoch.
     Rank(u32)
 );
@@ -56,10 +60,19 @@ pub struct AttemptId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u64);
 
+impl fmt::Display for JobId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Drawn at random when a host's directory is first used.
+pub type DiskId = u32;
+
 /// One run of one agent. `disk` stays with the directory; `boot` is drawn anew by every process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HostId {
-    pub disk: u32,
+    pub disk: DiskId,
     pub boot: u32,
 }
 

@@ -4,12 +4,14 @@
 pub mod audit;
 pub mod catalogue;
 mod clock;
+pub mod commit;
 pub mod coordinator;
 pub mod cursor;
 pub mod demand;
 pub mod frame;
 pub mod host;
 pub mod ids;
+pub mod lineage;
 pub mod local;
 pub mod membership;
 pub mod message;

@@ -102,10 +102,6 @@ pub struct Membership {
 }
 
 impl Membership {
-    pub fn disks(&self) -> Vec<u32> {
-        self.crews.iter().map(|crew| crew.host.id.disk).collect()
-    }
-
     pub fn len(&self) -> usize {
         self.crews.iter().map(|crew| crew.members.len()).sum()
     }

@@ -7,15 +7,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Audit;
+use crate::commit::{CommitRecord, RecordId};
 use crate::cursor::Pace;
 use crate::demand::Demand;
+use crate::lineage::Ballot;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
-use crate::piece::PieceKey;
+use crate::piece::{ObjectName, Owner, PieceKey};
 use crate::record::{Entry, Record};
-use crate::saved::{Commit, Manifest, RoundPlan};
+use crate::saved::{Extent, Segment};
 use crate::tensor::{Key, Signature};
-use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step};
+use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Term};
 
 /// The first message on a connection to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,8 +32,8 @@ pub struct Hello {
     pub host: HostInfo,
     /// The job whose data the host has.
     pub job: Option<JobId>,
-    /// The newest seal on its disk, which gives away a ledger that has gone back.
-    pub sealed: Option<(AttemptId, Step)>,
+    /// Its disk has pieces and no readable commit record to say whose they are.
+    pub has_unknown_data: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,14 +52,36 @@ pub enum Command {
     Timeline(Step),
     /// Makes a demand again, unless it is met. The leader that took it may be gone.
     Insist(Demand),
+    /// The client repeats this until it is answered with [`Answer::Done`] or [`Answer::Refused`].
+    Decide(Decision),
+}
+
+/// An operator's decision about the job's data. It lapses a few seconds after the client last repeated it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Decision {
+    /// Drawn at random by the client, so that a repetition is not taken for a second decision.
+    pub id: u64,
+    pub kind: DecisionKind,
+    /// Committed steps may be given up. Without this, `Recover` only says what would be.
+    pub accept_data_loss: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DecisionKind {
+    /// Create the job, with the decision's id as its own.
+    Init,
+    /// Go on from the newest step that can be rebuilt from what is there.
+    Recover,
+    /// Move the job to the store with this URL, or to none.
+    Store(Option<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Status(Box<crate::status::Status>),
     Snapshot {
-        manifest: Arc<Manifest>,
-        committed: Step,
+        /// The newest that is committed. It names a snapshot.
+        record: Arc<CommitRecord>,
         hosts: Vec<HostInfo>,
         store: Option<String>,
     },
@@ -69,6 +93,10 @@ pub enum Answer {
     Timeline(crate::trace::Timeline),
     /// The demand is only in a leader's memory so far.
     Pending(Demand),
+    /// The decision is carried out, with this outcome.
+    Done(String),
+    /// The decision is under way, and waits for this.
+    Waiting(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,8 +118,24 @@ pub enum ToLeader {
         what: String,
         tries: u32,
     },
-    Holdings(Box<Holdings>),
-    /// The leader's record is older than the host's.
+    /// A part of a segment is on the host's disk or in the store, or with an error could not be written.
+    PartSaved {
+        segment: u64,
+        part: u32,
+        sink: Sink,
+        error: Option<String>,
+    },
+    /// This commit record is synced on the host's disk.
+    Witnessed(RecordId),
+    /// The host has read the fence and written the probe, or says why not.
+    StoreChecked {
+        probe: ObjectName,
+        error: Option<String>,
+    },
+    Inventory(Box<Inventory>),
+    /// The pieces on its disk that pass their checksums.
+    Pieces(Vec<PieceKey>),
+    /// The host refuses this leader: it has promised a later term, or knows of committed steps that the leader lacks.
     Ahead,
     /// The host has no workers left, and will go when dismissed.
     Goodbye,
@@ -135,7 +179,6 @@ pub struct Closing {
 pub enum Trouble {
     /// Chunks to or from this host may have been lost.
     Peer(HostId),
-    Disk,
     /// A member went on with its loop without calling `commit`.
     Abandoned,
 }
@@ -146,8 +189,6 @@ pub enum Stage {
     #[default]
     Workers,
     Network,
-    Disk,
-    Store,
     Leader,
 }
 
@@ -162,8 +203,6 @@ pub struct Heartbeat {
     pub silent: Vec<(Serial, Duration)>,
     /// The oldest state that a learner is catching up from.
     pub lease: Option<Step>,
-    /// It has no put outstanding for this step or any before.
-    pub put_through: Step,
     pub disk_failing: bool,
 }
 
@@ -206,28 +245,62 @@ pub struct SavedSlices {
     pub hashes: Vec<(u32, u64)>,
 }
 
-/// What a host or the store has of the steps after the ledger's end.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Holdings {
-    /// What an agent that outlived the last leader remembers.
-    pub record: Option<Record>,
-    pub manifests: Vec<Arc<Manifest>>,
-    pub seals: Vec<Arc<Commit>>,
-    pub pieces: BTreeSet<PieceKey>,
+/// Where a host writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Sink {
+    Disk,
+    Store,
 }
 
-/// Which holdings a cold leader asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Query {
-    /// Seals and pieces of this step and later.
-    pub from: Step,
-    /// Read every piece, and list only sound ones. The pieces of the newest step are always read.
-    pub verify: bool,
+/// A starting leader's question to every host, and its request for a promise to refuse earlier leaders.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inquiry {
+    pub ballot: Ballot,
+    /// The job in its ledger.
+    pub job: Option<JobId>,
+    /// The nonces of the last terms in its ledger. Their leaders are deposed, even if the host still hears one.
+    pub deposed: Vec<u64>,
+    /// The newest commit record and the open attempt in its ledger. A host sends its own only if they add something.
+    pub newest: RecordId,
+    pub attempt: AttemptId,
+}
+
+/// A host's answer to an [`Inquiry`]. It comes from memory, so a full or hung disk doesn't delay it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The highest ballot that it has promised. It is the inquiry's if the promise was given.
+    pub promised: Ballot,
+    /// The term of that inquiry.
+    pub asked: Term,
+    pub job: Option<JobId>,
+    /// The id of its newest commit record.
+    pub newest: Option<RecordId>,
+    /// That record, unless the inquirer's ledger has it or a later one of the same term.
+    pub record: Option<Arc<CommitRecord>>,
+    /// The newest step that it knows to be committed.
+    pub committed: Option<Step>,
+    /// This process has followed a leader, so it knows more than its disk does.
+    pub has_followed: bool,
+    /// What that leader had agreed, if it is more than the inquirer's ledger has.
+    pub state: Option<Box<Record>>,
+    /// The attempts whose results it holds in memory, of steps that it doesn't know to be committed.
+    pub held: Vec<AttemptId>,
+    /// The newest step in the state of one of its workers.
+    pub applied: Option<Step>,
+}
+
+/// A host's share in saving a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SaveOrder {
+    pub segment: Arc<Segment>,
+    /// The parts to write, and where.
+    pub writes: Vec<(u32, Sink)>,
 }
 
 /// A host's part in a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Order {
+    pub owner: Owner,
     pub snapshot: u64,
     pub step: Step,
     /// How many slices the state is cut in.
@@ -237,7 +310,9 @@ pub struct Order {
     /// The workers to take them from.
     pub from: Vec<Serial>,
     /// No other host has these slices to compare with, so a second worker must hash each.
-    pub witness: bool,
+    pub hash_twice: bool,
+    /// The writes that the answer waits for. With a store, the disk is only a cache.
+    pub required: Sink,
 }
 
 /// Why the job isn't moving.
@@ -250,33 +325,40 @@ pub struct Holdup {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ToHost {
-    Ping,
+    /// Keeps the link alive. A host that took the sender for its leader learns from this that it has stepped down.
+    Ping {
+        leading: bool,
+    },
     /// This coordinator leads, and entries after this record will follow.
     Welcome {
         record: Box<Record>,
+        /// The URL of the job's store, with its options.
         store: Option<String>,
-        /// Votes don't wait for the store.
-        store_trails: bool,
     },
     Entry(Entry),
+    /// The newest commit record in the ledger is committed, so its steps may be reported.
+    Committed(RecordId),
+    Save(SaveOrder),
+    /// Use this store from now on. Read the fence, if the store has one yet, and write the probe.
+    CheckStore {
+        url: String,
+        fence: Option<RecordId>,
+        probe: ObjectName,
+    },
     /// A host starts it once its own members have submitted the tensors, which they usually have.
     Round {
         attempt: AttemptId,
         index: u32,
         keys: Vec<Key>,
-        plan: RoundPlan,
+        extent: Extent,
     },
     /// The last round was declined, and now has no tensors.
     Withdraw {
         attempt: AttemptId,
         index: u32,
     },
-    /// There will be no more rounds. Hosts save the seal, unless their disks are excused, and vote.
-    Seal {
-        attempt: AttemptId,
-        excused: Vec<HostId>,
-        storer: HostId,
-    },
+    /// There will be no more rounds. Hosts vote once they have the results.
+    Prepare(AttemptId),
     Describe(Vec<Key>),
     Inquire(AttemptId),
     Order(Order),
@@ -287,7 +369,9 @@ pub enum ToHost {
     /// Offer no candidates until this peer answers or is no longer a member.
     MustReach(HostInfo),
     Directory(Vec<HostInfo>),
-    Survey(Query),
+    Inquiry(Inquiry),
+    /// Answered with [`ToLeader::Pieces`].
+    ListPieces,
     Holdup(Holdup),
     Dismissed,
     /// This host can never take part.

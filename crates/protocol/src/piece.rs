@@ -1,11 +1,17 @@
-//! Names for what is saved on host disks and in the store. A piece is written once and never changed.
+//! Names for what is saved: pieces on host disks, and objects in the store. Neither is ever changed once written.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use crate::{AttemptId, Step};
+use crate::{AttemptId, Generation, HostId, JobId, Step, Term};
 
-/// A round's results are exchanged and logged in shards of this size; only its last may be smaller.
+/// A round's results are exchanged and logged in shards of at most this size.
 pub const SHARD_BYTES: u64 = 4 << 20;
+/// The size of the header in front of each piece in a store's object.
+pub const PIECE_HEADER_BYTES: u64 = 56;
+
+/// The hosts whose disks hold copies of one piece.
+pub type Replicas = SmallVec<[HostId; 3]>;
 
 /// Names the bytes in a host's memory that pieces are cut from, or fetched into.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,15 +25,13 @@ pub enum Buffer {
 pub enum PieceKind {
     /// Part of a step's results.
     Shard,
-    /// The commit that an attempt is about to ask for, saved by each host before it votes.
-    Seal,
     /// Part of a snapshot.
     Slice,
-    /// The list of a finished snapshot's slices.
-    Manifest,
+    /// A few bytes that a host writes to show that it shares the leader's store.
+    Probe,
 }
 
-/// The name of a piece. Keys sort by step first, which is the order in which they are let go.
+/// The name of a piece. Keys sort by step first, which is the order in which they are deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PieceKey {
     pub step: Step,
@@ -35,4 +39,45 @@ pub struct PieceKey {
     /// The attempt's hash or the snapshot's id: failed tries leave pieces too, under other origins.
     pub origin: u64,
     pub index: u32,
+}
+
+/// The leader that had an object written. No leader deletes the objects of another job or of a later term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Owner {
+    pub job: JobId,
+    pub generation: Generation,
+    pub term: Term,
+}
+
+/// The name of a data object in the store. An object is a sequence of pieces, each behind its own header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectName {
+    pub owner: Owner,
+    /// The newest step that it holds anything of.
+    pub step: Step,
+    /// The id of its segment, snapshot or probe.
+    pub id: u64,
+    /// The number of its part or slice.
+    pub index: u32,
+}
+
+impl ObjectName {
+    /// The key of the only piece in a probe object.
+    pub fn probe_key(&self) -> PieceKey {
+        PieceKey { step: self.step, kind: PieceKind::Probe, origin: self.id, index: self.index }
+    }
+}
+
+/// Where one piece can be read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Location {
+    pub key: PieceKey,
+    pub len: u64,
+    /// A slice has a hash of its own. Shards are checked together, against their step's digest.
+    pub hash: Option<u64>,
+    pub replicas: Replicas,
+    /// The object that holds it, if the job has a store.
+    pub object: ObjectName,
+    /// Where in that object its header starts.
+    pub offset: u64,
 }

@@ -11,16 +11,19 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
+use crate::commit::{CommitRecord, CommitUpdate};
 use crate::cursor::{Cursor, Deal, Pace};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
-use crate::saved::{Commit, Manifest, RoundPlan};
+use crate::saved::{AgreedStep, Extent};
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId, encode};
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
 const FAREWELLS: usize = 2048;
 /// Epochs whose reasons are kept for `instep status`.
 const HISTORY: usize = 32;
+/// Claims whose nonces are kept. A leader whose claim is older is fenced only once its records stand still.
+const CLAIMS: usize = 16;
 
 /// What the ledger stores.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -39,18 +42,16 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {
-    /// A new leader. One that starts `cold` can't trust the ledger to be whole, and leaves the open attempt in doubt
-    /// until it has asked the hosts.
+    /// A coordinator claims the office. Its term begins with the checkpoint that ends its recovery.
     Term {
         leader: String,
         nonce: u64,
         limits: Limits,
-        cold: bool,
     },
     Propose(Proposal),
     /// With the joins and departures that waited for it, and the hosts that follow the next attempt to catch up.
-    Commit {
-        commit: Arc<Commit>,
+    Agree {
+        step: Arc<AgreedStep>,
         proposal: Option<Proposal>,
         listeners: Vec<HostInfo>,
         typical_ms: u32,
@@ -60,11 +61,8 @@ pub enum Body {
         cause: Cause,
         proposal: Option<Proposal>,
     },
-    /// A snapshot is saved. Pieces of steps before `keep_from` may go.
-    Snapshot {
-        manifest: Arc<Manifest>,
-        keep_from: Step,
-    },
+    /// The next commit record. With a store it is already there; without one, its witnesses have yet to sync it.
+    Commit(Box<CommitUpdate>),
     /// Every member has ended its loop, and the last snapshot is of the last step.
     Finish,
 }
@@ -101,7 +99,7 @@ pub struct EpochNote {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Open,
-    Committed,
+    Agreed,
     Void,
     /// So long ago that nobody knows.
     Forgotten,
@@ -114,40 +112,40 @@ pub struct BrokenChain;
 /// All that has been agreed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
-    /// Named by its first snapshot.
+    /// `None` until a leader has created or adopted a job.
     pub job: Option<JobId>,
     /// The newest entry.
     pub head: AttemptId,
     pub term: Term,
     pub leader: String,
-    /// A cold leader has yet to settle the open attempt.
-    pub in_doubt: bool,
-    /// The entry that the last survey's checkpoint was written after.
-    pub surveyed: AttemptId,
-    /// Whatever was saved before this index was given up by an operator.
-    pub floor: u64,
+    /// The nonces of the last claims in this ledger, newest last.
+    pub claims: VecDeque<u64>,
+    /// The leader has claimed the office, and has yet to find out where the job stands.
+    pub recovering: bool,
     /// The limits on the coordinators' command line, which replace an operator's only when they change.
     pub configured: Limits,
     pub limits: Limits,
     pub pace: Pace,
 
     pub membership: Arc<Membership>,
+    /// The number of the next epoch. It skips ahead at the start of a term.
+    pub next_epoch: Epoch,
     /// Members whose state has yet to be compared with the others'.
     pub newcomers: BTreeSet<WorkerId>,
     pub listeners: Vec<HostInfo>,
     pub history: VecDeque<EpochNote>,
-    /// For each host that was removed, the last attempt that committed before.
+    /// For each host that was removed, the last attempt that was agreed before.
     pub farewells: VecDeque<(HostId, AttemptId)>,
 
-    pub committed: Step,
-    pub last_committed: AttemptId,
+    pub agreed: Step,
+    pub last_agreed: AttemptId,
     pub cursor: Cursor,
     /// How long steps take; zero until that is known.
     pub typical_ms: u32,
-    pub snapshot: Option<Arc<Manifest>>,
-    /// Consecutive commits up to the newest, from the snapshot or earlier.
-    pub log: VecDeque<Arc<Commit>>,
-    pub keep_from: Step,
+    /// The newest commit record in the ledger.
+    pub commit: Arc<CommitRecord>,
+    /// The agreed steps after it, in order.
+    pub pending: VecDeque<Arc<AgreedStep>>,
 
     /// The attempt at the next step. It runs only if [`Self::can_step`].
     pub attempt: AttemptId,
@@ -172,76 +170,40 @@ impl Record {
         !self.is_over() && self.deal.hands.len() >= self.limits.min_workers.max(1) as usize
     }
 
-    /// Whether the open attempt may be committed ahead of a store that trails. The first step may not, so that a store
-    /// without it proves that the job never began.
-    pub fn may_trail(&self) -> bool {
-        self.committed > Step(0)
+    /// An agreed step that is pending or still in the log.
+    pub fn step(&self, step: Step) -> Option<&Arc<AgreedStep>> {
+        match step.0.checked_sub(self.commit.step.next().0) {
+            Some(ahead) => self.pending.get(usize::try_from(ahead).ok()?),
+            None => self.commit.logged(step),
+        }
     }
 
-    pub fn commit_of(&self, step: Step) -> Option<&Arc<Commit>> {
-        let back = self.committed.0.checked_sub(step.0)? as usize;
-        self.log.iter().nth_back(back).filter(|commit| commit.step == step)
-    }
-
-    /// Whether replaying the log takes the state after `step` to the newest.
-    pub fn replays_from(&self, step: Step) -> bool {
-        step == self.committed || self.commit_of(step.next()).is_some()
-    }
-
-    /// The commits that the snapshot doesn't cover.
-    pub fn log_since_snapshot(&self) -> impl Iterator<Item = &Arc<Commit>> {
-        let covered = self.snapshot.as_ref().map_or(Step(0), |snapshot| snapshot.step);
-        self.log.iter().rev().take_while(move |commit| commit.step > covered)
+    /// The size of the last step's results, if that is still known.
+    pub fn step_bytes(&self) -> Option<u64> {
+        self.step(self.agreed).map(|step| step.bytes())
     }
 
     /// What became of an attempt at `step` in which `host` had members.
     pub fn verdict(&self, host: HostId, attempt: AttemptId, step: Step) -> Verdict {
-        let decided = |committed: AttemptId| if committed == attempt { Verdict::Committed } else { Verdict::Void };
+        let decided = |agreed: AttemptId| if agreed == attempt { Verdict::Agreed } else { Verdict::Void };
         if attempt == self.attempt {
             Verdict::Open
-        } else if step >= self.committed {
-            decided(self.last_committed)
-        } else if let Some(commit) = self.commit_of(step) {
-            decided(commit.attempt)
+        } else if step >= self.agreed {
+            decided(self.last_agreed)
+        } else if let Some(agreed) = self.step(step) {
+            decided(agreed.attempt)
         } else {
-            // Nothing commits without the vote of every host, so a host's attempt is either the last one that
-            // committed before its removal, or void.
+            // Nothing is agreed without the vote of every host, so a host's attempt is either the last one that was
+            // agreed before its removal, or void.
             let farewell = self.farewells.iter().rfind(|(removed, _)| *removed == host);
             farewell.map_or(Verdict::Forgotten, |(_, last)| decided(*last))
         }
     }
 
-    /// Whether `other` has committed steps, and every one of them is known to be one of this record's.
-    pub fn descends_from(&self, other: &Self) -> bool {
-        let ours = self.commit_of(other.committed.next()).map_or(self.last_committed, |next| next.parent);
-        other.committed > Step(0) && ours == other.last_committed
-    }
-
-    /// Whether this record knows something that `other` should and doesn't.
-    pub fn is_ahead_of(&self, other: &Self) -> bool {
-        // Two records of one length that differ are a fork, which only another survey can settle.
-        let forked = self.head.index == other.head.index && self.head != other.head;
-        forked
-            || self.head.index > other.head.index
-            || (self.committed > other.committed && self.head.index >= other.floor)
-    }
-
-    /// The seal of the open attempt. The leader and every host make the same one.
-    pub fn seal(&self, rounds: Vec<RoundPlan>, window: u64, stored: bool) -> Commit {
-        let begins_epoch = self.history.back().is_some_and(|note| note.step == self.committed.next());
-        Commit {
-            job: self.job.unwrap_or_default(),
-            step: self.committed.next(),
-            epoch: self.epoch(),
-            attempt: self.attempt,
-            parent: self.last_committed,
-            disks: if begins_epoch { self.membership.disks() } else { Vec::new() },
-            cursor: self.deal.after.clone(),
-            rounds,
-            window,
-            digest: None,
-            stored,
-        }
+    /// The step that the open attempt makes if it is agreed with these results.
+    pub fn next_step(&self, rounds: Vec<Extent>, window: u64, digest: u64) -> AgreedStep {
+        let cursor = self.deal.after.clone();
+        AgreedStep { step: self.agreed.next(), epoch: self.epoch(), attempt: self.attempt, cursor, rounds, window, digest }
     }
 
     pub fn entry(&self, body: Body) -> Entry {
@@ -255,40 +217,38 @@ impl Record {
         }
         self.head = entry.id();
         match &entry.body {
-            Body::Term { leader, limits, cold, .. } => {
+            Body::Term { leader, nonce, limits } => {
                 self.term = self.term.next();
                 self.leader.clone_from(leader);
+                self.claims.push_back(*nonce);
+                self.claims.drain(..self.claims.len().saturating_sub(CLAIMS));
                 if std::mem::replace(&mut self.configured, *limits) != *limits {
                     self.limits = *limits;
                 }
-                self.in_doubt = *cold;
-                if !cold {
-                    self.open(None, None);
-                }
+                self.recovering = true;
             }
             Body::Propose(proposal) => self.open(Some(proposal), None),
             Body::Retry { cause, proposal } => self.open(proposal.as_ref(), Some(cause.clone())),
-            Body::Commit { commit, proposal, listeners, typical_ms } => {
-                self.advance(commit);
+            Body::Agree { step, proposal, listeners, typical_ms } => {
+                self.advance(step);
                 self.listeners.clone_from(listeners);
                 self.typical_ms = *typical_ms;
                 self.open(proposal.as_ref(), None);
             }
-            Body::Snapshot { manifest, keep_from } => {
-                (self.job, self.snapshot) = (Some(manifest.job), Some(manifest.clone()));
-                self.keep_from = *keep_from;
-                self.log.retain(|commit| commit.step > *keep_from);
+            Body::Commit(update) => {
+                self.commit = Arc::new(self.commit.updated(update));
+                self.pending.retain(|pending| pending.step > self.commit.step);
             }
             Body::Finish => self.finished = true,
         }
         Ok(())
     }
 
-    pub(crate) fn advance(&mut self, commit: &Arc<Commit>) {
-        self.committed = commit.step;
-        self.last_committed = commit.attempt;
-        self.cursor = commit.cursor.clone();
-        self.log.push_back(commit.clone());
+    fn advance(&mut self, step: &Arc<AgreedStep>) {
+        self.agreed = step.step;
+        self.last_agreed = step.attempt;
+        self.cursor = step.cursor.clone();
+        self.pending.push_back(step.clone());
         self.newcomers.clear();
         self.deal.hands.clear();
         self.finished = false;
@@ -310,11 +270,12 @@ impl Record {
     }
 
     fn change(&mut self, proposal: &Proposal) {
-        let next = self.membership.changed_by(proposal);
+        let next = Membership { epoch: self.next_epoch, ..self.membership.changed_by(proposal) };
+        self.next_epoch = self.next_epoch.next();
         let staying: BTreeSet<HostId> = next.crews.iter().map(|crew| crew.host.id).collect();
         self.farewells.retain(|(host, _)| !staying.contains(host));
         let removed = self.membership.crews.iter().map(|crew| crew.host.id).filter(|host| !staying.contains(host));
-        self.farewells.extend(removed.map(|host| (host, self.last_committed)));
+        self.farewells.extend(removed.map(|host| (host, self.last_agreed)));
         self.farewells.drain(..self.farewells.len().saturating_sub(FAREWELLS));
 
         self.newcomers.extend(proposal.join.iter().flat_map(|crew| crew.workers()));
@@ -325,7 +286,7 @@ impl Record {
         self.stopped |= proposal.stop;
         self.finished &= proposal.join.is_empty();
 
-        let (step, reason) = (self.committed.next(), proposal.reason.clone());
+        let (step, reason) = (self.agreed.next(), proposal.reason.clone());
         self.history.push_back(EpochNote { epoch: next.epoch, step, members: next.len() as u32, reason });
         self.history.drain(..self.history.len().saturating_sub(HISTORY));
         self.membership = Arc::new(next);
@@ -350,8 +311,8 @@ impl Body {
     pub fn proposal(&self) -> Option<&Proposal> {
         match self {
             Self::Propose(proposal) => Some(proposal),
-            Self::Commit { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
-            Self::Term { .. } | Self::Snapshot { .. } | Self::Finish => None,
+            Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
+            Self::Term { .. } | Self::Commit(_) | Self::Finish => None,
         }
     }
 }

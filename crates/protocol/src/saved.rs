@@ -1,18 +1,19 @@
-//! Descriptions of what is saved: a step's log, and a snapshot.
+//! Descriptions of what is saved: steps, the segments of the log that hold them, and snapshots.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::cursor::{Cursor, Pace};
-use crate::piece::{Buffer, PieceKey, PieceKind, SHARD_BYTES};
-use crate::{AttemptId, Epoch, HostId, JobId, Step};
+use crate::piece::{
+    Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
+};
+use crate::{AttemptId, Epoch, Step};
 
 const PAGE: u64 = 4096;
-
-/// The hosts that hold copies of one piece.
-pub type Keepers = SmallVec<[HostId; 3]>;
+/// Segments and snapshots are placed in at most this many parts, which keeps commit records small at any model size.
+pub const MOST_PARTS: u32 = 128;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
@@ -20,29 +21,11 @@ pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot_with_seed(index, bytes)
 }
 
-/// One round's results: the tensors end to end, then a table of their encoded signatures.
+/// The size of one round's results, and how they are cut into shards. A round that was withdrawn has no shards.
 ///
-/// They look the same in shared memory and in the log, so a replayed step needs no catalogue.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RoundPlan {
-    pub payload: u64,
-    pub table: u64,
-    /// For each shard.
-    pub keepers: Vec<Keepers>,
-}
-
-impl RoundPlan {
-    pub fn extent(&self) -> Extent {
-        Extent { payload: self.payload, table: self.table, shards: self.keepers.len() as u32 }
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.payload.saturating_add(self.table)
-    }
-}
-
-/// The size of a round's results, and how they are cut into shards.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The results are the tensors end to end, then a table of their encoded signatures. They look the same in shared
+/// memory and in the log, so a replayed step needs no catalogue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
     pub payload: u64,
     pub table: u64,
@@ -50,13 +33,15 @@ pub struct Extent {
 }
 
 impl Extent {
-    /// How many shards a round is cut in. They are summed on different threads and saved by different hosts, so more
-    /// are quicker, until each is too small to be worth its syncs.
-    /// Those of an `urgent` round are smaller still.
-    pub fn shards_for(payload: u64, urgent: bool) -> u32 {
-        let least = if urgent { 128 << 10 } else { 512 << 10 };
-        let size = (payload / 8).clamp(least, SHARD_BYTES).next_multiple_of(PAGE);
-        payload.div_ceil(size).max(1) as u32
+    /// Cuts a round into shards. They are summed on different threads, so more are quicker, until each is too small to
+    /// be worth its messages.
+    pub fn new(payload: u64, table: u64) -> Self {
+        let size = (payload / 8).clamp(512 << 10, SHARD_BYTES).next_multiple_of(PAGE);
+        Self { payload, table, shards: payload.div_ceil(size).max(1) as u32 }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.payload.saturating_add(self.table)
     }
 
     /// The payload of every shard but the last.
@@ -78,119 +63,152 @@ impl Extent {
     }
 }
 
-/// Where one shard of a step is.
-#[derive(Clone, Debug)]
-pub struct Shard<'a> {
+/// One shard of a step.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
     pub key: PieceKey,
-    pub round: usize,
-    /// Its number in the round.
-    pub part: usize,
-    pub range: Range<u64>,
-    pub keepers: &'a Keepers,
+    /// The round that it is cut from.
+    pub buffer: Buffer,
+    /// Its number in that round.
+    pub number: u32,
+    pub len: u64,
 }
 
-/// A step. Saved by every host before it votes, this is the seal; appended to the ledger, it is the commit.
+/// A step whose results every member host has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Commit {
-    pub job: JobId,
+pub struct AgreedStep {
     pub step: Step,
     pub epoch: Epoch,
     pub attempt: AttemptId,
-    /// The attempt that was committed for the step before. So a seal proves its parent's commit without a ledger.
-    pub parent: AttemptId,
-    /// The members' disks, in the first step of an epoch only. They tell a lost ledger whom to wait for.
-    pub disks: Vec<u32>,
     pub cursor: Cursor,
-    pub rounds: Vec<RoundPlan>,
+    pub rounds: Vec<Extent>,
     /// The members' hash of the audit window before this step, against which a replay is checked.
     pub window: u64,
-    /// Of all shards. A seal is written before they are finished, and has none.
-    pub digest: Option<u64>,
-    /// Whether the store had every shard too, before the commit.
-    pub stored: bool,
+    /// The sum of the hashes of all its shards.
+    pub digest: u64,
 }
 
-impl Commit {
-    pub fn seal_key(&self) -> PieceKey {
-        PieceKey { step: self.step, kind: PieceKind::Seal, origin: self.attempt.hash, index: 0 }
+impl AgreedStep {
+    /// The buffers of its results.
+    pub fn buffers(&self) -> impl Iterator<Item = (Buffer, Extent)> {
+        let rounds = self.rounds.iter().zip(0..).filter(|(extent, _)| extent.shards > 0);
+        rounds.map(|(extent, round)| (Buffer::Round { step: self.step, attempt: self.attempt, round }, *extent))
     }
 
-    pub fn shard_key(step: Step, attempt: AttemptId, index: u32) -> PieceKey {
-        PieceKey { step, kind: PieceKind::Shard, origin: attempt.hash, index }
-    }
-
-    pub fn shards(&self) -> impl Iterator<Item = Shard<'_>> {
-        let all = self.rounds.iter().enumerate().flat_map(|(round, plan)| {
-            plan.keepers
-                .iter()
-                .enumerate()
-                .map(move |(part, keepers)| (round, part, plan.extent().shard(part as u32), keepers))
-        });
-        all.zip(0..).map(|((round, part, range, keepers), index)| Shard {
-            key: Self::shard_key(self.step, self.attempt, index),
-            round,
-            part,
-            range,
-            keepers,
+    pub fn shards(&self) -> impl Iterator<Item = Shard> {
+        let all = self.buffers().flat_map(|(buffer, extent)| (0..extent.shards).map(move |n| (buffer, extent, n)));
+        all.zip(0..).map(|((buffer, extent, number), index)| {
+            let key = PieceKey { step: self.step, kind: PieceKind::Shard, origin: self.attempt.hash, index };
+            let range = extent.shard(number);
+            Shard { key, buffer, number, len: range.end.saturating_sub(range.start) }
         })
     }
 
-    /// The buffers of its results. A round that was withdrawn has none.
-    pub fn buffers(&self) -> impl Iterator<Item = (Buffer, Extent)> {
-        let rounds = self.rounds.iter().zip(0..).filter(|(plan, _)| !plan.keepers.is_empty());
-        rounds.map(|(plan, round)| (Buffer::Round { step: self.step, attempt: self.attempt, round }, plan.extent()))
-    }
-
     pub fn bytes(&self) -> u64 {
-        self.rounds.iter().map(RoundPlan::bytes).fold(0, u64::saturating_add)
+        self.rounds.iter().map(Extent::bytes).fold(0, u64::saturating_add)
     }
 }
 
+/// Consecutive steps of the log that were saved together.
+///
+/// Their shards are laid end to end and cut into parts of about the same size. Each part is one object in the store,
+/// and has its own replica hosts. So the place of every shard can be derived, and none is listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Slice {
-    pub hash: u64,
-    pub keepers: Keepers,
+pub struct Segment {
+    pub owner: Owner,
+    pub id: u64,
+    pub steps: Vec<Arc<AgreedStep>>,
+    /// The last of those steps that counts. It is an earlier one only after an operator has given steps up.
+    pub last: Step,
+    /// For each part.
+    pub replicas: Vec<Replicas>,
 }
 
-/// A snapshot: the state after `step`, and enough of the ledger to go on from there without it.
+/// A shard's place in its segment.
+#[derive(Clone, Copy, Debug)]
+pub struct PlacedShard {
+    pub shard: Shard,
+    pub part: u32,
+    /// Where its header starts in the part's object.
+    pub offset: u64,
+}
+
+impl Segment {
+    pub fn bytes(&self) -> u64 {
+        self.steps.iter().map(|step| step.bytes()).fold(0, u64::saturating_add)
+    }
+
+    /// Every shard, in order. A part that lies wholly inside one shard gets none.
+    pub fn layout(&self) -> impl Iterator<Item = PlacedShard> {
+        let part_bytes = self.bytes().div_ceil(self.replicas.len().max(1) as u64).max(1);
+        let last_part = self.replicas.len().saturating_sub(1) as u64;
+        let (mut before, mut current, mut next_offset) = (0u64, 0, 0u64);
+        self.steps.iter().flat_map(|step| step.shards()).map(move |shard| {
+            let part = (before / part_bytes).min(last_part) as u32;
+            let offset = if part == current { next_offset } else { 0 };
+            before = before.saturating_add(shard.len);
+            current = part;
+            next_offset = offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(shard.len);
+            PlacedShard { shard, part, offset }
+        })
+    }
+
+    pub fn object(&self, part: u32) -> ObjectName {
+        let step = self.steps.last().map_or(self.last, |step| step.step);
+        ObjectName { owner: self.owner, step, id: self.id, index: part }
+    }
+
+    /// Where the shards of its steps are, in order.
+    pub fn locations(&self) -> impl Iterator<Item = Location> {
+        self.layout().filter(|placed| placed.shard.key.step <= self.last).map(|placed| Location {
+            key: placed.shard.key,
+            len: placed.shard.len,
+            hash: None,
+            replicas: self.replicas.get(placed.part as usize).cloned().unwrap_or_default(),
+            object: self.object(placed.part),
+            offset: placed.offset,
+        })
+    }
+}
+
+/// A snapshot: the state after `step`, cut into slices, and the cursor to go on with.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Manifest {
-    pub job: JobId,
+    pub owner: Owner,
     pub id: u64,
-    /// The ledger's length when it was ordered, which tells the newer of two snapshots.
-    pub index: u64,
     pub step: Step,
-    pub epoch: Epoch,
-    /// The disks of that epoch's members.
-    pub disks: Vec<u32>,
-    /// The attempt that was committed for `step`.
+    /// The attempt that was agreed for `step`.
     pub attempt: AttemptId,
     pub cursor: Cursor,
     pub pace: Pace,
     /// The hash of the names, types and shapes that the job's first worker started with.
     pub model: u64,
     pub bytes: u64,
-    pub slices: Vec<Slice>,
-    /// Whether the store has every slice too.
-    pub stored: bool,
-    /// Later commits don't wait for the store, so its last step may not be the job's.
-    pub trailed: bool,
+    /// For each slice.
+    pub hashes: Vec<u64>,
+    /// Slice `i` is on the hosts of entry `i % replicas.len()`.
+    pub replicas: Vec<Replicas>,
 }
 
 impl Manifest {
-    pub fn key(&self) -> PieceKey {
-        PieceKey { step: self.step, kind: PieceKind::Manifest, origin: self.id, index: 0 }
-    }
-
     pub fn slice_key(step: Step, id: u64, index: u32) -> PieceKey {
         PieceKey { step, kind: PieceKind::Slice, origin: id, index }
     }
 
-    /// Each slice with its key and its bytes in the state.
-    pub fn pieces(&self) -> impl Iterator<Item = (PieceKey, Range<u64>, &Slice)> {
-        let count = self.slices.len() as u32;
-        self.slices.iter().zip(0..).map(move |(slice, index)| {
-            (Self::slice_key(self.step, self.id, index), part_range(self.bytes, index, count), slice)
+    /// The bytes of the state that a slice holds.
+    pub fn range(&self, index: u32) -> Range<u64> {
+        part_range(self.bytes, index, self.hashes.len() as u32)
+    }
+
+    /// Where its slices are, in order. Each is an object of its own.
+    pub fn locations(&self) -> impl Iterator<Item = Location> {
+        self.hashes.iter().zip(0..).map(|(hash, index)| Location {
+            key: Self::slice_key(self.step, self.id, index),
+            len: self.range(index).end - self.range(index).start,
+            hash: Some(*hash),
+            replicas: self.replicas.get(index as usize % self.replicas.len().max(1)).cloned().unwrap_or_default(),
+            object: ObjectName { owner: self.owner, step: self.step, id: self.id, index },
+            offset: 0,
         })
     }
 }

@@ -3,13 +3,20 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::EpochNote;
-use crate::{Epoch, Step, Term};
+use crate::{Epoch, Generation, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
+    /// The job's id. `None` until a job is created or found.
+    pub job: Option<String>,
+    pub generation: Generation,
+    /// The URL of the job's store, without its options.
+    pub store: Option<String>,
     pub committed: Step,
-    /// A cold leader has yet to hear from the hosts, so `committed` and the rest are of a ledger that may be old.
-    pub in_doubt: bool,
+    /// The newest step whose results all its members have. It may not be saved yet.
+    pub agreed: Step,
+    /// The leader is still finding out where the job stands, so the rest is from a ledger that may be old.
+    pub recovering: bool,
     pub epoch: Epoch,
     pub term: Term,
     /// Worker strings in rank order.
@@ -27,8 +34,8 @@ pub struct Status {
     pub survives: String,
     /// The fewest copies on reachable hosts of any piece that is still needed.
     pub copies: u32,
-    /// How many of the committed steps the store could not rebuild. `None` unless it has a snapshot of the job.
-    pub store_trails_by: Option<u64>,
+    /// The store alone could rebuild every committed step, as far as the scrub knows.
+    pub stored: bool,
     pub data_lost: bool,
     pub finished: bool,
     pub phase: Phase,

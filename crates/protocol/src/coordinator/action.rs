@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::HostId;
+use crate::commit::CommitRecord;
 use crate::membership::Limits;
-use crate::message::{Query, ToHost};
+use crate::message::ToHost;
+use crate::piece::{ObjectName, PieceKey};
 use crate::record::Item;
-use crate::saved::Manifest;
-use crate::{HostId, Step};
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -17,15 +18,15 @@ pub struct Config {
     pub copies: u32,
     /// The least time to wait for a silent or late member.
     pub patience: Option<Duration>,
+    /// The URL of the store, with its options.
     pub store: Option<String>,
-    /// Commits wait for host disks alone, and puts go on behind them.
-    pub store_trails: bool,
+    /// How long a store's commit records must stand still before a leader that our ledger doesn't know is fenced.
+    pub takeover_wait: Duration,
     /// Other coordinators may use the same ledger.
     pub shared_ledger: bool,
-    /// It serves one host in its own process, so there is nobody else to wait for.
+    /// It serves one host in its own process. So there is nobody else to wait for, and it creates the job if there is
+    /// none.
     pub embedded: bool,
-    /// If committed steps can't be rebuilt, go back to the newest that can.
-    pub accept_data_loss: bool,
     /// Random, and different for every process.
     pub seed: u64,
 }
@@ -51,15 +52,55 @@ pub enum Action {
         /// The [`Item::mark`] of the checkpoint in that slot. A ledger that has another history must drop nothing.
         kept: Option<u64>,
     },
-    /// Retry until it works, then call [`super::Coordinator::handle_store_holdings`].
-    SurveyStore(Query),
-    /// Retry until it works, then call [`super::Coordinator::handle_manifest_stored`].
-    StoreManifest(Arc<Manifest>),
-    TrimStore {
-        before: Step,
+    /// Try once, then call [`super::Coordinator::handle_store`] with the id.
+    Store {
+        id: u64,
+        url: String,
+        request: StoreRequest,
     },
     /// Something that an operator should be able to read afterwards.
     Note(String),
+}
+
+/// A request to a store. Any of them may be answered with [`StoreAnswer::Failed`], and is then sent again.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum StoreRequest {
+    /// Create the store's folders, and check that it refuses a second conditional put. Answered with `Done` or
+    /// `Unsuitable`. No other request creates a folder, since a missing one may be a share that is not mounted.
+    Prepare,
+    /// Answered with `Records`, or with `Absent` if the store's folders don't exist.
+    ListRecords,
+    /// Answered with `Record`, `Damaged` or `Absent`.
+    GetRecord(u64),
+    /// Put-if-absent. Answered with `Done` if that number now holds these very bytes, whoever put them there, and with
+    /// `Taken` if it holds anything else.
+    CreateRecord { sequence: u64, record: Arc<CommitRecord> },
+    /// Replaces a damaged record at its own sequence number. Answered with `Done`.
+    RepairRecord(Arc<CommitRecord>),
+    /// Answered with `Objects`.
+    ListObjects,
+    /// Reads a whole object. Answered with `Pieces`, which is empty if there is no such object.
+    ReadObject(ObjectName),
+    /// Answered with `Done`.
+    Delete { records: Vec<u64>, objects: Vec<ObjectName> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum StoreAnswer {
+    Done,
+    Taken,
+    /// Sequence numbers, in ascending order. The newest that existed when the listing began, or a later one, is there.
+    Records(Vec<u64>),
+    Record(Arc<CommitRecord>),
+    Damaged,
+    Absent,
+    Objects(Vec<ObjectName>),
+    /// The pieces that pass their checksums.
+    Pieces(Vec<PieceKey>),
+    /// The URL is wrong, or the store has no conditional put.
+    Unsuitable(String),
+    /// The request may or may not have taken effect, and may still do so.
+    Failed(String),
 }
 
 /// The end of the ledger, from position `first`.

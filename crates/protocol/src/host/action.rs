@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 #[cfg(doc)]
 use super::Host;
+use crate::commit::{CommitRecord, RecordId};
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
-use crate::message::{Query, ToLeader};
-use crate::piece::{Buffer, PieceKey};
-use crate::record::Record;
-use crate::saved::{Commit, Manifest, RoundPlan};
+use crate::message::ToLeader;
+use crate::piece::{Buffer, Location, ObjectName, PieceKey};
+use crate::saved::{AgreedStep, Extent, Manifest};
 use crate::tensor::Signature;
 use crate::{AttemptId, Rank, Serial, Step};
 
@@ -27,15 +27,16 @@ pub enum Action {
     Reduce(Round),
     /// This round, the last or the next, will never finish. Go on with those after it.
     Withdraw(u32),
-    /// Then call [`Host::handle_saved`]. The store is retried for as long as it matters; the disk is not.
-    Save {
-        key: PieceKey,
-        source: Source,
-        to: Sink,
-    },
-    /// Fill the buffers from wherever their pieces are, then call [`Host::handle_fetched`].
+    /// Then call [`Host::handle_written`], once for the disk and once for the store, as far as the write has them.
+    Write(Write),
+    /// Replace the commit record on the disk and sync it, then call [`Host::handle_record_saved`]. One is in flight at
+    /// a time, and it must not wait behind pieces.
+    SaveRecord(Arc<CommitRecord>),
+    /// Fill the buffers, then call [`Host::handle_fetched`].
     Fetch {
         what: Wanted,
+        /// One for each shard or slice, in order.
+        pieces: Vec<Location>,
         peers: Vec<HostInfo>,
     },
     /// No other buffer will be named again.
@@ -43,18 +44,22 @@ pub enum Action {
     Trim {
         before: Step,
     },
-    /// Send that coordinator what the disk holds, and this record.
-    Survey {
-        link: Link,
-        query: Query,
-        record: Option<Box<Record>>,
-    },
+    /// Read every piece on the disk, and send that coordinator the sound ones in a [`ToLeader::Pieces`].
+    ListPieces(Link),
     /// Then call [`Host::handle_disk_probed`].
     ProbeDisk,
     /// If the peer answers, call [`Host::handle_peer_reached`].
     ProbePeer(HostInfo),
     /// The job keeps its pieces in this store too.
     UseStore(Option<String>),
+    /// Check that the store has a record with this id at its sequence number, and write the probe object, whose one
+    /// piece has the key [`ObjectName::probe_key`]. Then call [`Host::handle_store_checked`].
+    CheckStore {
+        fence: Option<RecordId>,
+        probe: ObjectName,
+    },
+    /// Something that the host's operator should read.
+    Warn(String),
     /// The agent may exit, or with a reason must.
     Exit(Option<String>),
 }
@@ -78,15 +83,31 @@ pub struct Round {
     pub index: u32,
     /// The number of its first shard among all of the attempt's.
     pub first_shard: u32,
-    pub plan: RoundPlan,
+    pub extent: Extent,
     pub signatures: Vec<Arc<Signature>>,
     /// For each tensor, where each contributor has put it.
     pub places: Vec<u64>,
 }
 
+/// Pieces that are written together. A write that fails is not tried again: the leader gives it to another host.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Write {
+    pub id: WriteId,
+    pub pieces: Vec<(PieceKey, Source)>,
+    pub to_disk: bool,
+    /// The object to put them in, in this order.
+    pub to_store: Option<ObjectName>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum WriteId {
+    Part { segment: u64, part: u32 },
+    Slice { snapshot: u64, index: u32 },
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Source {
-    Bytes(Vec<u8>),
+    /// In a buffer that [`Keep`] covers. If the host doesn't have it, the write fails.
     Shard {
         round: Buffer,
         shard: u32,
@@ -100,15 +121,9 @@ pub enum Source {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Sink {
-    Disk,
-    Store,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Wanted {
-    Step(Arc<Commit>),
+    Step(Arc<AgreedStep>),
     Snapshot(Arc<Manifest>),
 }
 

@@ -1,0 +1,228 @@
+//! Commit records: the one statement of what a job has committed.
+//!
+//! Records form a hash chain, but each is self-contained: it names the snapshot and all of the log that is still needed.
+//! So recovery reads only the newest one, any copy of it repairs a lost one, and a host keeps only one on its disk.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+
+use crate::cursor::Cursor;
+use crate::lineage::{Ballot, Fence, Lineage, Shared};
+use crate::piece::{Location, Owner};
+use crate::saved::{AgreedStep, Manifest, Segment};
+use crate::{AttemptId, DiskId, Epoch, Generation, JobId, Step, Term, encode};
+
+/// The disks that remember a commit record.
+pub type Witnesses = BTreeSet<DiskId>;
+
+/// Names a commit record. A newer record has a greater id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RecordId {
+    pub generation: Generation,
+    pub term: Term,
+    /// Its place in the store.
+    pub sequence: u64,
+    /// Covers the id of the record before it, and what changed since.
+    pub hash: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitRecord {
+    pub job: JobId,
+    pub id: RecordId,
+    pub lineage: Lineage,
+    /// The URL of the job's store, without its options.
+    pub store: Option<String>,
+    /// This is the last record under the previous store, or under none. The next one is a fence under `store`.
+    pub is_closing: bool,
+    pub quorums: Quorums,
+    /// Leaders use only epoch numbers below this, and the next one starts here. So none repeats after a lost ledger.
+    pub epoch_limit: Epoch,
+    /// The last step that was committed whenever this record exists. With a store that is the record's own step.
+    pub confirmed: Option<Step>,
+
+    /// The last step that this record commits.
+    pub step: Step,
+    /// `None` until the job has an initial state.
+    pub snapshot: Option<Arc<Manifest>>,
+    /// Consecutive steps up to `step`, from the snapshot or earlier.
+    pub log: VecDeque<Arc<Segment>>,
+    /// Whatever belongs to steps before this one is released, and is never used again.
+    pub keep_from: Step,
+}
+
+/// The hosts that a starting leader must hear from when no store can say where the job stands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Quorums {
+    /// Without a store, the record is committed once all of these have synced it.
+    pub witnesses: Witnesses,
+    /// The other sets that may be the last to have committed a record, if this one turns out not to be committed.
+    pub earlier: Vec<Witnesses>,
+}
+
+impl Quorums {
+    /// Every set that counts. A job that no host has joined yet has none.
+    pub fn sets(&self) -> impl Iterator<Item = &Witnesses> {
+        self.earlier.iter().chain([&self.witnesses]).filter(|set| !set.is_empty())
+    }
+
+    /// The quorums of a record with these witnesses, after records with the `before` sets.
+    pub fn after<'a>(before: impl IntoIterator<Item = &'a Witnesses>, witnesses: Witnesses) -> Self {
+        let earlier: BTreeSet<&Witnesses> = before.into_iter().filter(|set| **set != witnesses).collect();
+        Self { earlier: earlier.into_iter().filter(|set| !set.is_empty()).cloned().collect(), witnesses }
+    }
+}
+
+/// How a commit record differs from the one before. The ledger and the hosts are sent only this.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitUpdate {
+    pub segments: Vec<Arc<Segment>>,
+    pub snapshot: Option<NewSnapshot>,
+    /// `None` if they stay as they were.
+    pub quorums: Option<Quorums>,
+    pub epoch_limit: Epoch,
+    pub confirmed: Option<Step>,
+    pub store: StoreChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct NewSnapshot {
+    pub manifest: Arc<Manifest>,
+    pub keep_from: Step,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StoreChange {
+    #[default]
+    Unchanged,
+    /// The job moves to this store, or to none.
+    Move(Option<String>),
+}
+
+/// The point that a job goes on from after a step.
+#[derive(Clone, Debug, Default)]
+pub struct Position {
+    pub step: Step,
+    pub attempt: AttemptId,
+    pub cursor: Cursor,
+}
+
+impl CommitRecord {
+    /// The newest state that it can rebuild. `None` if the job has no initial state yet.
+    pub fn state(&self) -> Option<Step> {
+        self.snapshot.as_ref().map(|_| self.step)
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.lineage.current().ballot
+    }
+
+    /// The owner of what its leader has written.
+    pub fn owner(&self) -> Owner {
+        Owner { job: self.job, generation: self.id.generation, term: self.id.term }
+    }
+
+    pub fn segment_of(&self, step: Step) -> Option<&Arc<Segment>> {
+        self.log.get(self.log.partition_point(|segment| segment.last < step)).filter(|_| step > self.keep_from)
+    }
+
+    /// A step that is still in the log.
+    pub fn logged(&self, step: Step) -> Option<&Arc<AgreedStep>> {
+        let steps = &self.segment_of(step)?.steps;
+        steps.get(usize::try_from(step.0.checked_sub(steps.first()?.step.0)?).ok()?)
+    }
+
+    /// Whether replaying the log takes the state after `step` to the newest.
+    pub fn replays_from(&self, step: Step) -> bool {
+        step == self.step || self.logged(step.next()).is_some()
+    }
+
+    /// The segments with steps that the snapshot doesn't cover, oldest first.
+    pub fn log_since_snapshot(&self) -> impl DoubleEndedIterator<Item = &Arc<Segment>> {
+        let covered = self.snapshot.as_ref().map_or(Step(0), |snapshot| snapshot.step);
+        self.log.range(self.log.partition_point(|segment| segment.last <= covered)..)
+    }
+
+    /// Every piece that it takes to rebuild the newest state: the snapshot, then the log in order.
+    pub fn needed(&self) -> impl Iterator<Item = Location> {
+        let covered = self.snapshot.as_ref().map_or(Step(0), |snapshot| snapshot.step);
+        let log = self.log_since_snapshot().flat_map(|segment| segment.locations());
+        let slices = self.snapshot.iter().flat_map(|snapshot| snapshot.locations());
+        slices.chain(log.filter(move |location| location.key.step > covered))
+    }
+
+    pub fn position(&self) -> Position {
+        match (self.logged(self.step), &self.snapshot) {
+            (Some(last), _) => Position { step: last.step, attempt: last.attempt, cursor: last.cursor.clone() },
+            (None, Some(saved)) => Position { step: saved.step, attempt: saved.attempt, cursor: saved.cursor.clone() },
+            (None, None) => Position::default(),
+        }
+    }
+
+    /// Whether this record has the state after `step` in the history of `other`, as far as can be known.
+    pub fn contains(&self, other: &Self, step: Option<Step>) -> bool {
+        let shared = self.lineage.shared_with(&other.lineage);
+        step <= self.state() && (shared == Shared::Unknown || shared.includes(step))
+    }
+
+    /// The next record of the same term.
+    #[must_use]
+    pub fn updated(&self, update: &CommitUpdate) -> Self {
+        let mut next = self.clone();
+        next.id.sequence = self.id.sequence.saturating_add(1);
+        next.id.hash = XxHash3_64::oneshot(&encode(&(self.id, update)));
+        next.epoch_limit = update.epoch_limit;
+        next.confirmed = update.confirmed;
+        if let Some(quorums) = &update.quorums {
+            next.quorums.clone_from(quorums);
+        }
+        for segment in &update.segments {
+            next.step = segment.last;
+            next.log.push_back(segment.clone());
+        }
+        if let Some(NewSnapshot { manifest, keep_from }) = &update.snapshot {
+            next.snapshot = Some(manifest.clone());
+            next.keep_from = *keep_from;
+            next.log.retain(|segment| segment.last > *keep_from);
+        }
+        if let StoreChange::Move(store) = &update.store {
+            next.store.clone_from(store);
+            next.is_closing = true;
+            next.id.generation = self.id.generation.next();
+        }
+        next
+    }
+
+    /// The first record of a new term, with the same steps.
+    #[must_use]
+    pub fn fenced(&self, generation: Generation, fence: Fence) -> Self {
+        let hash = XxHash3_64::oneshot(&encode(&(self.id, fence)));
+        let id = RecordId { generation, term: fence.ballot.term, sequence: fence.sequence, hash };
+        let mut next = Self { id, is_closing: false, ..self.clone() };
+        next.lineage.push(fence);
+        next
+    }
+
+    /// Gives up the steps after `last`, which is not before the snapshot. `None` gives up the snapshot too.
+    pub fn truncate(&mut self, last: Option<Step>) {
+        self.confirmed = self.confirmed.min(last);
+        let Some(last) = last else {
+            (self.step, self.keep_from) = Default::default();
+            self.snapshot = None;
+            return self.log.clear();
+        };
+        self.step = last;
+        self.log.retain(|segment| segment.steps.first().is_some_and(|first| first.step <= last));
+        if let Some(segment) = self.log.back_mut().filter(|segment| segment.last > last) {
+            Arc::make_mut(segment).last = last;
+        }
+    }
+}
+
+/// A store's URL as records and messages have it: without its options, which may hold secrets.
+pub fn store_name(url: &str) -> String {
+    url.split_once('?').map_or(url, |(place, _)| place).trim_end_matches('/').into()
+}
