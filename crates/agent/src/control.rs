@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use instep_net::{Frame, Listener, Outbox, Security};
-use instep_protocol::host::{Action, Host, Keep, Link, Round, Source, Team, Wanted};
+use instep_protocol::host::{Action, Host, Keep, Link, Round, Source, Team, Wanted, Write};
 use instep_protocol::local::ToAgent;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Greeting, Hello, Holdings, ToLeader};
-use instep_protocol::piece::{Buffer, PieceKey};
+use instep_protocol::message::{Greeting, Sink};
+use instep_protocol::piece::{Buffer, Location, PieceKey};
 use instep_protocol::{AttemptId, Serial, Step};
 use instep_storage::Disk;
 use instep_worker::heap::Heap;
@@ -17,13 +17,14 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use crate::desk::{Desk, Event};
+use crate::disk_writer::DiskWriter;
 use crate::exchange::Plane;
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
 use crate::inbox::{Inbox, Input};
 use crate::launcher::Tiding;
 use crate::locals::Local;
-use crate::saver::{Piece, Saver};
+use crate::saver::{Piece, Uploader};
 use crate::shelf::Shelf;
 use crate::{Error, Options, Task, coordinators, door, failed_to, peers};
 
@@ -40,10 +41,8 @@ pub struct Control {
     open: Option<(AttemptId, Step)>,
     shelf: Arc<Shelf>,
     plane: Inbox,
-    disk: Arc<Disk>,
-    saver: Saver,
-    /// The slice that was last saved, which the store shares with the disk.
-    lent: Option<Piece>,
+    disk_writer: DiskWriter,
+    uploader: Uploader,
     fetcher: Fetcher,
     fetches: Vec<(Buffer, Task)>,
     security: Security,
@@ -52,7 +51,7 @@ pub struct Control {
 
 impl Control {
     pub fn new(
-        hello: Hello,
+        host: HostInfo,
         options: &Options,
         disk: Arc<Disk>,
         listener: Listener,
@@ -60,7 +59,7 @@ impl Control {
         tidings: mpsc::UnboundedSender<Tiding>,
     ) -> Result<Self, Error> {
         let (desk, events) = Desk::new();
-        let (me, security) = (hello.host.id, options.security.clone());
+        let (me, security) = (host.id, options.security.clone());
         let heap = Heap::create().map_err(failed_to("map shared memory (is `ulimit -v` set?)"))?;
         let shelf = Arc::new(Shelf::new(heap));
         let (plane, inbox) = Plane::new(me, security.clone(), desk.clone());
@@ -70,23 +69,22 @@ impl Control {
             peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
         data.spawn(server.run(listener));
         Ok(Self {
-            machine: Host::new(hello),
+            machine: Host::new(host, disk.record(), !disk.keys().is_empty()),
             origin: Instant::now(),
-            saver: Saver::new(disk.clone(), gate.clone(), data.clone(), desk.clone())
+            uploader: Uploader::new(data.clone(), desk.clone()),
+            disk_writer: DiskWriter::new(disk.clone(), gate.clone(), desk.clone())
                 .map_err(failed_to("start threads"))?,
-            fetcher: Fetcher::new(security.clone(), Some(disk.clone())).behind(gate),
+            fetcher: Fetcher::new(security.clone(), Some(disk)).behind(gate),
             links: vec![None; options.coordinators.len()],
             locals: BTreeMap::new(),
             scratch: Vec::new(),
             open: None,
             plane: inbox,
-            lent: None,
             fetches: Vec::new(),
             desk,
             events,
             tidings,
             shelf,
-            disk,
             security,
             data,
         })
@@ -115,7 +113,6 @@ impl Control {
             while let Some(action) = self.machine.poll() {
                 self.perform(action);
             }
-            self.lent = None;
         }
     }
 
@@ -164,7 +161,7 @@ impl Control {
             Event::Say(link, frame) => self.say(link, frame),
             // A host that has been part of the job stays, since it may be one coordinator that is set up wrong.
             Event::Rejected(_, why)
-                if self.machine.record().job.is_none() && self.links.iter().all(Option::is_none) =>
+                if self.machine.job().is_none() && self.links.iter().all(Option::is_none) =>
             {
                 self.exit(Some(why))
             }
@@ -182,7 +179,9 @@ impl Control {
             Event::Shard { attempt, round, shard, hash } => self.machine.handle_shard(attempt, round, shard, hash),
             Event::PeerTrouble(attempt, peer) => self.machine.handle_peer_trouble(attempt, peer),
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
-            Event::Saved(key, to, saved) => self.machine.handle_saved(key, to, saved),
+            Event::Written(id, sink, outcome) => self.machine.handle_written(id, sink, outcome),
+            Event::RecordSaved(id, saved) => self.machine.handle_record_saved(id, saved),
+            Event::StoreChecked(probe, outcome) => self.machine.handle_store_checked(probe, outcome),
             Event::DiskProbed(works) => self.machine.handle_disk_probed(works),
             Event::Fetched(id, what, outcome) => {
                 // A fetch that was called off says nothing of the buffer that has taken the place of its own.
@@ -214,39 +213,28 @@ impl Control {
             Action::Begin(attempt, team) => self.begin(attempt, team),
             Action::Reduce(round) => self.reduce(round),
             Action::Withdraw(round) => self.plane.post(Input::Withdraw(round)),
-            Action::Save { key, source, to } => match self.piece(key, source) {
-                Some(piece) => self.saver.save(piece, to),
-                None => self.desk.post(Event::Saved(key, to, false)),
-            },
-            Action::Fetch { what, peers } => self.fetch(what, peers),
+            Action::Write(write) => self.write(write),
+            Action::SaveRecord(record) => self.disk_writer.save_record(record),
+            Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),
             Action::Keep(keep) => self.keep(keep),
-            Action::Trim { before } => self.saver.trim(before),
-            Action::Survey { link, query, record } => {
-                let (disk, desk) = (self.disk.clone(), self.desk());
-                self.data.spawn_blocking(move || {
-                    let holdings = Holdings { record: record.map(|record| *record), ..disk.holdings(query) };
-                    desk.post(Event::Say(link, Frame::of(&ToLeader::Holdings(Box::new(holdings)))));
-                });
-            }
-            Action::ProbeDisk => self.saver.probe(),
+            Action::Trim { before } => self.disk_writer.trim(before),
+            Action::ListPieces(link) => self.disk_writer.list_pieces(link),
+            Action::ProbeDisk => self.disk_writer.probe(),
             Action::ProbePeer(peer) => {
                 let (security, desk) = (self.security.clone(), self.desk());
                 self.data.spawn(async move {
                     peers::is_reachable(&peer, &security).await.then(|| desk.post(Event::PeerReached(peer.id)))
                 });
             }
-            Action::UseStore(url) => {
-                if let Err(error) = self.saver.use_store(url) {
-                    self.exit(Some(format!("it can't use the job's store: {error}")));
-                }
-            }
+            Action::UseStore(url) => self.uploader.use_store(url),
+            Action::CheckStore { fence, probe } => self.uploader.check(fence, probe),
+            Action::Warn(warning) => tracing::warn!("{warning}"),
             Action::Exit(why) => self.exit(why),
         }
     }
 
     fn begin(&mut self, attempt: AttemptId, team: Option<Team>) {
-        self.shelf.heap.keep_warm(self.machine.record().log.back().map_or(0, |commit| commit.bytes()));
-        self.saver.next_attempt(attempt, |key| self.machine.still_puts(key));
+        self.shelf.heap.keep_warm(self.machine.record().step_bytes().unwrap_or(0));
         self.open = team.as_ref().map(|team| (attempt, team.step));
         // If a member is gone already, nothing will ever be ready to sum.
         let team = team.and_then(|team| {
@@ -259,44 +247,59 @@ impl Control {
 
     fn reduce(&mut self, round: Round) {
         let Some((attempt, step)) = self.open else { return };
-        match self.shelf.round(Buffer::Round { step, attempt, round: round.index }, round.plan.extent()) {
+        match self.shelf.round(Buffer::Round { step, attempt, round: round.index }, round.extent) {
             Some(parts) => self.plane.post(Input::Round(round, parts)),
-            None => self.exit(Some(format!("it has no room for {} bytes of results", round.plan.bytes()))),
+            None => self.exit(Some(format!("it has no room for {} bytes of results", round.extent.bytes()))),
         }
     }
 
-    fn piece(&mut self, key: PieceKey, source: Source) -> Option<Piece> {
-        let bytes = match source {
-            Source::Bytes(bytes) => bytes.into(),
-            Source::Shard { round, shard } => self.shelf.get(round)?.get(shard as usize)?.bytes,
-            Source::Slice { serial, place, len, hash } => {
-                if self.lent.as_ref().is_none_or(|lent| lent.key != key) {
-                    self.lent = Piece::lent(key, self.locals.get(&serial)?.arena.clone(), place, len, hash);
-                }
-                return self.lent.clone();
+    fn write(&self, write: Write) {
+        let Write { id, pieces, to_disk, to_store } = write;
+        let pieces: Option<Vec<Piece>> = pieces.into_iter().map(|(key, source)| self.piece(key, source)).collect();
+        let Some(pieces) = pieces else {
+            for sink in [to_disk.then_some(Sink::Disk), to_store.map(|_| Sink::Store)].into_iter().flatten() {
+                self.desk.post(Event::Written(id, sink, Err("the bytes are not in this host's memory".into())));
             }
+            return;
         };
-        Some(Piece { key, bytes, hash: None })
+        if to_disk {
+            self.disk_writer.write(id, pieces.clone());
+        }
+        if let Some(object) = to_store {
+            self.uploader.put(id, object, pieces);
+        }
     }
 
-    fn fetch(&mut self, what: Wanted, peers: Vec<HostInfo>) {
+    fn piece(&self, key: PieceKey, source: Source) -> Option<Piece> {
+        match source {
+            Source::Shard { round, shard } => {
+                Some(Piece { key, bytes: self.shelf.get(round)?.get(shard as usize)?.bytes, hash: None })
+            }
+            Source::Slice { serial, place, len, hash } => {
+                Piece::lent(key, self.locals.get(&serial)?.arena.clone(), place, len, hash)
+            }
+        }
+    }
+
+    fn fetch(&mut self, what: Wanted, pieces: Vec<Location>, peers: Vec<HostInfo>) {
         let mut fetcher = self.fetcher.clone();
-        (fetcher.store, fetcher.peers) = (self.saver.store.as_ref().map(|(_, store)| store.clone()), Arc::new(peers));
+        fetcher.store = self.uploader.store();
+        fetcher.peers = Arc::new(peers);
         // The buffers are made here and now, so that no later `Keep` can come before them.
         let (buffer, parts): (_, Option<Vec<_>>) = match &what {
             Wanted::Snapshot(manifest) => {
                 (Buffer::Snapshot(manifest.id), self.shelf.snapshot(manifest).map(|parts| vec![parts]))
             }
-            Wanted::Step(commit) => {
-                let rounds = commit.buffers().map(|(buffer, extent)| self.shelf.round(buffer, extent));
-                (Buffer::Round { step: commit.step, attempt: commit.attempt, round: 0 }, rounds.collect())
+            Wanted::Step(step) => {
+                let rounds = step.buffers().map(|(buffer, extent)| self.shelf.round(buffer, extent));
+                (Buffer::Round { step: step.step, attempt: step.attempt, round: 0 }, rounds.collect())
             }
         };
         let (shelf, desk) = (self.shelf.clone(), self.desk());
         let task = self.data.spawn(async move {
             let outcome = match (&what, parts) {
-                (Wanted::Snapshot(manifest), Some(mut parts)) => fetcher.snapshot(manifest, parts.remove(0)).await,
-                (Wanted::Step(commit), Some(rounds)) => fetcher.step(commit, rounds, &shelf).await,
+                (Wanted::Snapshot(_), Some(mut parts)) => fetcher.snapshot(pieces, parts.remove(0)).await,
+                (Wanted::Step(step), Some(rounds)) => fetcher.step(step, pieces, rounds, &shelf).await,
                 (_, None) => Err("room for it in this host's memory".into()),
             };
             desk.post(Event::Fetched(tokio::task::id(), what, outcome));

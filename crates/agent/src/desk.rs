@@ -1,10 +1,11 @@
 //! What the other tasks and threads tell the control loop, and where they hand it in.
 
 use instep_net::{Frame, Outbox};
-use instep_protocol::host::{Link, Sink, Wanted};
+use instep_protocol::commit::RecordId;
+use instep_protocol::host::{Link, Wanted, WriteId};
 use instep_protocol::local::{Introduction, ToAgent};
-use instep_protocol::message::ToHost;
-use instep_protocol::piece::PieceKey;
+use instep_protocol::message::{Sink, ToHost};
+use instep_protocol::piece::ObjectName;
 use instep_protocol::{AttemptId, HostId, Serial};
 use tokio::sync::mpsc;
 
@@ -28,7 +29,9 @@ pub enum Event {
     },
     PeerTrouble(AttemptId, HostId),
     PeerReached(HostId),
-    Saved(PieceKey, Sink, bool),
+    Written(WriteId, Sink, Result<(), String>),
+    RecordSaved(RecordId, bool),
+    StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
     Fetched(tokio::task::Id, Wanted, Result<(), String>),
     Starting(u32),

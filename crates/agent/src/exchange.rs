@@ -118,7 +118,7 @@ impl Plane {
             }
             (Input::Round(round, parts), Some(open)) => {
                 let layout =
-                    Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.plan.extent().shard_bytes()));
+                    Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
                 open.exchange.handle_round(round.index, layout.clone());
                 open.stages.insert(round.index, Arc::new(Stage { round, layout, parts }));
             }
@@ -290,10 +290,10 @@ impl Plane {
 
     fn pass_on(&mut self, round: u32, shard: u32, bytes: Bytes) {
         let Some(open) = self.open.as_ref().filter(|open| !open.team.listeners.is_empty()) else { return };
-        let Round { plan, first_shard, .. } = &open.stages[&round].round;
+        let Round { extent, first_shard, .. } = &open.stages[&round].round;
         let (step, attempt, index) = (open.team.step, self.attempt, first_shard + shard);
         let frame =
-            Frame::new(&ToPeer::Shard(ShardHead { step, attempt, round, extent: plan.extent(), shard, index }), bytes);
+            Frame::new(&ToPeer::Shard(ShardHead { step, attempt, round, extent: *extent, shard, index }), bytes);
         open.team.listeners.iter().for_each(|listener| self.lines.offer(listener, frame.clone()));
     }
 

@@ -1,4 +1,4 @@
-//! Getting pieces back from wherever they are: this host's disk, their keepers, or the store.
+//! Getting pieces back from wherever they are: this host's disk, their replica hosts, or the store.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -11,8 +11,8 @@ use futures_util::{StreamExt, TryStreamExt};
 use instep_net::{Frame, Reader, Security, Writer};
 use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::PieceKey;
-use instep_protocol::saved::{Commit, Keepers, Manifest, part_hash};
+use instep_protocol::piece::{Location, PieceKey};
+use instep_protocol::saved::{AgreedStep, part_hash};
 use instep_storage::{Disk, Store};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,70 +60,72 @@ impl Fetcher {
     }
 
     /// Hands each slice to `take` with its number, in any order. The error says which is missing.
-    pub async fn slices<F>(&self, manifest: &Manifest, take: impl Fn(u32, Bytes) -> F) -> Result<(), String>
+    pub async fn slices<F>(&self, slices: Vec<Location>, take: impl Fn(u32, Bytes) -> F) -> Result<(), String>
     where
         F: Future<Output = ()>,
     {
-        let pieces: Vec<_> =
-            manifest.pieces().map(|(key, range, slice)| (key, range.end - range.start, slice.clone())).collect();
-        let (take, count) = (&take, pieces.len());
-        let one = |(key, len, slice): (PieceKey, u64, instep_protocol::saved::Slice)| async move {
-            let bytes = self.piece(key, len, &slice.keepers, Some(slice.hash)).await;
+        let (take, count) = (&take, slices.len());
+        let one = |slice: Location| async move {
+            let (bytes, key) = (self.piece(&slice).await, slice.key);
             let missing = || format!("slice {} of {count} of the snapshot of step {}", key.index + 1, key.step);
             take(key.index, bytes.ok_or_else(missing)?).await;
             Ok(())
         };
-        stream::iter(pieces).map(one).buffer_unordered(PARALLEL).try_collect().await
+        stream::iter(slices).map(one).buffer_unordered(PARALLEL).try_collect().await
     }
 
-    pub(crate) async fn snapshot(&self, manifest: &Manifest, parts: Arc<Parts>) -> Result<(), String> {
-        self.slices(manifest, |index, bytes| fill(parts.clone(), index as usize, index, bytes).map(drop)).await
+    pub(crate) async fn snapshot(&self, slices: Vec<Location>, parts: Arc<Parts>) -> Result<(), String> {
+        self.slices(slices, |index, bytes| fill(parts.clone(), index as usize, index, bytes).map(drop)).await
     }
 
     /// Fills the shards of a step that are not on the shelf yet.
-    pub(crate) async fn step(&self, commit: &Commit, rounds: Vec<Arc<Parts>>, shelf: &Shelf) -> Result<(), String> {
-        let of_shards =
-            commit.buffers().zip(&rounds).flat_map(|((_, extent), parts)| (0..extent.shards).map(move |_| parts));
-        let shards = commit.shards().zip(of_shards).map(|(shard, parts)| {
-            (shard.key, shard.range.end - shard.range.start, shard.keepers.clone(), parts.clone(), shard.part)
-        });
-        let one = |(key, len, keepers, parts, part): (PieceKey, u64, Keepers, Arc<Parts>, usize)| async move {
+    pub(crate) async fn step(
+        &self,
+        step: &AgreedStep,
+        locations: Vec<Location>,
+        rounds: Vec<Arc<Parts>>,
+        shelf: &Shelf,
+    ) -> Result<(), String> {
+        let rounds = step.buffers().zip(&rounds);
+        let targets = rounds.flat_map(|((_, extent), parts)| (0..extent.shards as usize).map(|part| (parts.clone(), part)));
+        let shards: Vec<_> = locations.into_iter().zip(targets).collect();
+        let one = |(location, (parts, part)): (Location, (Arc<Parts>, usize))| async move {
             if let Some(here) = parts.get(part) {
                 return Ok(here.hash);
             }
+            let key = location.key;
             let missing = || format!("shard {} of the log of step {}", key.index + 1, key.step);
-            let bytes = self.piece(key, len, &keepers, None).await.ok_or_else(missing)?;
+            let bytes = self.piece(&location).await.ok_or_else(missing)?;
             fill(parts, part, key.index, bytes).await.ok_or_else(missing)
         };
-        let hashes: Vec<u64> =
-            stream::iter(shards.collect::<Vec<_>>()).map(one).buffer_unordered(PARALLEL).try_collect().await?;
-        if commit.digest.is_some_and(|digest| digest != hashes.into_iter().fold(0, u64::wrapping_add)) {
-            commit.buffers().for_each(|(buffer, _)| shelf.discard(buffer));
-            return Err(format!("a sound copy of the log of step {}", commit.step));
+        let hashes: Vec<u64> = stream::iter(shards).map(one).buffer_unordered(PARALLEL).try_collect().await?;
+        if step.digest != hashes.into_iter().fold(0, u64::wrapping_add) {
+            step.buffers().for_each(|(buffer, _)| shelf.discard(buffer));
+            return Err(format!("a sound copy of the log of step {}", step.step));
         }
         Ok(())
     }
 
     /// Asks one source after another, without waiting for a slow one to fail. One that keeps giving other pieces is
     /// only busy, and asking a second would double the reading.
-    async fn piece(&self, key: PieceKey, len: u64, keepers: &Keepers, hash: Option<u64>) -> Option<Bytes> {
+    async fn piece(&self, location: &Location) -> Option<Bytes> {
+        let &Location { key, len, hash, ref replicas, .. } = location;
         let patience = HEDGE.0 + Duration::from_millis(len / HEDGE.1);
         let mut sources: Vec<(Option<HostId>, BoxFuture<'_, Option<Bytes>>)> = Vec::new();
         for disk in self.disks.iter() {
-            let (disk, gate) = (disk.clone(), self.gate.clone());
-            let read = async move { tokio::task::spawn_blocking(move || gate.read(&disk, key).ok()?).await.ok()? };
+            let read = self.gate.clone().read(disk.clone(), key);
             sources.push((None, self.heed(None, patience, read).boxed()));
         }
-        // A keeper that has restarted has another id and perhaps another address, but the same disk.
+        // A replica host that has restarted has another id and perhaps another address, but the same disk.
         let mut hosts: Vec<&HostInfo> =
-            self.peers.iter().filter(|peer| keepers.iter().any(|keeper| keeper.disk == peer.id.disk)).collect();
-        let (first, rest) = (hosts.len().min(keepers.len()), crate::random() as usize);
+            self.peers.iter().filter(|peer| replicas.iter().any(|replica| replica.disk == peer.id.disk)).collect();
+        let (first, rest) = (hosts.len().min(replicas.len()), crate::random() as usize);
         hosts[..first].rotate_left(rest % first.max(1));
         for host in hosts {
             sources.push((Some(host.id), self.heed(Some(host.id), patience, self.ask(&host.address, key)).boxed()));
         }
         // The store has deadlines of its own. After a blackout every host asks it at once, and slow is not missing.
-        sources.extend(self.store.iter().map(|store| (None, async move { store.get(key).await.ok()? }.boxed())));
+        sources.extend(self.store.iter().map(|store| (None, async move { store.get(location).await.ok()? }.boxed())));
 
         let is_sound = |bytes: &Bytes| {
             bytes.len() as u64 == len && hash.is_none_or(|hash| part_hash(key.index.into(), bytes) == hash)

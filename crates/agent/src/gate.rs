@@ -3,21 +3,25 @@
 //! A step waits for the log. Nobody waits for a snapshot's slices, and only a learner for what it reads. So those use
 //! the gaps, above all the forward pass, and while the log is busy they get only enough to never starve.
 
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use instep_protocol::piece::PieceKey;
 use instep_storage::Disk;
+use tokio::sync::Semaphore;
 
 use crate::lock;
 
 /// What all the rest may move together while the log is busy. A snapshot's deadline allows for a third of that.
 const TRICKLE_BYTES_PER_S: f64 = 64e6;
+/// A read from a disk that hangs can't be cancelled, so reads may take only this many of the blocking pool's threads.
+const MAX_READERS: usize = 32;
 
 pub struct Gate {
     state: Mutex<State>,
     idle: Condvar,
+    readers: Arc<Semaphore>,
 }
 
 struct State {
@@ -29,7 +33,7 @@ struct State {
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { state: Mutex::new(State { backlog: 0, trickle: Instant::now() }), idle: Condvar::new() }
+        Self { state: Mutex::new(State { backlog: 0, trickle: Instant::now() }), idle: Condvar::new(), readers: Arc::new(Semaphore::new(MAX_READERS)) }
     }
 }
 
@@ -47,9 +51,16 @@ impl Gate {
         }
     }
 
-    pub fn read(&self, disk: &Disk, key: PieceKey) -> instep_storage::Result<Option<Bytes>> {
-        disk.len_of(key).into_iter().for_each(|bytes| self.give_way(bytes));
-        disk.read(key)
+    /// `None` if the disk doesn't hold the piece, or can't read it.
+    pub async fn read(self: Arc<Self>, disk: Arc<Disk>, key: PieceKey) -> Option<Bytes> {
+        let len = disk.len_of(key)?;
+        let reader = self.readers.clone().acquire_owned().await.ok()?;
+        let read = move || {
+            let _held = reader;
+            self.give_way(len);
+            disk.read(key).inspect_err(|error| tracing::warn!("{error}")).ok()?
+        };
+        tokio::task::spawn_blocking(read).await.ok()?
     }
 
     /// Blocks until it is the turn of something else, of so many bytes.

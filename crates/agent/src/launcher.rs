@@ -86,6 +86,13 @@ pub async fn supervise(
     desk: &Desk,
     mut tidings: mpsc::UnboundedReceiver<Tiding>,
 ) -> Result<Outcome, Error> {
+    if matches!(options.source, Source::Absent) {
+        desk.post(Event::Starting(0));
+        return match tidings.recv().await {
+            Some(Tiding::Exit(Some(why))) => Err(Error::TurnedAway(why)),
+            _ => Ok(Outcome::Succeeded),
+        };
+    }
     let listen = |kind| signal(kind).map_err(failed_to("listen for signals"));
     let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
     let mut brood = Brood { options, socket, children: BTreeMap::new(), exits: JoinSet::new(), launches: 0 };
@@ -137,7 +144,7 @@ pub async fn supervise(
             Source::Launch { .. } => {
                 (brood.children.values().filter(|child| !child.attached).count() as u32, brood.children.is_empty())
             }
-            Source::Attach { .. } => (options.workers.saturating_sub(ever_attached), noticed && attached == 0),
+            Source::Attach { .. } | Source::Absent => (options.workers.saturating_sub(ever_attached), noticed && attached == 0),
         };
         desk.post(Event::Starting(if noticed { 0 } else { starting }));
         if done {

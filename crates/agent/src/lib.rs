@@ -2,11 +2,12 @@
 //!
 //! Three groups of threads keep out of each other's way. The control thread has the machine, the links to the
 //! coordinators and the workers' sockets, and never touches a tensor or a disk, so heartbeats don't queue. The data
-//! threads sum, exchange and fetch. Two more write to the disk.
+//! threads sum, exchange and fetch. Four more write to the disk.
 
 mod control;
 mod coordinators;
 mod desk;
+mod disk_writer;
 mod door;
 mod exchange;
 pub mod fetch;
@@ -27,9 +28,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use instep_net::{Listener, Security};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Hello, Query};
-use instep_protocol::piece::PieceKind;
-use instep_protocol::{HostId, Step};
+use instep_protocol::HostId;
 use instep_storage::Disk;
 use tokio::runtime;
 use tokio::sync::mpsc;
@@ -57,6 +56,8 @@ pub enum Source {
     Launch { command: Vec<OsString>, restarts: u32 },
     /// Others start them, pointed at this socket. `ephemeral`: the agent ends with its standard input.
     Attach { socket: String, ephemeral: bool },
+    /// There are none: the host only offers its disk, and signals are left to the caller.
+    Absent,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,16 +85,16 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     let data = data.worker_threads(cores.div_ceil(4).min(2)).thread_name("instep-data").enable_all().build();
     let data = data.map_err(failed_to("start threads"))?;
     let listener = data.block_on(Listener::bind(&options.listen, &options.security))?;
-    let hello = introduce(&options, &disk, listener.local_addr().port());
-    tracing::debug!("host {} is {} at {}", hello.host.id, hello.host.name, hello.host.address);
+    let host = introduce(&options, &disk, listener.local_addr().port());
+    tracing::debug!("host {} is {} at {}", host.id, host.name, host.address);
 
     let socket = match &options.source {
         Source::Attach { socket, .. } => socket.clone(),
-        Source::Launch { .. } => format!("@instep-{}", hello.host.id),
+        Source::Launch { .. } | Source::Absent => format!("@instep-{}", host.id),
     };
     let door = door::open(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
     let (tidings, heard) = mpsc::unbounded_channel();
-    let control = Control::new(hello, &options, disk, listener, data.handle().clone(), tidings)?;
+    let control = Control::new(host, &options, disk, listener, data.handle().clone(), tidings)?;
     let desk = control.desk();
     let (coordinators, security) = (options.coordinators.clone(), options.security.clone());
     let thread = std::thread::Builder::new().name("instep-control".into());
@@ -121,20 +122,12 @@ fn single_threaded() -> Result<runtime::Runtime, Error> {
     runtime::Builder::new_current_thread().enable_all().build().map_err(failed_to("start threads"))
 }
 
-fn introduce(options: &Options, disk: &Disk, port: u16) -> Hello {
-    let newest_seal = disk.keys().into_iter().filter(|key| key.kind == PieceKind::Seal).map(|key| key.step).max();
-    let held = disk.holdings(Query { from: newest_seal.unwrap_or(Step(u64::MAX)), verify: false });
-    let job = held.manifests.iter().max_by_key(|manifest| manifest.index).map(|manifest| manifest.job);
+fn introduce(options: &Options, disk: &Disk, port: u16) -> HostInfo {
     let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let host = HostInfo {
+    HostInfo {
         id: HostId { disk: disk.id(), boot: random() as u32 },
         address: format!("{}:{port}", options.advertise),
         name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
-    };
-    Hello {
-        host,
-        job: job.or(held.seals.first().map(|seal| seal.job)),
-        sealed: held.seals.iter().map(|seal| (seal.attempt, seal.step)).max(),
     }
 }
 

@@ -65,11 +65,9 @@ impl Server {
 
     async fn serve(&self, mut reader: Reader, mut writer: Writer) {
         while let Ok(Ok((key, _))) = timeout(IDLE, reader.recv::<PieceKey>()).await {
-            let (disk, gate) = (self.disk.clone(), self.gate.clone());
-            let answer = tokio::task::spawn_blocking(move || {
-                let piece = gate.read(&disk, key).inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
-                Frame::new(&piece.is_some(), piece.unwrap_or_default())
-            });
+            let Ok(piece) = timeout(IDLE, self.gate.clone().read(self.disk.clone(), key)).await else { return };
+            // Making a frame hashes its payload.
+            let answer = tokio::task::spawn_blocking(move || Frame::new(&piece.is_some(), piece.unwrap_or_default()));
             let Ok(answer) = answer.await else { return };
             if !matches!(timeout(IDLE, writer.send(answer)).await, Ok(Ok(()))) {
                 return;

@@ -1,27 +1,29 @@
-//! Writing pieces to the host's disk and to the store.
+//! Pieces on their way to being saved, and putting them in the store. A put is never cancelled, and is answered once.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use instep_protocol::host::Sink;
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::commit::RecordId;
+use instep_protocol::host::WriteId;
+use instep_protocol::message::Sink;
+use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::saved::part_hash;
-use instep_protocol::{AttemptId, Step};
-use instep_storage::{Disk, Store};
+use instep_storage::Store;
 use instep_worker::shm::{Arena, SLICES};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::Task;
 use crate::desk::{Desk, Event};
-use crate::gate::Gate;
+use crate::lock;
 
-/// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.
-const BATCH_BYTES: usize = 32 << 20;
-/// Slices that are put in the store at a time, which leaves it room for the log.
+/// Objects that are put at a time. Slices have a limit of their own, which leaves the store room for the log.
+const PARALLEL_PARTS: usize = 16;
 const PARALLEL_SLICES: usize = 4;
+/// The pauses before a failed put is tried again. A longer outage is for the leader to see.
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
+/// A put that took this long to fail is not tried again.
+const RETRY_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Piece {
@@ -32,16 +34,17 @@ pub struct Piece {
 }
 
 impl Piece {
-    /// A slice in a worker's arena, whose memory is given back when it has been saved.
+    /// A slice in a worker's arena, whose memory is given back when every sink is done with it.
     pub fn lent(key: PieceKey, arena: Arc<Arena>, place: u64, len: u64, hash: u64) -> Option<Self> {
         arena.memory().get(place, len).filter(|_| SLICES.contains(&place))?;
         Some(Self { key, bytes: Bytes::from_owner(Lent { arena, place, len }), hash: Some(hash) })
     }
+}
 
-    /// Asked after the write, since a worker may scribble during it. A bad slice is in no manifest, and is never read.
-    fn is_sound(&self) -> bool {
-        self.hash.is_none_or(|hash| part_hash(self.key.index.into(), &self.bytes) == hash)
-    }
+/// Asked after the write, since a worker may scribble during it. A bad slice is in no manifest, and is never read.
+pub fn check_unchanged(pieces: &[Piece]) -> Result<(), String> {
+    let changed = |piece: &Piece| piece.hash.is_some_and(|hash| part_hash(piece.key.index.into(), &piece.bytes) != hash);
+    if pieces.iter().any(changed) { Err("a worker changed a slice while it was being saved".into()) } else { Ok(()) }
 }
 
 struct Lent {
@@ -62,144 +65,111 @@ impl Drop for Lent {
     }
 }
 
-pub struct Saver {
-    disk: Arc<Disk>,
-    /// A snapshot's slices have a thread of their own, so that no vote waits behind them.
-    log: mpsc::Sender<Piece>,
-    slices: mpsc::Sender<Piece>,
-    gate: Arc<Gate>,
-    /// The hash of the open attempt.
-    open: Arc<AtomicU64>,
-    pub store: Option<(String, Store)>,
-    puts: Vec<(PieceKey, Task)>,
-    slice_permits: Arc<Semaphore>,
+/// Puts objects in the job's store.
+pub struct Uploader {
+    url: Option<String>,
+    /// The error says why there is none.
+    store: Result<Arc<Destination>, String>,
     data: Handle,
     desk: Desk,
 }
 
-impl Saver {
-    pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, data: Handle, desk: Desk) -> std::io::Result<Self> {
-        let open = Arc::<AtomicU64>::default();
-        let start = |name: &str, work: fn(&Lane)| {
-            let (sender, pieces) = mpsc::channel();
-            let lane = Lane { pieces, disk: disk.clone(), gate: gate.clone(), open: open.clone(), desk: desk.clone() };
-            std::thread::Builder::new().name(name.into()).spawn(move || work(&lane)).map(|_| sender)
+/// One store, with its own limits, so that puts to a store that hangs don't hold up the job's move to another.
+struct Destination {
+    store: Store,
+    part_permits: Semaphore,
+    slice_permits: Semaphore,
+    last_failure: Mutex<Option<Failure>>,
+}
+
+struct Failure {
+    at: Instant,
+    error: String,
+}
+
+const NO_STORE: &str = "the host was told of no store";
+
+impl Uploader {
+    pub fn new(data: Handle, desk: Desk) -> Self {
+        Self { url: None, store: Err(NO_STORE.into()), data, desk }
+    }
+
+    pub fn store(&self) -> Option<Store> {
+        self.store.as_ref().ok().map(|destination| destination.store.clone())
+    }
+
+    /// If the URL can't be used here, every put and check fails with the reason.
+    pub fn use_store(&mut self, url: Option<String>) {
+        if url == self.url {
+            return;
+        }
+        let _runtime = self.data.enter();
+        let store = match &url {
+            Some(url) => Store::open(url).map_err(|error| error.to_string()),
+            None => Err(NO_STORE.into()),
         };
-        let (log, slices) = (start("instep-log", Lane::write_log)?, start("instep-slices", Lane::write_slices)?);
-        let slice_permits = Arc::new(Semaphore::new(PARALLEL_SLICES));
-        Ok(Self { disk, log, slices, gate, open, store: None, puts: Vec::new(), slice_permits, data, desk })
+        self.store = store.map(|store| Arc::new(Destination::new(store)));
+        self.url = url;
     }
 
-    pub fn use_store(&mut self, url: Option<String>) -> instep_storage::Result<()> {
-        if url.as_ref() != self.store.as_ref().map(|(url, _)| url) {
-            let _runtime = self.data.enter();
-            self.store = url.map(|url| Store::attach(&url).map(|store| (url, store))).transpose()?;
+    pub fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
+        let (store, desk) = (self.store.clone(), self.desk.clone());
+        self.data.spawn(async move {
+            let outcome = async { store?.put(id, object, pieces).await }.await;
+            desk.post(Event::Written(id, Sink::Store, outcome));
+        });
+    }
+
+    pub fn check(&self, fence: Option<RecordId>, probe: ObjectName) {
+        let (store, desk) = (self.store.clone(), self.desk.clone());
+        self.data.spawn(async move {
+            let outcome = async { store?.store.check(fence, probe).await.map_err(|error| error.to_string()) }.await;
+            desk.post(Event::StoreChecked(probe, outcome));
+        });
+    }
+}
+
+impl Destination {
+    fn new(store: Store) -> Self {
+        Self {
+            store,
+            part_permits: Semaphore::new(PARALLEL_PARTS),
+            slice_permits: Semaphore::new(PARALLEL_SLICES),
+            last_failure: Mutex::default(),
         }
-        Ok(())
     }
 
-    pub fn save(&mut self, piece: Piece, to: Sink) {
-        let key = piece.key;
-        match (to, &self.store) {
-            (Sink::Disk, _) if key.kind == PieceKind::Slice => drop(self.slices.send(piece)),
-            (Sink::Disk, _) => {
-                self.gate.log_queued();
-                self.log.send(piece).ok();
+    async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) -> Result<(), String> {
+        let permits = match id {
+            WriteId::Part { .. } => &self.part_permits,
+            WriteId::Slice { .. } => &self.slice_permits,
+        };
+        let queued = Instant::now();
+        let permit = permits.acquire().await;
+        // A failure also fails the puts that waited behind it, or an outage would make the queue grow without bound.
+        if let Some(failure) = lock(&self.last_failure).as_ref().filter(|failure| failure.at > queued) {
+            return Err(failure.error.clone());
+        }
+        if let Err(error) = self.put_with_retries(object, &pieces).await {
+            *lock(&self.last_failure) = Some(Failure { at: Instant::now(), error: error.to_string() });
+            return Err(error.to_string());
+        }
+        drop(permit);
+        if pieces.iter().all(|piece| piece.hash.is_none()) {
+            return Ok(());
+        }
+        tokio::task::spawn_blocking(move || check_unchanged(&pieces)).await.map_err(|error| error.to_string())?
+    }
+
+    async fn put_with_retries(&self, object: ObjectName, pieces: &[Piece]) -> instep_storage::Result<()> {
+        let put = || self.store.put(object, pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect());
+        let began = Instant::now();
+        for pause in RETRY_PAUSES {
+            match put().await {
+                Err(_) if began.elapsed() < RETRY_WITHIN => tokio::time::sleep(pause).await,
+                outcome => return outcome,
             }
-            (Sink::Store, None) => self.desk.post(Event::Saved(key, to, false)),
-            (Sink::Store, Some((_, store))) => {
-                let is_slice = key.kind == PieceKind::Slice;
-                let (store, desk, permits) =
-                    (store.clone(), self.desk.clone(), is_slice.then(|| self.slice_permits.clone()));
-                // The slices of a snapshot that was given up are not worth retrying.
-                let is_given_up = |other: &PieceKey| is_slice && other.kind == key.kind && other.origin != key.origin;
-                self.puts.retain(|(other, task)| !task.0.is_finished() && !is_given_up(other));
-                let put = async move {
-                    let _permit = match &permits {
-                        Some(permits) => permits.acquire().await.ok(),
-                        None => None,
-                    };
-                    desk.post(Event::Saved(key, to, put(&store, &piece).await && piece.is_sound()));
-                };
-                self.puts.push((key, Task(self.data.spawn(put))));
-            }
         }
-    }
-
-    /// Stops retrying the log of an attempt that is over, except for the pieces that are still `wanted`.
-    pub fn next_attempt(&mut self, attempt: AttemptId, wanted: impl Fn(PieceKey) -> bool) {
-        self.open.store(attempt.hash, Ordering::Relaxed);
-        self.puts.retain(|(key, _)| key.kind == PieceKind::Slice || wanted(*key));
-    }
-
-    pub fn trim(&self, before: Step) {
-        let disk = self.disk.clone();
-        self.data.spawn_blocking(move || disk.trim(before));
-    }
-
-    pub fn probe(&self) {
-        let (disk, desk) = (self.disk.clone(), self.desk.clone());
-        self.data.spawn_blocking(move || desk.post(Event::DiskProbed(disk.probe().is_ok())));
-    }
-}
-
-/// An outage of the store delays a commit, and never fakes one.
-async fn put(store: &Store, piece: &Piece) -> bool {
-    for tries in 0u32.. {
-        match store.put(piece.key, piece.bytes.clone()).await {
-            Ok(()) => break,
-            Err(error) if tries % 25 == 0 => tracing::warn!("can't write to the store, and will keep trying: {error}"),
-            Err(_) => {}
-        }
-        tokio::time::sleep(Duration::from_millis(25 << tries.min(3))).await;
-    }
-    true
-}
-
-/// A thread that writes to the disk.
-struct Lane {
-    pieces: mpsc::Receiver<Piece>,
-    disk: Arc<Disk>,
-    gate: Arc<Gate>,
-    open: Arc<AtomicU64>,
-    desk: Desk,
-}
-
-impl Lane {
-    fn write_log(&self) {
-        while let Some(mut batch) = self.next_batch() {
-            let (count, open) = (batch.len(), self.open.load(Ordering::Relaxed));
-            // This host never voted for an attempt that ended with shards still queued, so it can't count.
-            batch.retain(|piece| piece.key.kind != PieceKind::Shard || piece.key.origin == open);
-            self.write(&batch);
-            self.gate.log_done(count);
-        }
-    }
-
-    fn write_slices(&self) {
-        while let Some(batch) = self.next_batch() {
-            self.gate.give_way(batch.iter().map(|piece| piece.bytes.len() as u64).sum());
-            self.write(&batch);
-        }
-    }
-
-    fn next_batch(&self) -> Option<Vec<Piece>> {
-        let mut batch = vec![self.pieces.recv().ok()?];
-        let mut bytes = batch[0].bytes.len();
-        while let Some(piece) = (bytes < BATCH_BYTES).then(|| self.pieces.try_recv().ok()).flatten() {
-            bytes += piece.bytes.len();
-            batch.push(piece);
-        }
-        Some(batch)
-    }
-
-    fn write(&self, batch: &[Piece]) {
-        let outcome = self.disk.write(&batch.iter().map(|piece| (piece.key, &piece.bytes[..])).collect::<Vec<_>>());
-        if let Err(error) = &outcome {
-            tracing::warn!("{error}");
-        }
-        for piece in batch {
-            self.desk.post(Event::Saved(piece.key, Sink::Disk, outcome.is_ok() && piece.is_sound()));
-        }
+        put().await
     }
 }

@@ -92,7 +92,7 @@ impl Shelf {
             Buffer::Snapshot(manifest.id),
             manifest.bytes,
             0,
-            manifest.pieces().skip(1).map(|(_, range, _)| range.start),
+            (1..manifest.hashes.len() as u32).map(|index| manifest.range(index).start),
         )
     }
 

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::{Args as _, FromArgMatches};
 use instep_coordinator::{Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::Config;
@@ -40,9 +41,9 @@ pub struct JobArgs {
     /// Durable storage that outlives every host: file://DIR or s3://BUCKET/PREFIX. Every commit waits for it.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// Don't make commits wait for the store. Losing every host then loses the steps that it has yet to take.
-    #[arg(long, requires = "store")]
-    store_trails: bool,
+    /// A store in which another ledger's leader still writes is taken over only after this many seconds without a write.
+    #[arg(long, value_name = "S", value_parser = seconds, default_value = "10")]
+    takeover_wait: Duration,
     /// No step runs with fewer workers.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     min_workers: u32,
@@ -55,9 +56,6 @@ pub struct JobArgs {
     /// Wait at least this many seconds for a silent or late worker, and let none go for being steadily slow.
     #[arg(long, value_name = "S", value_parser = seconds)]
     patience: Option<Duration>,
-    /// If committed steps can't be rebuilt, give them up and go on from the newest that can.
-    #[arg(long)]
-    accept_data_loss: bool,
     /// Serve a read-only live page, /metrics and /health here. `instep status` prints the link.
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::address::host_and_port)]
     http: Option<String>,
@@ -70,6 +68,12 @@ fn seconds(text: &str) -> anyhow::Result<Duration> {
 }
 
 impl JobArgs {
+    /// The default of every flag but `--store`.
+    pub fn with_store(store: Option<String>) -> anyhow::Result<Self> {
+        let no_flags = Self::augment_args(clap::Command::new("instep")).try_get_matches_from(["instep"])?;
+        Ok(Self { store, ..Self::from_arg_matches(&no_flags)? })
+    }
+
     fn shell(&self, address: String, ledger: Ledger, embedded: bool, security: &Security) -> anyhow::Result<Shell> {
         let limits = Limits { min_workers: self.min_workers, max_workers: self.max_workers.unwrap_or(u32::MAX) };
         ensure!(limits.min_workers <= limits.max_workers, "--min-workers is more than --max-workers");
@@ -79,13 +83,14 @@ impl JobArgs {
             copies: self.copies,
             patience: self.patience,
             store: self.store.clone(),
-            store_trails: self.store_trails,
+            takeover_wait: self.takeover_wait,
             shared_ledger: ledger.is_shared(),
             embedded,
-            accept_data_loss: self.accept_data_loss,
             seed: instep_agent::random(),
         };
-        let mut shell = Shell::new(config, ledger, self.store.as_deref().map(Store::open).transpose()?);
+        // A wrong URL is reported at once. The store is created only with the job.
+        self.store.as_deref().map(Store::open).transpose()?;
+        let mut shell = Shell::new(config, ledger);
         if let Some(http) = &self.http {
             let monitor = Monitor::bind(http, security)?;
             let bound = monitor.local_addr();
@@ -132,13 +137,22 @@ pub fn address_file(dir: &Path) -> PathBuf {
     dir.join("coordinator")
 }
 
+/// What a coordinator on a thread of this process is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// It runs this machine's job, and creates one if there is none.
+    Run,
+    /// It only carries out an operator's decision, and never creates a job.
+    Recover,
+}
+
 /// Starts a coordinator on a thread of this process, and returns its address.
-pub fn embed(job: &JobArgs, dir: &Path, security: &Security) -> anyhow::Result<String> {
+pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -> anyhow::Result<String> {
     let runtime = crate::runtime()?;
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
     let address = listener.local_addr().to_string();
-    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, true, security) })?;
+    let shell = runtime.block_on(async { job.shell(address.clone(), ledger, purpose == Purpose::Run, security) })?;
     // Only a convenience, which a full disk must not make fatal.
     std::fs::write(address_file(dir), &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {

@@ -4,6 +4,7 @@
 //! file is of the last step once a job has ended, and of an earlier one otherwise, which the command then says.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -13,7 +14,8 @@ use anyhow::{Context, anyhow, bail, ensure};
 use instep_agent::fetch::Fetcher;
 use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
-use instep_protocol::message::{Answer, Command, Holdings, Query};
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::message::{Answer, Command};
 use instep_protocol::saved::Manifest;
 use instep_storage::{Disk, Store};
 use instep_worker::Image;
@@ -47,8 +49,8 @@ struct Found {
     manifests: Vec<Arc<Manifest>>,
     fetcher: Fetcher,
     committed: Step,
-    /// A step that was voted for, whose verdict only the ledger has.
-    sealed: Step,
+    /// The last step in a commit record that not every host may have saved.
+    recorded: Step,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -57,8 +59,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     eprintln!("exported step {} to {}", manifest.step, args.out.display());
     if found.committed > manifest.step {
         eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
-    } else if found.sealed > manifest.step {
-        eprintln!("warning: step {} may be committed, but only as a log, so the file lacks it", found.sealed);
+    } else if found.recorded > manifest.step {
+        eprintln!("warning: step {} may be committed, but only as a log, so the file lacks it", found.recorded);
     } else {
         return Ok(ExitCode::SUCCESS);
     }
@@ -68,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// The newest snapshot that can be read whole.
 async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> {
-    let store = args.store.as_deref().map(Store::attach).transpose()?;
+    let store = args.store.as_deref().map(Store::open).transpose()?;
     let security = args.security.load()?;
     let (mut tried, mut first_missing) = (Vec::new(), None);
     for _ in 0..TRIES {
@@ -95,12 +97,12 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
 
 async fn ask_leader(coordinators: &[String], security: &Security, store: Option<Store>) -> anyhow::Result<Found> {
     match instep_coordinator::ask(coordinators, security, &Command::Snapshot).await? {
-        Answer::Snapshot { manifest, committed, hosts, store: url } => {
+        Answer::Snapshot { record, hosts, store: url } => {
             let mut fetcher = Fetcher::new(security.clone(), []);
             fetcher.peers = Arc::new(hosts);
             // The hosts may well be enough on a machine that can't open the job's store.
-            fetcher.store = store.or_else(|| Store::attach(&url?).ok());
-            Ok(Found { manifests: vec![manifest], fetcher, committed, sealed: committed })
+            fetcher.store = store.or_else(|| Store::open(&url?).ok());
+            Ok(Found { manifests: Vec::from_iter(record.snapshot.clone()), fetcher, committed: record.step, recorded: record.step })
         }
         Answer::Refused(why) => bail!(why),
         _ => bail!("the leader's answer makes no sense"),
@@ -113,33 +115,41 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
         Ok(Arc::new(Disk::open_read_only(&dir.join("pieces"))?))
     };
     let disks = dirs.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
-    let query = Query { from: Step(0), verify: false };
-    let mut held: Vec<Holdings> = disks.iter().map(|disk| disk.holdings(query)).collect();
-    if let Some(store) = &store {
-        held.push(store.holdings(query).await?);
+    let mut records: Vec<Arc<CommitRecord>> = disks.iter().filter_map(|disk| disk.record()).collect();
+    if let Some(store) = &store
+        && let Some(found) = store.newest_record().await?
+    {
+        if found.is_followed_by_damage {
+            eprintln!("warning: the store's newest commit record is damaged, so an earlier one is used");
+        }
+        records.push(found.record);
+    }
+    records.sort_by_key(|record| Reverse(record.id));
+    let newest = records.first().cloned().unwrap_or_default();
+    ensure!(records.iter().all(|record| record.job == newest.job), "these hold snapshots of different jobs");
+    if newest.is_closing {
+        let store = newest.store.as_deref().unwrap_or("its hosts' disks alone");
+        eprintln!("warning: after step {} the job moved to {store}, where it may have gone further", newest.step);
     }
 
-    let manifests = held.iter().flat_map(|held| &held.manifests);
-    let by_age: BTreeMap<_, _> = manifests.map(|manifest| ((manifest.index, manifest.id), manifest.clone())).collect();
-    let manifests: Vec<_> = by_age.into_values().rev().collect();
-    let job = manifests.first().map(|manifest| manifest.job);
-    ensure!(manifests.iter().all(|manifest| Some(manifest.job) == job), "these hold snapshots of different jobs");
-
-    // A seal proves that the step before it was committed, and a snapshot that its own step was.
-    let seals = held.iter().flat_map(|held| &held.seals).filter(|seal| Some(seal.job) == job);
-    let sealed = seals.max_by_key(|seal| seal.attempt).map_or(Step(0), |seal| seal.step);
-    let saved = manifests.first().map_or(Step(0), |manifest| manifest.step);
+    // An older record's snapshot will do if the newest can't be read, unless its step has since been given up.
+    let kept_snapshot = |record: &Arc<CommitRecord>| {
+        record.snapshot.clone().filter(|snapshot| newest.contains(record, Some(snapshot.step)))
+    };
+    let manifests = records.iter().filter_map(kept_snapshot).collect();
     let mut fetcher = Fetcher::new(Security::default(), disks);
     fetcher.store = store;
-    Ok(Found { manifests, fetcher, committed: saved.max(Step(sealed.0.saturating_sub(1))), sealed })
+    Ok(Found { manifests, fetcher, committed: newest.confirmed.unwrap_or_default(), recorded: newest.step })
 }
 
 /// The error says which slice is missing.
 async fn read(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u8>, String> {
-    let ranges: Vec<_> = manifest.pieces().map(|(_, range, _)| range.start as usize..range.end as usize).collect();
     let state = RefCell::new(vec![0; manifest.bytes as usize]);
-    let place = |index: u32, slice: &[u8]| state.borrow_mut()[ranges[index as usize].clone()].copy_from_slice(slice);
-    fetcher.slices(manifest, async |index, slice| place(index, &slice)).await?;
+    let place = async |index: u32, slice: bytes::Bytes| {
+        let range = manifest.range(index);
+        state.borrow_mut()[range.start as usize..range.end as usize].copy_from_slice(&slice);
+    };
+    fetcher.slices(manifest.locations().collect(), |index, slice| place(index, slice)).await?;
     Ok(state.into_inner())
 }
 

@@ -2,6 +2,7 @@
 
 mod address;
 mod coordinate;
+mod decide;
 mod export;
 mod logs;
 mod operate;
@@ -27,6 +28,8 @@ enum Command {
     Run(run::Args),
     /// Run a control machine. Several on one etcd are a leader and standbys.
     Coordinator(coordinate::Args),
+    /// Create the fleet's job, once. Coordinators that find no job wait for this.
+    Init(decide::Init),
     /// Show where the job stands, and what it is waiting for.
     Status(operate::Status),
     /// Write a timeline of some steps, to be opened in Perfetto.
@@ -37,6 +40,10 @@ enum Command {
     Evict(operate::Evict),
     /// End the job at the next step boundary, with a final snapshot.
     Stop(operate::Steering),
+    /// Say what it would cost to go on with the data that is left, or with --accept-data-loss do so.
+    Recover(decide::Recover),
+    /// Move the job to another store, or to none.
+    Store(decide::ChangeStore),
     /// Write the newest snapshot of the state as safetensors, with its step and cursor.
     Export(export::Args),
     /// Rehearse a bad day: run a workload's fleet and faults, check the promises, and write a report.
@@ -56,6 +63,9 @@ fn main() -> ExitCode {
         Command::Resize(args) => operate::resize(args),
         Command::Evict(args) => operate::evict(args),
         Command::Stop(args) => operate::stop(args),
+        Command::Init(args) => decide::init(args),
+        Command::Recover(args) => decide::recover(args),
+        Command::Store(args) => decide::change_store(args),
         Command::Export(args) => export::run(args),
         Command::Drill(args) => Ok(instep_drill::run(args)),
         Command::Check(args) => Ok(instep_report::run(args)),

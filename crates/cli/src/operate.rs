@@ -17,16 +17,16 @@ use instep_protocol::trace::KEPT;
 pub struct Target {
     /// The job's coordinators.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = crate::address::host_and_port, required_unless_present = "dir")]
-    join: Vec<String>,
+    pub join: Vec<String>,
     /// The directory of a job that runs on this machine alone.
     #[arg(long, conflicts_with = "join")]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
     #[command(flatten)]
-    security: SecurityArgs,
+    pub security: SecurityArgs,
 }
 
 impl Target {
-    fn coordinators(&self) -> anyhow::Result<Vec<String>> {
+    pub fn coordinators(&self) -> anyhow::Result<Vec<String>> {
         let Some(dir) = &self.dir else { return Ok(self.join.clone()) };
         let address = std::fs::read_to_string(crate::coordinate::address_file(dir));
         Ok(vec![address.with_context(|| format!("no job has run in {}", dir.display()))?])

@@ -10,7 +10,7 @@ use instep_agent::{Options, Outcome, Source};
 use instep_net::SecurityArgs;
 
 use crate::address::host_and_port;
-use crate::coordinate::{self, JobArgs};
+use crate::coordinate::{self, JobArgs, Purpose};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let temporary = args.dir.is_none().then(|| tempfile::Builder::new().prefix("instep-").tempdir()).transpose()?;
     let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
     let coordinators =
-        if args.join.is_empty() { vec![coordinate::embed(&args.job, &dir, &security)?] } else { args.join };
+        if args.join.is_empty() { vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?] } else { args.join };
 
     let (host, port) = match args.listen.as_deref() {
         Some(listen) if host_and_port(listen).is_ok() => {

@@ -35,11 +35,17 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         None => String::new(),
     };
     let snapshot = status.snapshot.map(|step| format!("; snapshot of step {step}")).unwrap_or_default();
-    let committed = match status.in_doubt {
-        true => format!("not confirmed by the hosts yet; the ledger, which may be old, has step {}", status.committed),
-        false => format!("step {} ({} samples){when}{snapshot}", status.committed, status.samples),
+    let committed = match &status.job {
+        None => "nothing is known, since no job has been created or found".into(),
+        Some(_) if status.recovering => {
+            format!("unknown until the leader has recovered; the ledger, which may be old, has step {}", status.committed)
+        }
+        Some(_) => format!("step {} ({} samples){when}{snapshot}", status.committed, status.samples),
     };
     row("committed", committed);
+    if status.agreed > status.committed && !status.recovering {
+        row("agreed", format!("step {}, which is not saved yet", status.agreed));
+    }
 
     let nothing = if status.leading { "nothing" } else { "a leader: only a standby answered, from the ledger" };
     row(
@@ -47,13 +53,10 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         status.waiting_for.as_deref().unwrap_or(nothing).into(),
     );
     if status.data_lost {
-        row("hint", "bring it back, or see --accept-data-loss in docs/recovery.md".into());
+        row("hint", "bring it back, or run `instep recover`, which says what going on without it would lose".into());
     }
-    if status.leading && !status.in_doubt {
+    if status.leading && status.job.is_some() && !status.recovering {
         row("survives", status.survives.clone());
-        if let Some(steps) = status.store_trails_by.filter(|steps| *steps > 0) {
-            row("store", format!("trails by {}", count(steps as usize, "step")));
-        }
     }
     if let Some(why) = status.snapshot_failure.as_ref().filter(|_| status.failed_snapshots >= FAILED_SNAPSHOTS) {
         let steps = count(status.committed.0.saturating_sub(status.snapshot.unwrap_or_default().0) as usize, "step");
@@ -83,6 +86,10 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
                 format!("{}, last in {} of {steps}, by {} ms", worst.host, worst.times, millis(worst.behind_ms)),
             );
         }
+    }
+    if let Some(job) = &status.job {
+        let store = status.store.as_ref().map_or("no store".into(), |url| format!("store {url}"));
+        row("job", format!("{job} (generation {}), {store}", status.generation));
     }
     row("leader", format!("{} (term {})", status.leader.as_deref().unwrap_or("none"), status.term));
     if let Some(page) = &status.page {

@@ -2,7 +2,8 @@
 
 use instep_net::Outbox;
 use instep_protocol::HostId;
-use instep_protocol::message::{Answer, Command, Hello, Holdings, Query, ToLeader};
+use instep_protocol::coordinator::StoreAnswer;
+use instep_protocol::message::{Answer, Command, Hello, ToLeader};
 use tokio::sync::{mpsc, oneshot};
 
 /// The shell's end of a host's connection. Dropping it closes the connection, once all that was pushed is written.
@@ -20,9 +21,7 @@ pub(crate) enum Event {
     Command(Command, oneshot::Sender<Answer>),
     Page(instep_storage::Page),
     Appended(bool),
-    StoreHoldings(Query, Box<Holdings>),
-    ManifestStored(u64),
-    ManifestMissing(u64),
+    Stored(u64, StoreAnswer),
 }
 
 /// Where other tasks hand things to the shell.

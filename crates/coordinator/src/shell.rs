@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Listener};
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
 use instep_protocol::demand::Demand;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::{HostId, decode, encode};
@@ -18,20 +18,17 @@ use crate::{Error, links};
 
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
 const HOLD: Duration = Duration::from_millis(500);
-/// How often the leader makes sure that the store still has the newest snapshot's manifest.
-const CHECK_STORE_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Shell {
     machine: Coordinator,
     ledger: Ledger,
-    store: Option<Store>,
+    /// By URL. There is another only when an operator names one.
+    stores: FxHashMap<String, Store>,
     links: FxHashMap<HostId, Link>,
     desk: Desk,
     events: mpsc::UnboundedReceiver<Event>,
     /// Work that is skipped while the last of its kind still runs.
     pulsing: Option<JoinHandle<()>>,
-    trimming: Option<JoinHandle<()>>,
-    checking: Option<JoinHandle<()>>,
     /// Operators are told at once, since a job on one machine takes its coordinator along when it stops.
     held: Vec<(Demand, Instant, oneshot::Sender<Answer>)>,
     embedded: bool,
@@ -40,19 +37,17 @@ pub struct Shell {
 }
 
 impl Shell {
-    pub fn new(config: Config, ledger: Ledger, store: Option<Store>) -> Self {
+    pub fn new(config: Config, ledger: Ledger) -> Self {
         let (desk, events) = Desk::new();
         Self {
             embedded: config.embedded,
             machine: Coordinator::new(config),
             ledger,
-            store,
+            stores: FxHashMap::default(),
             links: FxHashMap::default(),
             desk,
             events,
             pulsing: None,
-            trimming: None,
-            checking: None,
             held: Vec::new(),
             origin: Instant::now(),
             page: None,
@@ -101,22 +96,7 @@ impl Shell {
             self.handle(event)?;
         }
         self.machine.handle_tick(self.origin.elapsed());
-        self.check_store();
         Ok(())
-    }
-
-    /// A store that was emptied goes on taking puts, so nothing else would show it. An outage proves nothing.
-    fn check_store(&mut self) {
-        let (Some(store), Some(manifest)) = (&self.store, &self.machine.record().snapshot) else { return };
-        if self.machine.is_leader() {
-            let (store, key, desk) = (store.clone(), manifest.key(), self.desk.clone());
-            spawn_unless_busy(&mut self.checking, async move {
-                if matches!(store.get(key).await, Ok(None) | Err(instep_storage::Error::Corrupt { .. })) {
-                    desk.post(Event::ManifestMissing(key.origin));
-                }
-                tokio::time::sleep(CHECK_STORE_EVERY).await;
-            });
-        }
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Error> {
@@ -165,60 +145,57 @@ impl Shell {
                 );
             }
             Event::Appended(landed) => self.machine.handle_appended(now, landed),
-            Event::StoreHoldings(query, holdings) => self.machine.handle_store_holdings(query, *holdings),
-            Event::ManifestStored(snapshot) => self.machine.handle_manifest_stored(snapshot),
-            Event::ManifestMissing(snapshot) => self.machine.handle_manifest_missing(snapshot),
+            Event::Stored(id, answer) => self.machine.handle_store(now, id, answer),
         }
         Ok(())
     }
 
     fn perform(&mut self, action: Action) {
         let (ledger, desk) = (self.ledger.clone(), self.desk.clone());
-        match (action, self.store.clone()) {
-            (Action::Send(hosts, message), _) => {
+        match action {
+            Action::Send(hosts, message) => {
                 let frame = Frame::of(&message);
                 hosts.iter().filter_map(|host| self.links.get(host)).for_each(|link| link.outbox.push(frame.clone()));
             }
-            (Action::Disconnect(host), _) => drop(self.links.remove(&host)),
-            (Action::Note(note), _) => {
+            Action::Disconnect(host) => drop(self.links.remove(&host)),
+            Action::Note(note) => {
                 let record = self.machine.record();
                 tracing::info!(
-                    committed = record.committed.0,
+                    committed = record.commit.confirmed.unwrap_or_default().0,
                     epoch = record.epoch().0,
                     term = record.term.0,
                     "{note}"
                 );
             }
-            (Action::Append { position, after, item }, _) => spawn(async move {
+            Action::Append { position, after, item } => spawn(async move {
                 let bytes = encode(&item);
                 let outcome = persist("append to the ledger", || ledger.append_after(position, after, &bytes)).await;
                 desk.post(Event::Appended(outcome == Appended::Yes));
             }),
-            (Action::Read { from }, _) => {
+            Action::Read { from } => {
                 spawn(async move { desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await)) })
             }
-            (Action::Pulse, _) => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
-            (Action::Compact { before, kept }, _) => {
+            Action::Pulse => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
+            Action::Compact { before, kept } => {
                 spawn(async move { or_later("compact the ledger", ledger.compact_before(before, kept).await) })
             }
-            (Action::SurveyStore(query), Some(store)) => spawn(async move {
-                desk.post(Event::StoreHoldings(
-                    query,
-                    Box::new(persist("list the store", || store.holdings(query)).await),
-                ));
-            }),
-            (Action::StoreManifest(manifest), Some(store)) => spawn(async move {
-                persist("write to the store", || store.put(manifest.key(), encode(&manifest).into())).await;
-                desk.post(Event::ManifestStored(manifest.id));
-            }),
-            (Action::TrimStore { before }, Some(store)) => {
-                spawn_unless_busy(
-                    &mut self.trimming,
-                    async move { or_later("trim the store", store.trim(before).await) },
-                );
-            }
-            (Action::SurveyStore(_) | Action::StoreManifest(_) | Action::TrimStore { .. }, None) => {}
+            Action::Store { id, url, request } => match self.store(url) {
+                Ok(store) => spawn(async move { desk.post(Event::Stored(id, store.answer(request).await)) }),
+                Err(error) if request == StoreRequest::Prepare => {
+                    desk.post(Event::Stored(id, StoreAnswer::Unsuitable(error.to_string())));
+                }
+                Err(error) => desk.post(Event::Stored(id, StoreAnswer::Failed(error.to_string()))),
+            },
         }
+    }
+
+    fn store(&mut self, url: String) -> instep_storage::Result<Store> {
+        if let Some(store) = self.stores.get(&url) {
+            return Ok(store.clone());
+        }
+        let store = Store::open(&url)?;
+        self.stores.insert(url, store.clone());
+        Ok(store)
     }
 }
 

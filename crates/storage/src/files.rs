@@ -1,8 +1,9 @@
 //! Directories that survive a power loss, and that one process owns at a time.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -52,6 +53,25 @@ pub fn names(dir: &Path) -> Result<Vec<String>> {
         names.extend(entry.doing("list", dir)?.file_name().into_string());
     }
     Ok(names)
+}
+
+/// Opens a file. A pipe in its place is an error, where a plain `open` would wait for ever.
+pub fn open(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
+    use rustix::fs::OFlags;
+    let file = options.custom_flags(OFlags::NONBLOCK.bits().cast_signed()).open(path)?;
+    if file.metadata()?.file_type().is_fifo() {
+        return Err(io::Error::other("it is a pipe, not a file"));
+    }
+    rustix::fs::fcntl_setfl(&file, OFlags::empty())?;
+    Ok(file)
+}
+
+/// A deleted file takes writes and syncs, and keeps nothing.
+pub fn check_not_deleted(metadata: &Metadata) -> io::Result<()> {
+    if metadata.nlink() == 0 {
+        return Err(io::Error::new(io::ErrorKind::NotFound, "something else deleted the file"));
+    }
+    Ok(())
 }
 
 /// Forgets the cached pages of `file`. After a failed sync the kernel serves pages that never reached the disk.

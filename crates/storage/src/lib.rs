@@ -1,12 +1,12 @@
-//! Where instep keeps bytes: the [`Ledger`] of decisions, and the pieces of the log and of snapshots, on a host's
-//! [`Disk`] and in a [`Store`]. Nothing here decides anything.
+//! Where instep keeps bytes: the [`Ledger`] of decisions, and commit records and the pieces of the log and of
+//! snapshots, on a host's [`Disk`] and in a [`Store`]. Nothing here decides anything.
 #![forbid(unsafe_code)]
 
 mod disk;
+mod envelope;
 mod error;
 pub mod etcd_member;
 mod files;
-mod holdings;
 mod latency;
 mod ledger;
 mod record;
@@ -15,7 +15,7 @@ mod store;
 pub use disk::Disk;
 pub use error::{Error, Result};
 pub use ledger::{Appended, EtcdArgs, Ledger, Page};
-pub use store::Store;
+pub use store::{NewestRecord, Store};
 
 /// Locks state that every holder leaves whole at each point where it could panic.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

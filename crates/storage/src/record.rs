@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use instep_protocol::Step;
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::piece::{PIECE_HEADER_BYTES, PieceKey, PieceKind};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Seven little-endian words: magic, step, origin, kind and index, length, the body's checksum, the header's own.
-pub const HEADER: usize = 56;
-const MAGIC: u64 = u64::from_le_bytes(*b"instep\x00\x01");
+pub const HEADER: usize = PIECE_HEADER_BYTES as usize;
+const MAGIC: u64 = u64::from_le_bytes(*b"instep\x00\x02");
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -26,9 +26,8 @@ impl Header {
         let PieceKey { step, kind, origin, index } = self.key;
         let kind: u64 = match kind {
             PieceKind::Shard => 0,
-            PieceKind::Seal => 1,
-            PieceKind::Slice => 2,
-            PieceKind::Manifest => 3,
+            PieceKind::Slice => 1,
+            PieceKind::Probe => 2,
         };
         let words = [MAGIC, step.0, origin, kind << 32 | u64::from(index), self.len, self.checksum];
         let mut bytes = [0; HEADER];
@@ -47,9 +46,8 @@ impl Header {
         }
         let kind = match name >> 32 {
             0 => PieceKind::Shard,
-            1 => PieceKind::Seal,
-            2 => PieceKind::Slice,
-            3 => PieceKind::Manifest,
+            1 => PieceKind::Slice,
+            2 => PieceKind::Probe,
             _ => return None,
         };
         Some(Self { key: PieceKey { step: Step(step), kind, origin, index: name as u32 }, len, checksum })

@@ -41,10 +41,12 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
     let mut registry = Registry::with_prefix("instep");
     let mut gauge = |name: &str, help: &str, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge("leader", "1 on the leader, 0 on a standby", status.leading.into());
-    gauge("in_doubt", "1 while a cold leader waits for the hosts to confirm its ledger", status.in_doubt.into());
-    if !status.in_doubt {
+    gauge("recovering", "1 while a new leader finds out where the job stands", status.recovering.into());
+    if !status.recovering {
         gauge("committed_step", "The newest committed step", status.committed.0 as f64);
+        gauge("agreed_step", "The newest agreed step, which may not be saved yet", status.agreed.0 as f64);
     }
+    gauge("generation", "Rises when an operator accepts a loss or changes the store", status.generation.0.into());
     gauge("epoch", "The current epoch", status.epoch.0 as f64);
     gauge("term", "The current leader's term", status.term.0 as f64);
     gauge("members", "Workers in the current epoch", status.members.len() as f64);
@@ -62,8 +64,8 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
         gauge("since_commit_seconds", "Since the last commit or takeover", status.since_commit_ms as f64 / 1e3);
         gauge("copies", "The fewest copies on reachable hosts of any piece that is needed", status.copies.into());
         gauge("data_lost", "1 while a committed step can't be rebuilt", status.data_lost.into());
-        if let Some(steps) = status.store_trails_by {
-            gauge("store_trails_by", "Committed steps that the store could not rebuild", steps as f64);
+        if status.store.is_some() {
+            gauge("stored", "1 while the store alone could rebuild every committed step", status.stored.into());
         }
         gauge("failed_snapshots", "Snapshots given up since the last that was saved", status.failed_snapshots.into());
         gauge("hosts", "Hosts that are connected", status.hosts.len() as f64);

@@ -1,21 +1,25 @@
-//! A host's share of the log and of snapshots, as checksummed records in segment files.
+//! A host's share of the log and of snapshots, as checksummed records in segment files, and the newest commit
+//! record that it was told of.
 
 mod direct;
 mod index;
 mod segment;
+mod slots;
 mod writer;
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use index::Index;
 use instep_protocol::Step;
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use segment::{Lane, Name, Place};
+use slots::Slots;
 use writer::Writer;
 
 use crate::error::{Doing, Error, Result};
@@ -32,6 +36,9 @@ pub struct Disk {
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
     claim: Mutex<Claim>,
+    /// Held for a whole write, sync included.
+    slots: Mutex<Slots>,
+    record: Mutex<Option<Arc<CommitRecord>>>,
 }
 
 /// How far we are in making the directory ours. A full disk can put either step off until the first write.
@@ -52,12 +59,12 @@ impl Disk {
         }
         let held = dir.exists().then(|| files::lock_dir(dir)).transpose()?;
         let names = if held.is_some() { files::names(dir)? } else { Vec::new() };
-        let (mut disk, empty) = Self::load(dir, &names, true);
+        let (mut disk, empty) = Self::load(dir, &names, true)?;
         let last_serial = names.iter().filter_map(|name| Name::parse(name)).map(|name| name.serial).max();
         let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
         disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir, lane, next_serial)));
         disk.claim = Mutex::new(Claim { lock: held, id_saved: false });
-        if let Err(error) = disk.writable() {
+        if let Err(error) = disk.writable().and_then(|_| lock(&disk.slots).prepare()) {
             tracing::warn!("{error}");
         }
         disk.recycle(&empty);
@@ -67,11 +74,12 @@ impl Disk {
     /// Opens `dir` as it is now, without locking or changing it. If a host is running there, pieces that it lets go
     /// later read as `None`.
     pub fn open_read_only(dir: &Path) -> Result<Self> {
-        Ok(Self::load(dir, &files::names(dir)?, false).0)
+        Ok(Self::load(dir, &files::names(dir)?, false)?.0)
     }
 
     /// Also returns the segments that hold nothing.
-    fn load(dir: &Path, names: &[String], sync: bool) -> (Self, Vec<Name>) {
+    fn load(dir: &Path, names: &[String], sync: bool) -> Result<(Self, Vec<Name>)> {
+        let (slots, record) = Slots::load(dir, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
         let (mut index, mut empty) = (Index::default(), Vec::new());
@@ -91,12 +99,30 @@ impl Disk {
         // The id is an empty file's name: that can't be torn, and needs no free block.
         let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
         let id = id.unwrap_or_else(|| files::random() as u32);
-        (Self { dir: dir.into(), id, index: Mutex::new(index), writers: None, claim: Mutex::default() }, empty)
+        let disk = Self { dir: dir.into(), id, index: Mutex::new(index), writers: None, claim: Mutex::default(), slots: Mutex::new(slots), record: Mutex::new(record) };
+        Ok((disk, empty))
     }
 
     /// Drawn at random when the directory is first used.
     pub fn id(&self) -> u32 {
         self.id
+    }
+
+    /// The commit record that was saved last.
+    pub fn record(&self) -> Option<Arc<CommitRecord>> {
+        lock(&self.record).clone()
+    }
+
+    /// Returns once `record` would survive a power loss. After an error the next start finds either it or the one
+    /// before. It never waits for a write of pieces.
+    pub fn save_record(&self, record: &Arc<CommitRecord>) -> Result<()> {
+        self.writable()?;
+        self.with_all_space(|| {
+            let mut slots = lock(&self.slots);
+            slots.save(record)?;
+            *lock(&self.record) = Some(record.clone());
+            Ok(())
+        })
     }
 
     /// Returns once all of `pieces` would survive a power loss. After an error none of them counts.
@@ -149,6 +175,13 @@ impl Disk {
         lock(&self.index).pieces.keys().copied().collect()
     }
 
+    /// Reads every piece, and returns those that pass their checksums, in order.
+    pub fn verified_keys(&self) -> Vec<PieceKey> {
+        let mut keys = self.keys();
+        keys.retain(|key| self.read(*key).is_ok_and(|body| body.is_some()));
+        keys
+    }
+
     /// Lets go of the pieces of steps before `before`. Their space comes back a segment at a time, and those that share
     /// a segment with later ones are found again by the next `open`.
     pub fn trim(&self, before: Step) {
@@ -161,7 +194,8 @@ impl Disk {
         self.writable()?;
         let path = self.dir.join("probe");
         self.with_all_space(|| {
-            let outcome = File::create(&path).and_then(|mut file| {
+            lock(&self.slots).prepare()?;
+            let outcome = files::open(File::options().write(true).create(true), &path).and_then(|mut file| {
                 file.write_all(&vec![1; PROBE_BYTES])?;
                 file.sync_data()
             });
@@ -180,7 +214,8 @@ impl Disk {
         }
         if !claim.id_saved {
             let path = self.dir.join(format!("id-{:08x}", self.id));
-            File::create(&path).and_then(|file| file.sync_all()).doing("create", &path)?;
+            let file = files::open(File::options().write(true).create(true), &path);
+            file.and_then(|file| file.sync_all()).doing("create", &path)?;
             files::sync_dir(&self.dir)?;
             claim.id_saved = true;
         }
@@ -204,7 +239,7 @@ impl Disk {
 }
 
 fn salvage(path: &Path, name: Name, sync: bool) -> segment::Salvage {
-    let file = match File::open(path) {
+    let file = match files::open(File::options().read(true), path) {
         Ok(file) => file,
         Err(error) => return segment::Salvage { error: Some(error), ..Default::default() },
     };
@@ -217,6 +252,6 @@ fn salvage(path: &Path, name: Name, sync: bool) -> segment::Salvage {
 
 fn read_record(path: &Path, key: PieceKey, place: Place) -> io::Result<Option<Bytes>> {
     let mut bytes = vec![0; record::HEADER + place.len as usize];
-    File::open(path)?.read_exact_at(&mut bytes, place.offset)?;
+    files::open(File::options().read(true), path)?.read_exact_at(&mut bytes, place.offset)?;
     Ok(record::verify(bytes.into(), key, place.segment.salt_at(place.offset)))
 }

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -75,7 +74,7 @@ impl Writer {
         let spare = lock(&self.spares).pop_front();
         let name = spare.unwrap_or_else(|| self.new_name());
         let path = self.dir.join(name.file());
-        let file = File::options().write(true).create_new(spare.is_none()).open(&path).doing("open", &path)?;
+        let file = files::open(File::options().write(true).create_new(spare.is_none()), &path).doing("open", &path)?;
         direct::enable(&file);
         let size = file.metadata().doing("open", &path)?.len();
         let segment = OpenSegment { name, path, file, end: 0, size };
@@ -154,9 +153,7 @@ impl OpenSegment {
         }
         self.file.sync_data()?;
         let metadata = self.file.metadata()?;
-        if metadata.nlink() == 0 {
-            return Err(io::Error::new(io::ErrorKind::NotFound, "something else deleted the file"));
-        }
+        files::check_not_deleted(&metadata)?;
         self.end += size;
         self.size = metadata.len();
         Ok(places)

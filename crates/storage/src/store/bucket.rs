@@ -1,15 +1,17 @@
 //! A store in an S3 bucket.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use url::Url;
 
-use super::{Answer, READ_DEADLINE};
+use super::READ_DEADLINE;
+use super::backend::{Answer, Created, Unsuitable};
 
 /// Rides out a dropped connection or one "slow down". A longer outage is for the caller to see and report.
 const RETRIES: RetryConfig = RetryConfig {
@@ -44,34 +46,65 @@ impl Bucket {
         if endpoints.any(|key| builder.get_config_value(&key).is_some_and(|url| url.starts_with("http://"))) {
             builder = builder.with_allow_http(true);
         }
-        Ok(Self { s3: builder.build()?, prefix: Path::from_url_path(url.path())?.join("pieces") })
+        Ok(Self { s3: builder.build()?, prefix: Path::from_url_path(url.path())? })
     }
 
-    pub async fn put(&self, name: &str, parts: [Bytes; 2]) -> Answer<()> {
-        self.s3.put(&self.path(name), parts.into_iter().collect()).await?;
+    pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
+        self.s3.put(&self.path(path), parts.into_iter().filter(|part| !part.is_empty()).collect()).await?;
         Ok(())
     }
 
-    pub async fn get(&self, name: &str) -> Answer<Option<Bytes>> {
-        match self.s3.get(&self.path(name)).await {
-            Ok(object) => Ok(Some(object.bytes().await?)),
-            // A missing bucket, or a proxy with nothing behind it, says 404 too.
-            Err(object_store::Error::NotFound { source, .. }) if source.to_string().contains("NoSuchKey") => Ok(None),
+    /// Sends `If-None-Match: *`. The client retries a 409 or a 5xx by itself, so it may be refused by its own put.
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
+        match self.s3.put_opts(&self.path(path), bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(Created::Yes),
+            Err(Error::AlreadyExists { .. }) => Ok(Created::Refused),
+            Err(error) if has_code(&error, "NoSuchBucket") => Err(Unsuitable("its bucket doesn't exist".into()).into()),
+            Err(error) if matches!(error, Error::NotImplemented { .. }) || has_code(&error, "NotImplemented") => {
+                Err(Unsuitable(format!("it has no conditional put: {error}")).into())
+            }
             Err(error) => Err(error.into()),
         }
     }
 
-    pub async fn names(&self) -> Answer<Vec<String>> {
-        let listing = self.s3.list_with_delimiter(Some(&self.prefix)).await?;
-        Ok(listing.objects.iter().filter_map(|object| object.location.filename()).map(str::to_owned).collect())
+    pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
+        match self.s3.get_opts(&self.path(path), GetOptions::new().with_range(range)).await {
+            Ok(object) => Ok(Some(object.bytes().await?)),
+            // A missing bucket, or a proxy with nothing behind it, says 404 too.
+            Err(error) if has_code(&error, "NoSuchKey") => Ok(None),
+            Err(error) if has_code(&error, "InvalidRange") => Ok(Some(Bytes::new())),
+            Err(error) => Err(error.into()),
+        }
     }
 
-    pub async fn delete(&self, names: Vec<String>) -> Answer<()> {
-        let paths: Vec<_> = names.iter().map(|name| Ok(self.path(name))).collect();
-        Ok(self.s3.delete_stream(stream::iter(paths).boxed()).try_for_each(async |_| Ok(())).await?)
+    /// S3 lists in ascending order, and a new record sorts after all others. So however long the pages take, the listing
+    /// ends with a record that was the newest at some time after it began.
+    pub async fn list(&self, folder: &str) -> Answer<Option<Vec<String>>> {
+        let listing = match self.s3.list_with_delimiter(Some(&self.path(folder))).await {
+            Err(error) if has_code(&error, "NoSuchBucket") => return Ok(None),
+            other => other?,
+        };
+        Ok(Some(listing.objects.iter().filter_map(|object| object.location.filename()).map(str::to_owned).collect()))
     }
 
-    fn path(&self, name: &str) -> Path {
-        self.prefix.clone().join(name)
+    pub async fn delete(&self, folder: &str, names: Vec<String>) -> Answer<()> {
+        let paths: Vec<_> = names.iter().map(|name| Ok(self.path(folder).join(name.as_str()))).collect();
+        let mut outcomes = self.s3.delete_stream(stream::iter(paths).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Err(error) if !has_code(&error, "NoSuchKey") => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(())
     }
+
+    fn path(&self, path: &str) -> Path {
+        path.split('/').fold(self.prefix.clone(), Path::join)
+    }
+}
+
+/// Whether the server answered with this S3 error code. The client has it only as text.
+fn has_code(error: &Error, code: &str) -> bool {
+    error.to_string().contains(&format!("<Code>{code}</Code>"))
 }

@@ -2,9 +2,13 @@
 //!
 //! This is not `object_store`'s local backend, which takes a directory that has gone (an unmounted share) for an empty
 //! one, and makes it anew on the next put. Here that is an outage.
+//!
+//! A file is written as a draft, and gets its name only once it is synced. So whatever is listed is whole, even after a
+//! power loss.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,72 +17,104 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 use url::Url;
 
-use super::Answer;
-use crate::error::{Doing, Result};
+use super::backend::{Answer, Created, Unsuitable};
+use super::name::{DATA, RECORDS};
+use crate::error::{Doing, Error, Result};
 use crate::{files, unblock};
 
 /// A call to a hung file server can't be cancelled, so retries must not take every blocking thread of the process.
 const MAX_THREADS: usize = 64;
+const DRAFT_PREFIX: &str = "draft-";
+/// A draft that nobody has written to for this long is deleted. If its writer was only paused, that write fails.
+const DRAFT_LIFETIME: Duration = Duration::from_secs(600);
+/// A file beside the folders, whose contents change before any record is deleted. See [`list_records`].
+const DELETION_MARK: &str = "last-deletion";
+/// A listing that overlaps a deletion is repeated up to this many times.
+const LISTING_TRIES: usize = 32;
 
 pub struct Directory {
-    /// The pieces have a folder of their own, which is absent from a bare mount point.
-    dir: PathBuf,
+    root: PathBuf,
     delay: Duration,
     threads: Arc<Semaphore>,
 }
 
 impl Directory {
     pub fn new(root: PathBuf, delay: Duration) -> Self {
-        Self { dir: root.join("pieces"), delay, threads: Arc::new(Semaphore::new(MAX_THREADS)) }
+        Self { root, delay, threads: Arc::new(Semaphore::new(MAX_THREADS)) }
     }
 
-    pub fn create(&self) -> Result<()> {
-        files::create_dir(&self.dir)
+    pub async fn create_folders(&self) -> Answer<()> {
+        // The records' folder comes last, since it is the one that says that the store exists.
+        let create = |root: &Path| Ok([DATA, RECORDS].iter().try_for_each(|name| files::create_dir(&root.join(name))));
+        self.run(create).await?.map_err(unsuitable_if_lasting)
     }
 
-    /// The name appears only once the bytes are synced, so whatever is listed is whole, even after a power loss.
-    pub async fn put(&self, name: &str, parts: [Bytes; 2]) -> Answer<()> {
-        let (path, draft) = (self.dir.join(name), self.dir.join(format!("{name}.{:016x}", files::random())));
-        self.run(move |dir| {
-            let written = File::create_new(&draft).and_then(|mut file| {
-                parts.iter().try_for_each(|part| file.write_all(part))?;
-                file.sync_data()?;
-                fs::rename(&draft, &path)
-            });
-            if written.is_err() {
-                // If it stays, `trim` takes it.
-                let _ = fs::remove_file(&draft);
+    pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
+        let path = self.root.join(path);
+        self.run(move |_| {
+            publish(&path, &parts, |draft| fs::rename(draft, &path)).doing("write", &path)?;
+            files::sync_dir(folder_of(&path))
+        })
+        .await
+    }
+
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
+        let path = self.root.join(path);
+        let create = move |_: &Path| {
+            let created = match publish(&path, &[bytes], |draft| fs::hard_link(draft, &path)) {
+                Ok(()) => Created::Yes,
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::Refused,
+                Err(error) => return Err(error).doing("link", &path),
+            };
+            // Also when refused: whoever filled the name may have died before its own sync.
+            files::sync_dir(folder_of(&path))?;
+            Ok(created)
+        };
+        self.run(|root| Ok(create(root))).await?.map_err(unsuitable_if_lasting)
+    }
+
+    pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
+        let path = self.root.join(path);
+        self.run(move |root| {
+            let folder = folder_of(&path);
+            let bytes = match read(&path, range.unwrap_or(0..u64::MAX)) {
+                Err(error) if error.kind() == ErrorKind::NotFound && folder.is_dir() => return Ok(None),
+                other => other.doing("read", &path)?,
+            };
+            // The reader is about to rely on a record whose writer may have died between its link and its sync.
+            if folder == root.join(RECORDS) {
+                sync_if_writable(folder)?;
             }
-            written.doing("write", &path)?;
-            files::sync_dir(dir)
+            Ok(Some(bytes.into()))
         })
         .await
     }
 
-    pub async fn get(&self, name: &str) -> Answer<Option<Bytes>> {
-        let path = self.dir.join(name);
-        self.run(move |dir| match fs::read(&path) {
-            Ok(bytes) => Ok(Some(bytes.into())),
-            Err(error) if error.kind() == io::ErrorKind::NotFound && dir.is_dir() => Ok(None),
-            Err(error) => Err(error).doing("read", &path),
+    pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<String>>> {
+        self.run(move |root| {
+            let dir = root.join(folder);
+            if !dir.try_exists().doing("list", &dir)? {
+                return Ok(None);
+            }
+            let names = if folder == RECORDS { list_records(root, || files::names(&dir))? } else { files::names(&dir)? };
+            // A writer may have died before its sync, and the caller is about to rely on that file.
+            sync_if_writable(&dir)?;
+            delete_old_drafts(&dir, &names);
+            delete_old_drafts(root, &files::names(root).unwrap_or_default());
+            Ok(Some(names))
         })
         .await
     }
 
-    pub async fn names(&self) -> Answer<Vec<String>> {
-        self.run(|dir| {
-            let names = files::names(dir)?;
-            // A writer may have died between its rename and its sync, and the caller is about to rely on that piece.
-            files::sync_dir(dir)?;
-            Ok(names)
-        })
-        .await
-    }
-
-    pub async fn delete(&self, names: Vec<String>) -> Answer<()> {
-        self.run(move |dir| {
+    pub async fn delete(&self, folder: &'static str, names: Vec<String>) -> Answer<()> {
+        self.run(move |root| {
+            let dir = root.join(folder);
+            fs::metadata(&dir).doing("open", &dir)?;
+            if folder == RECORDS {
+                mark_deletion(root)?;
+            }
             names.iter().map(|name| dir.join(name)).try_for_each(|path| match fs::remove_file(&path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
                 other => other.doing("delete", &path),
             })
         })
@@ -89,19 +125,103 @@ impl Directory {
         if !self.delay.is_zero() {
             tokio::time::sleep(self.delay).await;
         }
-        let (thread, dir) = (self.threads.clone().acquire_owned().await?, self.dir.clone());
+        let thread = self.threads.clone().acquire_owned().await?;
+        let root = self.root.clone();
         let work = move || {
             let _held = thread;
-            work(&dir)
+            work(&root)
         };
         Ok(unblock(work).await?)
     }
 }
 
-/// The name that a draft was going to get. Any other name is returned as it is.
-pub fn final_name(name: &str) -> &str {
-    let is_draft = |(_, suffix): &(&str, &str)| suffix.len() == 16 && suffix.bytes().all(|c| c.is_ascii_hexdigit());
-    name.split_once('.').filter(is_draft).map_or(name, |(name, _)| name)
+/// Lists the records so that the newest one can't be missed.
+///
+/// A directory is read in no order, and only names that exist throughout are sure to be seen. So a slow reader could
+/// miss both the newest record, which is deleted meanwhile, and all its successors. But a deletion of that record can
+/// only begin once it has a successor, which is after the listing began, and every deletion first changes the mark. So a
+/// listing across which the mark stood still has that record.
+fn list_records(root: &Path, mut list: impl FnMut() -> Result<Vec<String>>) -> Result<Vec<String>> {
+    let path = root.join(DELETION_MARK);
+    let read_mark = || match read(&path, 0..u64::MAX) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        other => other.doing("read", &path),
+    };
+    for _ in 0..LISTING_TRIES {
+        let before = read_mark()?;
+        let names = list()?;
+        if read_mark()? == before {
+            return Ok(names);
+        }
+    }
+    Err(io::Error::other("records were deleted during every try")).doing("list", &root.join(RECORDS))
+}
+
+/// The mark is random, so that a deleter that was paused can't put back one that a reader has seen.
+fn mark_deletion(root: &Path) -> Result<()> {
+    let path = root.join(DELETION_MARK);
+    let mark = format!("{:016x}\n", files::random());
+    publish(&path, &[mark.into()], |draft| fs::rename(draft, &path)).doing("write", &path)
+}
+
+/// Writes and syncs a draft beside `path`, and has `give_name` link or rename it.
+fn publish(path: &Path, parts: &[Bytes], give_name: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+    let draft = path.with_file_name(format!("{DRAFT_PREFIX}{:016x}", files::random()));
+    let mut file = File::create_new(&draft)?;
+    let written = parts.iter().try_for_each(|part| file.write_all(part)).and_then(|()| file.sync_data());
+    // NFS would keep an open file under another name.
+    drop(file);
+    let named = written.and_then(|()| give_name(&draft));
+    // If it stays, a later listing deletes it.
+    let _ = fs::remove_file(&draft);
+    named
+}
+
+fn delete_old_drafts(dir: &Path, names: &[String]) {
+    let is_draft = |name: &&String| {
+        name.strip_prefix(DRAFT_PREFIX).is_some_and(|id| id.len() == 16 && id.bytes().all(|c| c.is_ascii_hexdigit()))
+    };
+    for path in names.iter().filter(is_draft).map(|name| dir.join(name)) {
+        let modified = fs::metadata(&path).and_then(|metadata| metadata.modified());
+        if modified.is_ok_and(|at| at.elapsed().is_ok_and(|age| age > DRAFT_LIFETIME)) {
+            // If it stays, the next listing tries again.
+            let _ = fs::remove_file(&path);
+        }
+    }
+}
+
+/// As much of `range` as the file has.
+fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut file = files::open(File::options().read(true), path)?;
+    let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(len as usize)?;
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(len).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+/// `instep export` may read a share that is mounted read-only.
+fn sync_if_writable(dir: &Path) -> Result<()> {
+    match files::sync_dir(dir) {
+        Err(Error::Io { cause, .. }) if cause.kind() == ErrorKind::ReadOnlyFilesystem => Ok(()),
+        other => other,
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// A file system without hard links refuses them as not permitted or as not supported.
+fn unsuitable_if_lasting(error: Error) -> Box<dyn std::error::Error + Send + Sync> {
+    use ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied, Unsupported};
+    match &error {
+        Error::Io { cause, .. } if matches!(cause.kind(), AlreadyExists | NotADirectory | PermissionDenied | Unsupported) => {
+            Unsuitable(error.to_string()).into()
+        }
+        _ => error.into(),
+    }
 }
 
 /// The `delay_ms` option of `url`.
@@ -110,4 +230,32 @@ pub fn delay(url: &Url) -> Result<Duration, String> {
         ("delay_ms", Ok(ms)) => Ok(Duration::from_millis(ms)),
         _ => Err(format!("{option}={value} is not understood; the only option is delay_ms, a whole number")),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The reader is paused in the middle of each of its first listings. Meanwhile the newest record, which it has yet
+    /// to reach, is replaced by one in the part of the directory that it has passed.
+    #[test]
+    fn a_listing_that_was_paused_across_a_deletion_is_not_believed() {
+        let root = tempfile::tempdir().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let directory = Directory::new(root.path().into(), Duration::ZERO);
+        let create = |name: u64| runtime.block_on(directory.create(&format!("{RECORDS}/{name}"), Bytes::new())).unwrap();
+        runtime.block_on(directory.create_folders()).unwrap();
+        create(1);
+        let mut newest = 1;
+        let names = list_records(root.path(), || {
+            if newest == 4 {
+                return files::names(&root.path().join(RECORDS));
+            }
+            create(newest + 1);
+            runtime.block_on(directory.delete(RECORDS, vec![newest.to_string()])).unwrap();
+            newest += 1;
+            Ok(Vec::new())
+        });
+        assert_eq!(names.unwrap(), ["4"]);
+    }
 }

@@ -1,23 +1,29 @@
-//! Storage that outlives every host: a shared directory or an S3 bucket, with one checksummed object for each piece.
+//! Storage that outlives every host: a shared directory or an S3 bucket. It holds commit records and data
+//! objects, all with checksums.
 
+mod backend;
 mod bucket;
 mod directory;
 mod name;
+mod object;
+mod records;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use backend::{Answer, Backend};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
 use futures_util::future::{Either, select};
-use instep_protocol::Step;
-use instep_protocol::piece::PieceKey;
+use instep_protocol::commit::store_name;
+use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
+pub use records::NewestRecord;
 use tokio::time::{Instant, timeout};
 use url::Url;
 
 use crate::latency::Latency;
-use crate::record::{self, HEADER, Header};
+use crate::record;
 use crate::{Error, Result, unblock};
 
 /// A put gets this long, and more for its size at `SLOWEST_BYTES_PER_S`.
@@ -42,28 +48,16 @@ struct Inner {
     latency: [Latency; SIZE_CLASSES],
 }
 
-enum Backend {
-    Directory(Directory),
-    Bucket(Bucket),
-}
-
 impl Store {
-    /// Takes `file:///PATH`, which is created if need be, or `s3://BUCKET/PREFIX`, set up by the `AWS_*` variables.
+    /// Takes `file:///PATH`, or `s3://BUCKET/PREFIX`, set up by the `AWS_*` variables.
     ///
     /// `file:///PATH?delay_ms=N` adds that time to every request, to imitate a distant store. An `s3://` URL may carry
     /// any of those variables too, in lower case, as in `?aws_region=eu-west-1`.
+    ///
+    /// It sends no request and creates nothing. A host that lacks the share must not make a directory of its own in its
+    /// place, since commits would then be called stored.
     pub fn open(url: &str) -> Result<Self> {
-        let store = Self::attach(url)?;
-        if let Backend::Directory(directory) = &store.0.backend {
-            directory.create()?;
-        }
-        Ok(store)
-    }
-
-    /// Opens a store that a coordinator has made. A host that lacks the share must not make a directory of its own in
-    /// its place, since commits would then be called stored.
-    pub fn attach(url: &str) -> Result<Self> {
-        let wrong = |why: String| Error::Config(format!("--store {}: {why}", without_options(url)));
+        let wrong = |why: String| Error::Config(format!("the store's URL {} is wrong: {why}", store_name(url)));
         let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX".into());
         let parsed = Url::parse(url).map_err(|_| expected())?;
         let backend = match parsed.scheme() {
@@ -75,99 +69,70 @@ impl Store {
             _ => return Err(expected()),
         };
         let latency = std::array::from_fn(|_| Latency::new(MIN_HEDGE, FIRST_GUESS, PUT_DEADLINE));
-        Ok(Self(Arc::new(Inner { url: without_options(url).into(), backend, latency })))
+        Ok(Self(Arc::new(Inner { url: store_name(url), backend, latency })))
     }
 
-    /// Returns once the piece is durable. An unusually slow put is sent a second time, and the first to finish counts.
-    /// After an error the piece is there whole or not at all, and the call may be repeated.
-    pub async fn put(&self, key: PieceKey, body: Bytes) -> Result<()> {
-        let hashed = body.clone();
-        let header = hash(body.len(), move || Header::of(key, &hashed)).await?;
-        let (name, header) = (name::of(key), Bytes::copy_from_slice(&header.encode(0)));
-        let latency = &self.0.latency[size_class(body.len())];
-        let send = async || {
-            let (start, parts) = (Instant::now(), [header.clone(), body.clone()]);
-            match &self.0.backend {
-                Backend::Directory(directory) => directory.put(&name, parts).await?,
-                Backend::Bucket(bucket) => bucket.put(&name, parts).await?,
-            }
-            latency.record(start.elapsed());
-            Ok(())
-        };
-        let deadline = PUT_DEADLINE + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_S);
-        self.within(deadline, hedged(latency.patience(), send)).await
+    /// Returns once the object is durable. After an error it is there whole or not at all, and the call may be repeated.
+    pub async fn put(&self, object: ObjectName, pieces: Vec<(PieceKey, Bytes)>) -> Result<()> {
+        let len = pieces.iter().map(|(_, body)| body.len()).sum();
+        let parts = compute(len, move || object::assemble(pieces)).await?;
+        let path = object_path(&object);
+        self.hedged_put(len, || self.0.backend.put(&path, parts.clone())).await.map_err(|error| self.unavailable(error))
     }
 
-    /// `None` means that the store answered, and doesn't hold the piece.
-    pub async fn get(&self, key: PieceKey) -> Result<Option<Bytes>> {
-        let name = name::of(key);
-        let object = match &self.0.backend {
-            Backend::Directory(directory) => self.within(READ_DEADLINE, directory.get(&name)).await?,
-            Backend::Bucket(bucket) => self.within(READ_DEADLINE, bucket.get(&name)).await?,
-        };
-        let Some(object) = object else { return Ok(None) };
-        let body = hash(object.len().saturating_sub(HEADER), move || record::verify(object, key, 0)).await?;
+    /// Reads one piece by its range. `None` means that the store answered, and doesn't hold the object.
+    pub async fn get(&self, location: &Location) -> Result<Option<Bytes>> {
+        let Location { key, len, offset, .. } = *location;
+        let range = offset..offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(len);
+        let found = within(READ_DEADLINE, self.0.backend.get(&object_path(&location.object), Some(range))).await;
+        let Some(bytes) = found.map_err(|error| self.unavailable(error))? else { return Ok(None) };
+        let body = compute(bytes.len(), move || record::verify(bytes, key, offset)).await?;
         body.map(Some).ok_or_else(|| Error::Corrupt { key, place: self.0.url.clone() })
     }
 
-    /// Every piece held, in order.
-    pub async fn keys(&self) -> Result<Vec<PieceKey>> {
-        let mut keys: Vec<_> = self.names().await?.iter().filter_map(|name| name::parse(name)).collect();
-        keys.sort();
-        Ok(keys)
-    }
-
-    /// Deletes the pieces of steps before `before`, and what dead writers left of such pieces.
-    pub async fn trim(&self, before: Step) -> Result<()> {
-        let mut names = self.names().await?;
-        names.retain(|name| name::parse(directory::final_name(name)).is_some_and(|key| key.step < before));
-        match &self.0.backend {
-            Backend::Directory(directory) => self.within(READ_DEADLINE, directory.delete(names)).await,
-            Backend::Bucket(bucket) => self.within(READ_DEADLINE, bucket.delete(names)).await,
-        }
-    }
-
-    async fn names(&self) -> Result<Vec<String>> {
-        match &self.0.backend {
-            Backend::Directory(directory) => self.within(READ_DEADLINE, directory.names()).await,
-            Backend::Bucket(bucket) => self.within(READ_DEADLINE, bucket.names()).await,
-        }
-    }
-
-    async fn within<T>(&self, deadline: Duration, request: impl Future<Output = Answer<T>>) -> Result<T> {
-        let cause = match timeout(deadline, request).await {
-            Ok(Ok(answer)) => return Ok(answer),
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => format!("no answer in {} s", deadline.as_secs()),
+    /// An unusually slow put of `len` bytes is sent a second time, and the first to finish counts.
+    async fn hedged_put<T, F: Future<Output = Answer<T>>>(&self, len: usize, put: impl Fn() -> F) -> Answer<T> {
+        let latency = &self.0.latency[size_class(len)];
+        let timed = async || {
+            let start = Instant::now();
+            let answer = put().await?;
+            latency.record(start.elapsed());
+            Ok(answer)
         };
-        Err(Error::Store { url: self.0.url.clone(), cause })
+        let deadline = PUT_DEADLINE + Duration::from_secs_f64(len as f64 / SLOWEST_BYTES_PER_S);
+        within(deadline, hedged(latency.patience(), timed)).await
+    }
+
+    fn unavailable(&self, cause: impl ToString) -> Error {
+        Error::Store { url: self.0.url.clone(), cause: cause.to_string() }
     }
 }
 
-/// What a backend says.
-type Answer<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+fn object_path(object: &ObjectName) -> String {
+    format!("{}/{}", name::DATA, name::of_object(object))
+}
 
-/// Options may hold secrets, so messages leave them out.
-fn without_options(url: &str) -> &str {
-    url.split_once('?').map_or(url, |(place, _)| place)
+async fn within<T>(deadline: Duration, request: impl Future<Output = Answer<T>>) -> Answer<T> {
+    timeout(deadline, request).await.map_err(|_| format!("no answer in {} s", deadline.as_secs()))?
 }
 
 fn size_class(len: usize) -> usize {
     (len >> 16).checked_ilog(4).map_or(0, |class| class as usize + 1).min(SIZE_CLASSES - 1)
 }
 
-async fn hash<T: Send + 'static>(len: usize, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+/// Runs work that reads `len` bytes, on another thread if that is many.
+async fn compute<T: Send + 'static>(len: usize, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
     if len <= INLINE_HASH { Ok(work()) } else { unblock(move || Ok(work())).await }
 }
 
 /// Runs `send`, and once more beside it if it takes longer than `patience`.
-async fn hedged<F: Future<Output = Answer<()>>>(patience: Duration, send: impl Fn() -> F) -> Answer<()> {
+async fn hedged<T, F: Future<Output = Answer<T>>>(patience: Duration, send: impl Fn() -> F) -> Answer<T> {
     let mut first = std::pin::pin!(send());
     if let Ok(answer) = timeout(patience, &mut first).await {
         return answer;
     }
     match select(first, std::pin::pin!(send())).await {
-        Either::Left((Ok(()), _)) | Either::Right((Ok(()), _)) => Ok(()),
+        Either::Left((Ok(answer), _)) | Either::Right((Ok(answer), _)) => Ok(answer),
         Either::Left((Err(_), other)) | Either::Right((Err(_), other)) => other.await,
     }
 }

@@ -1,30 +1,39 @@
-//! The name of a piece in a store. Names sort by step, and all are in one folder, so that a put never makes one.
+//! The layout of a store: its folders, and the names in them. A name that we didn't make is never listed or deleted.
 
-use instep_protocol::Step;
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::piece::{ObjectName, Owner};
+use instep_protocol::{Generation, JobId, Step, Term};
+use xxhash_rust::xxh3::xxh3_64;
 
-pub fn of(key: PieceKey) -> String {
-    let kind = match key.kind {
-        PieceKind::Shard => "shard",
-        PieceKind::Seal => "seal",
-        PieceKind::Slice => "slice",
-        PieceKind::Manifest => "manifest",
-    };
-    format!("{:012}-{kind}-{:016x}-{}", key.step.0, key.origin, key.index)
+pub const RECORDS: &str = "records";
+/// One flat folder, so that a put never has to make one.
+pub const DATA: &str = "data";
+/// A file beside the folders, on which a second conditional put must fail.
+pub const CONDITIONAL_PUT_CHECK: &str = "conditional-put-check";
+
+/// Names sort by sequence number.
+pub fn of_record(sequence: u64) -> String {
+    format!("{sequence:020}")
 }
 
-/// `None` for anything that we didn't name, which is therefore never listed or deleted.
-pub fn parse(name: &str) -> Option<PieceKey> {
-    let mut parts = name.split('-');
-    let step = Step(parts.next()?.parse().ok()?);
-    let kind = match parts.next()? {
-        "shard" => PieceKind::Shard,
-        "seal" => PieceKind::Seal,
-        "slice" => PieceKind::Slice,
-        "manifest" => PieceKind::Manifest,
-        _ => return None,
+pub fn parse_record(name: &str) -> Option<u64> {
+    name.parse().ok().filter(|sequence| of_record(*sequence) == name)
+}
+
+/// S3 limits the rate of requests for each prefix, so the name starts with a hash of the rest.
+pub fn of_object(object: &ObjectName) -> String {
+    let ObjectName { owner: Owner { job, generation, term }, step, id, index } = object;
+    let rest = format!("{job}-g{generation}-t{term}-s{step}-{id:016x}-{index}");
+    format!("{:04x}-{rest}", xxh3_64(rest.as_bytes()) as u16)
+}
+
+pub fn parse_object(name: &str) -> Option<ObjectName> {
+    let [_hash, job, generation, term, step, id, index] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+    let owner = Owner {
+        job: JobId(u64::from_str_radix(job, 16).ok()?),
+        generation: Generation(generation.strip_prefix('g')?.parse().ok()?),
+        term: Term(term.strip_prefix('t')?.parse().ok()?),
     };
-    let origin = u64::from_str_radix(parts.next()?, 16).ok()?;
-    let key = PieceKey { step, kind, origin, index: parts.next()?.parse().ok()? };
-    (of(key) == name).then_some(key)
+    let step = Step(step.strip_prefix('s')?.parse().ok()?);
+    let object = ObjectName { owner, step, id: u64::from_str_radix(id, 16).ok()?, index: index.parse().ok()? };
+    (of_object(&object) == name).then_some(object)
 }

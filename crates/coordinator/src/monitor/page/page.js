@@ -17,9 +17,11 @@ function badge(text, tone) {
 
 function condition(status, figures) {
   if (status.data_lost) return ["data is missing", "bad"];
-  if (status.in_doubt) return ["asking the hosts", "warn"];
+  if (status.job === null) return ["no job yet", "warn"];
+  if (status.recovering) return ["recovering", "warn"];
   if (status.finished) return ["finished", "good"];
   if (!status.leading) return ["standby", "warn"];
+  if (status.store !== null && status.snapshot !== null && !status.stored) return ["the store is incomplete", "warn"];
   if (status.failed_snapshots >= 2) return ["snapshots are failing", "warn"];
   // A job with long steps waits for compute most of the time, and that is no alarm.
   const usual = figures && status.since_commit_ms < Math.max(2 * total(figures.mean), 1000);
@@ -31,8 +33,9 @@ function tiles(status, figures) {
     html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
   const known = (text) => (figures ? text() : "–");
   const ago = figures ? `${number(status.since_commit_ms / 1000, 1)} s ago` : "";
+  const agreed = status.agreed > status.committed ? `step ${number(status.agreed)} is agreed` : "";
   return [
-    tile("Committed step", status.in_doubt ? "–" : number(status.committed), ago),
+    tile("Committed step", status.recovering ? "–" : number(status.committed), [ago, agreed].filter(Boolean).join("; ")),
     tile("Goodput", known(() => number(figures.goodput, 2)), known(() => `over ${figures.steps} steps`)),
     tile("Mean step", known(() => `${millis(total(figures.mean))} ms`), known(() => `${number(figures.steps_per_s, 1)} a second`)),
     tile("Samples", number(status.samples), known(() => `${number(figures.samples_per_s)} a second`)),
@@ -67,7 +70,9 @@ function grid(status) {
 function render({ status, figures, history }) {
   badge(...condition(status, figures));
   const snapshot = status.snapshot === null ? "no snapshot yet" : `snapshot of step ${number(status.snapshot)}`;
-  show("where", `leader ${status.leader ?? "unknown"}, term ${status.term}, ${snapshot}`);
+  const job = status.job === null ? "no job yet" : `job ${status.job}, generation ${status.generation}`;
+  const store = status.store === null ? "no store" : `store ${status.store}`;
+  show("where", `${job}, ${store}, leader ${status.leader ?? "unknown"}, term ${status.term}, ${snapshot}`);
   show("waiting", status.waiting_for ?? (status.leading ? "nothing" : "only the leader knows: open its page"));
   show("survives", status.leading ? status.survives : "only the leader knows");
   show("tiles", ...tiles(status, figures));

@@ -1,0 +1,197 @@
+//! The threads that change the host's disk. A disk that hangs holds up these four, and nothing else.
+//!
+//! The log, the slices of snapshots and the commit record each have a thread, so that none waits for another's sync. The
+//! fourth trims, probes and lists.
+
+use std::io;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+use instep_net::Frame;
+use instep_protocol::Step;
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::host::{Link, WriteId};
+use instep_protocol::message::{Sink, ToLeader};
+use instep_storage::Disk;
+
+use crate::desk::{Desk, Event};
+use crate::gate::Gate;
+use crate::lock;
+use crate::saver::{Piece, check_unchanged};
+
+/// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.
+const BATCH_BYTES: usize = 32 << 20;
+/// A lane that is this far behind takes no more writes. Each holds memory, and with a store no step waits for them.
+const MAX_LAG: Duration = Duration::from_secs(10);
+/// So many tasks pile up only behind one that hangs.
+const MAX_MAINTENANCE: usize = 64;
+
+pub struct DiskWriter {
+    log: LaneHandle,
+    slices: LaneHandle,
+    /// The machine has one in flight at a time.
+    records: mpsc::Sender<Arc<CommitRecord>>,
+    maintenance: mpsc::SyncSender<Maintenance>,
+    gate: Arc<Gate>,
+    desk: Desk,
+}
+
+enum Maintenance {
+    Trim { before: Step },
+    Probe,
+    ListPieces(Link),
+}
+
+struct QueuedWrite {
+    id: WriteId,
+    pieces: Vec<Piece>,
+    queued: Instant,
+}
+
+impl QueuedWrite {
+    fn bytes(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.bytes.len()).sum()
+    }
+}
+
+struct LaneHandle {
+    writes: mpsc::Sender<QueuedWrite>,
+    lagging_since: Arc<Mutex<Option<Instant>>>,
+}
+
+impl DiskWriter {
+    pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, desk: Desk) -> io::Result<Self> {
+        let start_lane = |name, work: fn(&Lane)| {
+            let (sender, writes) = mpsc::channel();
+            let lagging_since = Arc::<Mutex<_>>::default();
+            let handle = LaneHandle { writes: sender, lagging_since: lagging_since.clone() };
+            let lane = Lane { writes, lagging_since, disk: disk.clone(), gate: gate.clone(), desk: desk.clone() };
+            spawn(name, move || work(&lane)).map(|()| handle)
+        };
+        let log = start_lane("instep-log", Lane::write_log)?;
+        let slices = start_lane("instep-slices", Lane::write_slices)?;
+
+        let (records, queue) = mpsc::channel();
+        let (its_disk, its_desk) = (disk.clone(), desk.clone());
+        spawn("instep-record", move || save_records(&its_disk, &its_desk, queue))?;
+
+        let (maintenance, queue) = mpsc::sync_channel(MAX_MAINTENANCE);
+        let its_desk = desk.clone();
+        spawn("instep-disk", move || maintain(&disk, &its_desk, queue))?;
+        Ok(Self { log, slices, records, maintenance, gate, desk })
+    }
+
+    pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
+        let is_log = matches!(id, WriteId::Part { .. });
+        let lane = if is_log { &self.log } else { &self.slices };
+        if lock(&lane.lagging_since).is_some_and(|since| since.elapsed() > MAX_LAG) {
+            let error = format!("an earlier write to the disk has taken more than {} s", MAX_LAG.as_secs());
+            return self.desk.post(Event::Written(id, Sink::Disk, Err(error)));
+        }
+        if is_log {
+            self.gate.log_queued();
+        }
+        lane.writes.send(QueuedWrite { id, pieces, queued: Instant::now() }).ok();
+    }
+
+    pub fn save_record(&self, record: Arc<CommitRecord>) {
+        self.records.send(record).ok();
+    }
+
+    /// If this is dropped, the next one makes up for it.
+    pub fn trim(&self, before: Step) {
+        self.maintenance.try_send(Maintenance::Trim { before }).ok();
+    }
+
+    pub fn probe(&self) {
+        if self.maintenance.try_send(Maintenance::Probe).is_err() {
+            self.desk.post(Event::DiskProbed(false));
+        }
+    }
+
+    /// A disk that hangs gives no answer, since an empty list would say that its pieces are lost.
+    pub fn list_pieces(&self, link: Link) {
+        self.maintenance.try_send(Maintenance::ListPieces(link)).ok();
+    }
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
+}
+
+fn save_records(disk: &Disk, desk: &Desk, records: mpsc::Receiver<Arc<CommitRecord>>) {
+    let mut was_saved = true;
+    for record in records {
+        let outcome = disk.save_record(&record);
+        if let (Err(error), true) = (&outcome, was_saved) {
+            tracing::warn!("{error}");
+        }
+        was_saved = outcome.is_ok();
+        desk.post(Event::RecordSaved(record.id, was_saved));
+    }
+}
+
+fn maintain(disk: &Disk, desk: &Desk, tasks: mpsc::Receiver<Maintenance>) {
+    for task in tasks {
+        match task {
+            Maintenance::Trim { before } => disk.trim(before),
+            Maintenance::Probe => desk.post(Event::DiskProbed(disk.probe().is_ok())),
+            Maintenance::ListPieces(link) => {
+                desk.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verified_keys()))));
+            }
+        }
+    }
+}
+
+/// A thread that writes pieces.
+struct Lane {
+    writes: mpsc::Receiver<QueuedWrite>,
+    /// What the lag of the batch under way is counted from.
+    lagging_since: Arc<Mutex<Option<Instant>>>,
+    disk: Arc<Disk>,
+    gate: Arc<Gate>,
+    desk: Desk,
+}
+
+impl Lane {
+    fn write_log(&self) {
+        while let Some(batch) = self.next_batch() {
+            self.write(&batch, batch[0].queued);
+            self.gate.log_done(batch.len());
+        }
+    }
+
+    /// Slices give way to the log on purpose, so their time in the queue is not lag.
+    fn write_slices(&self) {
+        while let Some(batch) = self.next_batch() {
+            self.gate.give_way(batch.iter().map(|write| write.bytes() as u64).sum());
+            self.write(&batch, Instant::now());
+        }
+    }
+
+    fn next_batch(&self) -> Option<Vec<QueuedWrite>> {
+        let mut batch = vec![self.writes.recv().ok()?];
+        let mut bytes = batch[0].bytes();
+        while bytes < BATCH_BYTES {
+            let Ok(write) = self.writes.try_recv() else { break };
+            bytes += write.bytes();
+            batch.push(write);
+        }
+        Some(batch)
+    }
+
+    fn write(&self, batch: &[QueuedWrite], since: Instant) {
+        let pieces = batch.iter().flat_map(|write| &write.pieces);
+        let pieces: Vec<_> = pieces.map(|piece| (piece.key, &piece.bytes[..])).collect();
+        *lock(&self.lagging_since) = Some(since);
+        let outcome = self.disk.write(&pieces).map_err(|error| error.to_string());
+        *lock(&self.lagging_since) = None;
+        if let Err(error) = &outcome {
+            tracing::warn!("{error}");
+        }
+        for write in batch {
+            let outcome = outcome.clone().and_then(|()| check_unchanged(&write.pieces));
+            self.desk.post(Event::Written(write.id, Sink::Disk, outcome));
+        }
+    }
+}

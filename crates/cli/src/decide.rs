@@ -1,0 +1,138 @@
+//! An operator's decisions about the job's data: `init`, `recover` and `store`.
+
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use instep_agent::{Options, Source};
+use instep_net::Security;
+use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::coordinate::{self, JobArgs, Purpose};
+use crate::operate::Target;
+
+/// A decision lapses unless it is repeated.
+const REPEAT_EVERY: Duration = Duration::from_millis(100);
+/// Waits that end sooner than this are not worth a line.
+const QUIET_AT_FIRST: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Init {
+    #[command(flatten)]
+    target: Target,
+    /// Give up if the job isn't created by then.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    timeout: u32,
+}
+
+#[derive(clap::Args)]
+pub struct Recover {
+    #[command(flatten)]
+    target: Target,
+    /// The job's store, if nothing is running on --dir.
+    #[arg(long, value_name = "URL", conflicts_with = "join")]
+    store: Option<String>,
+    /// Give up the committed steps that can't be rebuilt, and go on from the newest that can.
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Give up if it isn't done by then. Every disk is read in full.
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout: u32,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeStore {
+    #[command(flatten)]
+    target: Target,
+    /// The new store: file://DIR or s3://BUCKET/PREFIX.
+    #[arg(required_unless_present = "none")]
+    url: Option<String>,
+    /// Keep the job on its hosts' disks alone.
+    #[arg(long, conflicts_with = "url")]
+    none: bool,
+    /// Go on even if the old store can't be reached, and give up any committed steps that only it has.
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Give up if it isn't done by then. A whole snapshot is saved in the new place first.
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    timeout: u32,
+}
+
+pub fn init(args: Init) -> anyhow::Result<ExitCode> {
+    decide(&args.target, DecisionKind::Init, false, args.timeout)
+}
+
+pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {
+    if let Some(dir) = &args.target.dir {
+        ensure!(args.store.is_some() || dir.join("pieces").is_dir(), "no job has run in {}", dir.display());
+        start_unless_running(dir, args.store, args.target.security.load()?)?;
+    }
+    decide(&args.target, DecisionKind::Recover, args.accept_data_loss, args.timeout)
+}
+
+pub fn change_store(args: ChangeStore) -> anyhow::Result<ExitCode> {
+    decide(&args.target, DecisionKind::Store(args.url), args.accept_data_loss, args.timeout)
+}
+
+/// Runs a coordinator and a host without workers on `dir`, for as long as this process lives.
+fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -> anyhow::Result<()> {
+    let coordinator = match coordinate::embed(&JobArgs::with_store(store)?, dir, &security, Purpose::Recover) {
+        Err(error) if matches!(error.downcast_ref(), Some(instep_storage::Error::Locked(_))) => return Ok(()),
+        other => other?,
+    };
+    let options = Options {
+        coordinators: vec![coordinator],
+        security,
+        dir: dir.join("pieces"),
+        listen: "127.0.0.1:0".into(),
+        advertise: "127.0.0.1".into(),
+        name: Some(dir.display().to_string()),
+        workers: 0,
+        source: Source::Absent,
+    };
+    std::thread::Builder::new().name("instep-host".into()).spawn(move || {
+        if let Err(error) = instep_agent::run(options) {
+            eprintln!("error: {error}");
+            std::process::exit(1);
+        }
+    })?;
+    Ok(())
+}
+
+/// Repeats one decision, through changes of leader, until it is carried out or refused.
+fn decide(target: &Target, kind: DecisionKind, accept_data_loss: bool, timeout: u32) -> anyhow::Result<ExitCode> {
+    let command = Command::Decide(Decision { id: instep_agent::random(), kind, accept_data_loss });
+    let security = target.security.load()?;
+    crate::runtime()?.block_on(async {
+        let began = Instant::now();
+        let deadline = began + Duration::from_secs(timeout.into());
+        let mut reason = String::from("an answer from a leader");
+        let mut shown = None;
+        while Instant::now() < deadline {
+            // A job on one machine has a new address after every restart.
+            let coordinators = target.coordinators()?;
+            let Ok(answer) = timeout_at(deadline, instep_coordinator::ask(&coordinators, &security, &command)).await else {
+                break;
+            };
+            reason = match answer {
+                Ok(Answer::Done(outcome)) => {
+                    println!("{outcome}");
+                    return Ok(ExitCode::SUCCESS);
+                }
+                Ok(Answer::Refused(why)) => bail!(why),
+                Ok(Answer::Waiting(reason)) => reason,
+                Ok(_) => bail!("the leader's answer makes no sense"),
+                Err(instep_coordinator::Error::NoLeader(why)) => format!("a leader ({why})"),
+                Err(error) => return Err(error.into()),
+            };
+            if began.elapsed() > QUIET_AT_FIRST && shown.as_ref() != Some(&reason) {
+                eprintln!("waiting for {reason}");
+                shown = Some(reason.clone());
+            }
+            sleep(REPEAT_EVERY).await;
+        }
+        bail!("gave up after {timeout} s of waiting for {reason}\nhint: it may yet take effect; `instep status` will show that")
+    })
+}

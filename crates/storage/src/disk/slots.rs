@@ -1,0 +1,140 @@
+//! The newest commit record on a host's disk, in two slot files that are overwritten in turn.
+//!
+//! Writing in place needs no free space, and a torn write leaves the other slot. A slot holds its record twice, each copy
+//! starting on a page, so that one flipped bit doesn't pass for a torn write and bring the older record back. The copy
+//! with the highest write count wins, whatever the records' ids.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use instep_protocol::commit::CommitRecord;
+
+use super::segment::PAGE;
+use crate::envelope::{self, Contents};
+use crate::error::{Doing, Error, Result};
+use crate::files;
+
+/// A slot starts at this size, and is kept at least twice as large as its contents, so that a record can go on growing
+/// for a while after the disk has filled.
+const MIN_SLOT_BYTES: u64 = 64 << 10;
+
+pub struct Slots {
+    dir: PathBuf,
+    slots: [Slot; 2],
+    /// The highest write count that either slot may hold.
+    writes: u64,
+    /// The slot that doesn't hold the newest record.
+    next: usize,
+}
+
+struct Slot {
+    path: PathBuf,
+    /// Until it has been read, it may hold a higher write count than the one that we would use.
+    is_read: bool,
+    /// Its name is synced.
+    file: Option<File>,
+}
+
+impl Slots {
+    /// Also returns the newest record. A slot that can't be read is left out.
+    pub fn load(dir: &Path, sync: bool) -> Result<(Self, Option<Arc<CommitRecord>>)> {
+        let slots = ["record-0", "record-1"].map(|name| Slot { path: dir.join(name), is_read: false, file: None });
+        let mut slots = Self { dir: dir.into(), slots, writes: 0, next: 0 };
+        let mut newest = None;
+        for index in 0..2 {
+            match slots.read(index, sync) {
+                Ok(newer) => newest = newer.or(newest),
+                Err(error @ Error::Version(_)) => return Err(error),
+                Err(error) => tracing::warn!("{error}"),
+            }
+        }
+        Ok((slots, newest))
+    }
+
+    /// The record in a slot, if it is newer than any that was read before.
+    fn read(&mut self, index: usize, sync: bool) -> Result<Option<Arc<CommitRecord>>> {
+        let path = &self.slots[index].path;
+        let bytes = read_file(path, sync).doing("read", path)?;
+        let mut newest = None;
+        for start in (0..bytes.len()).step_by(PAGE as usize) {
+            match envelope::decode(&bytes[start..]) {
+                Contents::Record { number, record } if number > self.writes => {
+                    self.writes = number;
+                    self.next = 1 - index;
+                    newest = Some(record);
+                }
+                Contents::OtherVersion => return Err(Error::Version(path.display().to_string())),
+                Contents::Record { .. } | Contents::Damaged => {}
+            }
+        }
+        self.slots[index].is_read = true;
+        Ok(newest)
+    }
+
+    /// Makes sure that both slots have been read, and are open for writing.
+    pub fn prepare(&mut self) -> Result<()> {
+        for index in 0..2 {
+            if !self.slots[index].is_read {
+                self.read(index, true)?;
+            }
+            let slot = &mut self.slots[index];
+            if slot.file.is_none() {
+                let file = files::open(File::options().write(true).create(true), &slot.path).doing("open", &slot.path)?;
+                reserve(&file, 0);
+                files::sync_dir(&self.dir)?;
+                slot.file = Some(file);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn save(&mut self, record: &CommitRecord) -> Result<()> {
+        self.prepare()?;
+        // A write that fails may still land, so its count is never used again.
+        self.writes += 1;
+        let mut bytes = envelope::encode(self.writes, record);
+        bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
+        bytes.extend_from_within(..);
+
+        let slot = &mut self.slots[self.next];
+        let file = slot.file.take().expect("`prepare` has opened it");
+        write_file(&file, &bytes).doing("write", &slot.path)?;
+        slot.file = Some(file);
+        self.next = 1 - self.next;
+        Ok(())
+    }
+}
+
+/// A slot that doesn't exist is empty.
+fn read_file(path: &Path, sync: bool) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let file = match files::open(File::options().read(true), path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
+        other => other?,
+    };
+    // The last run may have died between a write and its sync, and the other slot is about to be overwritten.
+    if sync && file.sync_data().is_err() {
+        files::drop_cache(&file);
+    }
+    let len = file.metadata()?.len();
+    file.take(len).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
+
+fn write_file(file: &File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, 0)?;
+    reserve(file, bytes.len() as u64);
+    file.sync_data()?;
+    files::check_not_deleted(&file.metadata()?)
+}
+
+/// Adds zeros for later records to overwrite. On a nearly full disk, the record matters and the zeros don't.
+fn reserve(file: &File, used: u64) {
+    let wanted = (2 * used).next_power_of_two().max(MIN_SLOT_BYTES);
+    if let Some(len) = file.metadata().ok().map(|metadata| metadata.len()).filter(|len| *len < wanted) {
+        let _ = file.write_all_at(&vec![0; (wanted - len) as usize], len);
+    }
+}

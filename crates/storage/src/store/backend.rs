@@ -1,0 +1,79 @@
+//! The few operations that a store is built on, over either kind of storage.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use super::bucket::Bucket;
+use super::directory::Directory;
+
+/// What a backend says.
+pub type Answer<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+/// A failure that no retry can mend.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unsuitable(pub String);
+
+/// The outcome of a put-if-absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Created {
+    Yes,
+    /// The name was filled, perhaps by an earlier copy of this request, or another request for it was under way.
+    Refused,
+}
+
+/// Paths are relative to the store. Whatever a method reports as written or found is durable.
+pub enum Backend {
+    Directory(Directory),
+    Bucket(Bucket),
+}
+
+impl Backend {
+    pub async fn create_folders(&self) -> Answer<()> {
+        match self {
+            Self::Directory(directory) => directory.create_folders().await,
+            Self::Bucket(_) => Ok(()),
+        }
+    }
+
+    /// Replaces the file whole or not at all.
+    pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
+        match self {
+            Self::Directory(directory) => directory.put(path, parts).await,
+            Self::Bucket(bucket) => bucket.put(path, parts).await,
+        }
+    }
+
+    pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
+        match self {
+            Self::Directory(directory) => directory.create(path, bytes).await,
+            Self::Bucket(bucket) => bucket.create(path, bytes).await,
+        }
+    }
+
+    /// `None` means that the folder is there and the file isn't. A range may come back short.
+    pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
+        match self {
+            Self::Directory(directory) => directory.get(path, range).await,
+            Self::Bucket(bucket) => bucket.get(path, range).await,
+        }
+    }
+
+    /// `None` if the folder, or the bucket, doesn't exist.
+    pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<String>>> {
+        match self {
+            Self::Directory(directory) => directory.list(folder).await,
+            Self::Bucket(bucket) => bucket.list(folder).await,
+        }
+    }
+
+    /// A name that is not there counts as deleted.
+    pub async fn delete(&self, folder: &'static str, names: Vec<String>) -> Answer<()> {
+        match self {
+            _ if names.is_empty() => Ok(()),
+            Self::Directory(directory) => directory.delete(folder, names).await,
+            Self::Bucket(bucket) => bucket.delete(folder, names).await,
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The commit records in a store, and the answers to a coordinator's requests.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use instep_protocol::commit::{CommitRecord, RecordId};
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::piece::ObjectName;
+
+use super::backend::{Answer, Created, Unsuitable};
+use super::name::{self, CONDITIONAL_PUT_CHECK, DATA, RECORDS};
+use super::{READ_DEADLINE, Store, compute, object, object_path, within};
+use crate::envelope::{self, Contents};
+use crate::{Error, Result, unblock};
+
+/// A running job may delete its newest record between our listing and our read.
+const NEWEST_RECORD_TRIES: usize = 8;
+
+impl Store {
+    /// Tries a request once. [`StoreRequest`] says what each means.
+    pub async fn answer(&self, request: StoreRequest) -> StoreAnswer {
+        let is_prepare = request == StoreRequest::Prepare;
+        let answer = match request {
+            StoreRequest::Prepare => within(READ_DEADLINE, self.prepare()).await,
+            StoreRequest::ListRecords => {
+                self.list_records().await.map(|found| found.map_or(StoreAnswer::Absent, StoreAnswer::Records))
+            }
+            StoreRequest::GetRecord(sequence) => self.get_record(sequence).await,
+            StoreRequest::CreateRecord { sequence, record } => self.create_record(sequence, record).await,
+            StoreRequest::RepairRecord(record) => self.repair_record(record).await,
+            StoreRequest::ListObjects => self.list_objects().await,
+            StoreRequest::ReadObject(object) => self.read_object(object).await,
+            StoreRequest::Delete { records, objects } => within(READ_DEADLINE, self.delete(records, objects)).await,
+        };
+        answer.unwrap_or_else(|error| {
+            if is_prepare && error.is::<Unsuitable>() {
+                StoreAnswer::Unsuitable(format!("the store {} can't be used: {error}", self.0.url))
+            } else {
+                StoreAnswer::Failed(self.unavailable(error).to_string())
+            }
+        })
+    }
+
+    /// Shows that this process sees the leader's store: it has the leader's fence, and takes the probe.
+    pub async fn check(&self, fence: Option<RecordId>, probe: ObjectName) -> Result<()> {
+        if let Some(fence) = fence {
+            let found = self.get_record(fence.sequence).await.map_err(|error| self.unavailable(error))?;
+            if !matches!(found, StoreAnswer::Record(record) if record.id == fence) {
+                return Err(Error::OtherStore { url: self.0.url.clone(), sequence: fence.sequence });
+            }
+        }
+        self.put(probe, vec![(probe.probe_key(), Bytes::from_static(b"probe"))]).await
+    }
+
+    /// The newest sound commit record, and whether a later one is damaged. It is for readers that are not leaders.
+    pub async fn newest_record(&self) -> Result<Option<NewestRecord>> {
+        self.find_newest_record().await.map_err(|error| self.unavailable(error))
+    }
+
+    async fn find_newest_record(&self) -> Answer<Option<NewestRecord>> {
+        'listing: for _ in 0..NEWEST_RECORD_TRIES {
+            let sequences = self.list_records().await?.ok_or_else(|| missing(RECORDS))?;
+            let mut is_followed_by_damage = false;
+            for sequence in sequences.into_iter().rev() {
+                match self.get_record(sequence).await? {
+                    StoreAnswer::Record(record) => return Ok(Some(NewestRecord { record, is_followed_by_damage })),
+                    StoreAnswer::Damaged => is_followed_by_damage = true,
+                    _ => continue 'listing,
+                }
+            }
+            return Ok(None);
+        }
+        Err("its commit records were deleted faster than they could be read".into())
+    }
+
+    async fn prepare(&self) -> Answer<StoreAnswer> {
+        let backend = &self.0.backend;
+        backend.create_folders().await?;
+        // The file is never deleted, so after the first put it is there, whoever made it.
+        let put = || backend.create(CONDITIONAL_PUT_CHECK, Bytes::from_static(b"A second put of this must fail.\n"));
+        put().await?;
+        match put().await? {
+            Created::Refused => Ok(StoreAnswer::Done),
+            Created::Yes => Err(Unsuitable("it ignores conditional puts (If-None-Match), which fence leaders".into()).into()),
+        }
+    }
+
+    async fn list_records(&self) -> Answer<Option<Vec<u64>>> {
+        let Some(names) = within(READ_DEADLINE, self.0.backend.list(RECORDS)).await? else { return Ok(None) };
+        let mut sequences: Vec<u64> = names.iter().filter_map(|name| name::parse_record(name)).collect();
+        sequences.sort_unstable();
+        sequences.dedup();
+        Ok(Some(sequences))
+    }
+
+    async fn get_record(&self, sequence: u64) -> Answer<StoreAnswer> {
+        let path = record_path(sequence);
+        let Some(bytes) = within(READ_DEADLINE, self.0.backend.get(&path, None)).await? else {
+            return Ok(StoreAnswer::Absent);
+        };
+        match compute(bytes.len(), move || envelope::decode(&bytes)).await? {
+            Contents::Record { number, record } if number == sequence => Ok(StoreAnswer::Record(record)),
+            Contents::Record { .. } | Contents::Damaged => Ok(StoreAnswer::Damaged),
+            Contents::OtherVersion => Err(Error::Version(path).into()),
+        }
+    }
+
+    /// A hedged copy is no different from a retry: it has the same bytes, and finding those counts as success.
+    async fn create_record(&self, sequence: u64, record: Arc<CommitRecord>) -> Answer<StoreAnswer> {
+        let path = record_path(sequence);
+        let bytes = encode(sequence, record).await?;
+        let create = async || {
+            if self.0.backend.create(&path, bytes.clone()).await? == Created::Yes {
+                return Ok(StoreAnswer::Done);
+            }
+            match self.0.backend.get(&path, None).await? {
+                Some(held) if held == bytes => Ok(StoreAnswer::Done),
+                Some(_) => Ok(StoreAnswer::Taken),
+                // S3 also refuses a put that overlaps another (409 ConditionalRequestConflict), and that one may fail.
+                None => Err(format!("{path} was refused, but is not there").into()),
+            }
+        };
+        self.hedged_put(bytes.len(), create).await
+    }
+
+    async fn repair_record(&self, record: Arc<CommitRecord>) -> Answer<StoreAnswer> {
+        let path = record_path(record.id.sequence);
+        let bytes = encode(record.id.sequence, record).await?;
+        self.hedged_put(bytes.len(), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
+        Ok(StoreAnswer::Done)
+    }
+
+    async fn list_objects(&self) -> Answer<StoreAnswer> {
+        let names = within(READ_DEADLINE, self.0.backend.list(DATA)).await?.ok_or_else(|| missing(DATA))?;
+        let mut objects: Vec<ObjectName> = names.iter().filter_map(|name| name::parse_object(name)).collect();
+        objects.sort_unstable();
+        objects.dedup();
+        Ok(StoreAnswer::Objects(objects))
+    }
+
+    async fn read_object(&self, object: ObjectName) -> Answer<StoreAnswer> {
+        let bytes = within(READ_DEADLINE, self.0.backend.get(&object_path(&object), None)).await?.unwrap_or_default();
+        Ok(StoreAnswer::Pieces(compute(bytes.len(), move || object::scan(&bytes)).await?))
+    }
+
+    /// Objects go first, since deleting records from a directory takes a little free space.
+    async fn delete(&self, records: Vec<u64>, objects: Vec<ObjectName>) -> Answer<StoreAnswer> {
+        self.0.backend.delete(DATA, objects.iter().map(name::of_object).collect()).await?;
+        self.0.backend.delete(RECORDS, records.into_iter().map(name::of_record).collect()).await?;
+        Ok(StoreAnswer::Done)
+    }
+}
+
+/// What [`Store::newest_record`] found.
+pub struct NewestRecord {
+    pub record: Arc<CommitRecord>,
+    /// The store has a later record that fails its checksum, so more may be committed than this one says.
+    pub is_followed_by_damage: bool,
+}
+
+fn record_path(sequence: u64) -> String {
+    format!("{RECORDS}/{}", name::of_record(sequence))
+}
+
+/// A record with a long log takes too long to encode on a thread that carries heartbeats.
+async fn encode(sequence: u64, record: Arc<CommitRecord>) -> Result<Bytes> {
+    unblock(move || Ok(envelope::encode(sequence, &record).into())).await
+}
+
+fn missing(folder: &str) -> String {
+    format!("its folder `{folder}` doesn't exist")
+}
