@@ -35,17 +35,16 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         None => String::new(),
     };
     let snapshot = status.snapshot.map(|step| format!("; snapshot of step {step}")).unwrap_or_default();
+    let agreed = (status.agreed > status.committed).then(|| format!("; step {} is agreed", status.agreed));
+    let agreed = agreed.unwrap_or_default();
     let committed = match &status.job {
         None => "nothing is known, since no job has been created or found".into(),
         Some(_) if status.recovering => {
             format!("unknown until the leader has recovered; the ledger, which may be old, has step {}", status.committed)
         }
-        Some(_) => format!("step {} ({} samples){when}{snapshot}", status.committed, status.samples),
+        Some(_) => format!("step {} ({} samples){when}{snapshot}{agreed}", status.committed, status.samples),
     };
     row("committed", committed);
-    if status.agreed > status.committed && !status.recovering {
-        row("agreed", format!("step {}, which is not saved yet", status.agreed));
-    }
 
     let nothing = if status.leading { "nothing" } else { "a leader: only a standby answered, from the ledger" };
     row(
@@ -87,11 +86,12 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
             );
         }
     }
+    let mut leader = format!("{} (term {})", status.leader.as_deref().unwrap_or("none"), status.term);
     if let Some(job) = &status.job {
         let store = status.store.as_ref().map_or("no store".into(), |url| format!("store {url}"));
-        row("job", format!("{job} (generation {}), {store}", status.generation));
+        leader += &format!("; job {job}, generation {}; {store}", status.generation);
     }
-    row("leader", format!("{} (term {})", status.leader.as_deref().unwrap_or("none"), status.term));
+    row("leader", leader);
     if let Some(page) = &status.page {
         row("page", page.clone());
     }

@@ -10,7 +10,8 @@ use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
 use instep_protocol::Step;
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
 use instep_storage::{Disk, Store};
 use object_store::ObjectStoreExt;
 use object_store::local::LocalFileSystem;
@@ -44,7 +45,11 @@ fn prepare(way: &str, root: &Path, writer: usize, bytes: usize) -> Result<Write,
         }
         "store" => {
             let (store, runtime) = (Store::open(&format!("file://{}", shared.display()))?, runtime()?);
-            Box::new(move |step, data| Ok(runtime.block_on(store.put(key(step, writer), data.to_vec().into()))?))
+            runtime.block_on(store.answer(StoreRequest::Prepare));
+            Box::new(move |step, data| {
+                let object = ObjectName { step: Step(step), index: writer as u32, ..ObjectName::default() };
+                Ok(runtime.block_on(store.put(object, vec![(key(step, writer), data.to_vec().into())]))?)
+            })
         }
         "object_store" => {
             let (store, runtime) = (LocalFileSystem::new_with_prefix(&shared)?.with_fsync(true), runtime()?);

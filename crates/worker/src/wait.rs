@@ -37,7 +37,7 @@ impl Wait {
                 Ok(())
             }
             Some(Holdup { data_lost: true, .. }) => Err(Error::DataLost(format!(
-                "a committed step can't be rebuilt: {text}\nhint: bring the disks back, or give the steps up with --accept-data-loss"
+                "a committed step can't be rebuilt: {text}\nhint: bring the disks back, or see what `instep recover` would give up"
             ))),
             _ => Err(Error::Unreachable(text)),
         }

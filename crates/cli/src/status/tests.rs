@@ -2,7 +2,7 @@
 
 use instep_protocol::record::EpochNote;
 use instep_protocol::status::StepTimes;
-use instep_protocol::{Epoch, Step, Term};
+use instep_protocol::{Epoch, Generation, Step, Term};
 
 use super::*;
 
@@ -29,7 +29,12 @@ fn fleet(hosts: usize, each: usize) -> Status {
         ..StepTimes::default()
     };
     Status {
+        job: Some("5f3a9c0e7b21d846".into()),
+        generation: Generation(1),
+        store: Some("s3://bucket/job".into()),
+        stored: true,
         committed: Step(1200),
+        agreed: Step(1200),
         samples: 1200 * u64::from(members) * 8,
         epoch: Epoch(1),
         term: Term(2),
@@ -92,11 +97,25 @@ fn a_standby_claims_only_what_the_ledger_says() {
 
 #[test]
 fn a_ledger_that_may_be_old_is_not_taken_at_its_word() {
-    let screen = screen(&Status { in_doubt: true, committed: Step(7), ..fleet(2, 4) });
+    let screen = screen(&Status { recovering: true, committed: Step(7), ..fleet(2, 4) });
     assert!(
-        screen.starts_with("committed    not confirmed by the hosts yet;") && !screen.contains("survives"),
+        screen.starts_with("committed    unknown until the leader has recovered;") && !screen.contains("survives"),
         "{screen}"
     );
+}
+
+#[test]
+fn a_coordinator_without_a_job_claims_no_step() {
+    let waiting_for = Some("`instep init`".to_owned());
+    let screen = screen(&Status { leading: true, recovering: true, waiting_for, ..Status::default() });
+    assert!(screen.contains("no job has been created") && screen.contains("`instep init`"), "{screen}");
+    assert!(!screen.contains("step 0") && !screen.contains("survives"), "{screen}");
+}
+
+#[test]
+fn a_step_that_is_agreed_is_not_called_committed() {
+    let screen = screen(&Status { agreed: Step(1202), ..fleet(2, 4) });
+    assert!(screen.starts_with("committed    step 1200 ") && screen.contains("; step 1202 is agreed"), "{screen}");
 }
 
 #[test]

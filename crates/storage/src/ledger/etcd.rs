@@ -1,8 +1,9 @@
-//! The ledger as keys in etcd. Each call is one transaction, and is safe to send more than once.
+//! The ledger as keys in etcd. Each change to it is one transaction, and every call is safe to send more than once.
 //!
 //! | key | meaning |
 //! | --- | --- |
-//! | `PREFIX/entry/POSITION` | one entry |
+//! | `PREFIX/entry/POSITION` | one entry, or a reference to its chunks |
+//! | `PREFIX/chunk/POSITION/HASH/INDEX` | a part of a large entry |
 //! | `PREFIX/end` | the hash of the last entry. Its version is the ledger's end, whatever has been compacted |
 //! | `PREFIX/pulse` | its version is the pulse |
 
@@ -12,12 +13,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::chunks::{self, CHUNK_BYTES, Reference};
 use super::endpoints::{Endpoints, Pace};
 use super::{Appended, EtcdArgs, Page};
 use crate::{Error, Result};
 
 /// Bounds one answer, so that a long ledger is read in many timely calls and not in one that misses its deadline.
 const ENTRIES_PER_CALL: i64 = 256;
+const CHUNKS_PER_CALL: u64 = 8;
 /// Pulses leave revisions too, also while the job is idle and compacts nothing. This is about ten minutes of them.
 const PULSES_PER_CLEANUP: u64 = 4096;
 
@@ -58,6 +61,40 @@ impl Etcd {
 
     /// The first entries from `from` on, and the ledger's end.
     async fn read_some(&self, from: u64) -> Result<(Page, u64)> {
+        let mut lacking = None;
+        'read: loop {
+            let (mut page, end) = self.read_slots(from).await?;
+            for (slot, position) in page.entries.iter_mut().zip(page.first..) {
+                let Some(reference) = Reference::decode(slot) else { continue };
+                match self.read_chunks(position, reference).await? {
+                    Some(entry) => *slot = entry,
+                    // Compaction deletes a slot with its chunks, so if it overtook us, the slot is now gone too.
+                    None if lacking.replace(position) != Some(position) => continue 'read,
+                    None => return Err(self.changed_by_something_else()),
+                }
+            }
+            return Ok((page, end));
+        }
+    }
+
+    /// `None` if any is missing or wrong.
+    async fn read_chunks(&self, position: u64, reference: Reference) -> Result<Option<Vec<u8>>> {
+        let mut entry = Vec::new();
+        for first in (0..reference.chunks).step_by(CHUNKS_PER_CALL as usize) {
+            let end = reference.chunks.min(first + CHUNKS_PER_CALL);
+            let range = GetOptions::new().with_range(self.chunk_key(position, reference.hash, end));
+            let read = Txn::new().and_then([TxnOp::get(self.chunk_key(position, reference.hash, first), Some(range))]);
+            let [rows] = found(&self.run(Pace::Read, read).await?)?;
+            if rows.len() as u64 != end - first {
+                return Ok(None);
+            }
+            rows.iter().for_each(|row| entry.extend_from_slice(row.value()));
+        }
+        Ok((xxh3_64(&entry) == reference.hash).then_some(entry))
+    }
+
+    /// As [`Self::read_some`], but with references in the place of large entries.
+    async fn read_slots(&self, from: u64) -> Result<(Page, u64)> {
         let range = GetOptions::new().with_range(self.entry_key(u64::MAX)).with_limit(ENTRIES_PER_CALL);
         let txn = Txn::new().and_then([
             TxnOp::get(self.key("end"), None),
@@ -73,7 +110,7 @@ impl Etcd {
                 && rows.iter().zip(first..).all(|(row, position)| row.key() == self.entry_key(position).as_bytes())
         };
         let Some(first) = first.filter(whole) else {
-            return Err(Error::Etcd(format!("the keys under {} were changed by something else", self.prefix)));
+            return Err(self.changed_by_something_else());
         };
         let entries = rows.into_iter().map(|row| row.into_key_value().1).collect();
         Ok((Page { first, entries, pulse }, end))
@@ -83,16 +120,47 @@ impl Etcd {
         let (end, text) = (self.key("end"), |hash: u64| format!("{hash:016x}"));
         let mut conditions = vec![Compare::version(&*end, CompareOp::Equal, position.cast_signed())];
         conditions.extend(after.map(|hash| Compare::value(&*end, CompareOp::Equal, text(hash))));
+        let mut on_failure = vec![TxnOp::get(self.entry_key(position), None)];
+        let reference = Reference::to(entry);
+        if let Some(reference) = reference {
+            let last_chunk = self.write_chunks(position, reference, entry).await?;
+            conditions.push(exists(&last_chunk));
+            on_failure.push(TxnOp::get(last_chunk, Some(GetOptions::new().with_keys_only())));
+        }
+        let slot = reference.map_or_else(|| entry.to_vec(), |reference| reference.encode());
         let txn = Txn::new()
             .when(conditions)
-            .and_then([TxnOp::put(self.entry_key(position), entry, None), TxnOp::put(end, text(xxh3_64(entry)), None)])
-            .or_else([TxnOp::get(self.entry_key(position), None)]);
+            .and_then([TxnOp::put(self.entry_key(position), &*slot, None), TxnOp::put(end, text(xxh3_64(entry)), None)])
+            .or_else(on_failure);
         let response = self.run(Pace::Write, txn).await?;
         if response.succeeded() {
             return Ok(Appended::Yes);
         }
-        let [held] = found(&response)?;
-        Ok(if held.first().is_some_and(|row| row.value() == entry) { Appended::Yes } else { Appended::Conflict })
+        let held = if reference.is_some() {
+            let [held, last_chunk] = found(&response)?;
+            last_chunk.first().ok_or_else(chunks_vanished)?;
+            held
+        } else {
+            let [held] = found(&response)?;
+            held
+        };
+        Ok(if held.first().is_some_and(|row| row.value() == slot) { Appended::Yes } else { Appended::Conflict })
+    }
+
+    /// Returns the key of the last chunk. Each is written only if the one before it is there, so the last one vouches for
+    /// all, even if etcd is restored from a backup meanwhile.
+    async fn write_chunks(&self, position: u64, reference: Reference, entry: &[u8]) -> Result<String> {
+        let mut previous = None;
+        for (chunk, index) in entry.chunks(CHUNK_BYTES).zip(0..) {
+            let key = self.chunk_key(position, reference.hash, index);
+            let conditions = Vec::from_iter(previous.as_deref().map(exists));
+            let txn = Txn::new().when(conditions).and_then([TxnOp::put(&*key, chunk, None)]);
+            if !self.run(Pace::Write, txn).await?.succeeded() {
+                return Err(chunks_vanished());
+            }
+            previous = Some(key);
+        }
+        previous.ok_or_else(chunks_vanished)
     }
 
     pub async fn compact(&self, before: u64, kept: Option<u64>) -> Result<()> {
@@ -102,11 +170,15 @@ impl Etcd {
         if let Some(kept) = kept {
             let read = Txn::new().and_then([TxnOp::get(self.entry_key(before), None)]);
             let [rows] = found(&self.run(Pace::Read, read).await?)?;
-            let Some(row) = rows.first().filter(|row| xxh3_64(row.value()) == kept) else { return Ok(()) };
+            let Some(row) = rows.first().filter(|row| chunks::entry_hash(row.value()) == kept) else { return Ok(()) };
             // By value, since a restored etcd counts the same revisions again.
             conditions.push(Compare::value(row.key(), CompareOp::Equal, row.value()));
         }
-        let txn = Txn::new().when(conditions).and_then([TxnOp::delete(self.entry_key(0), Some(range))]);
+        let chunk_range = DeleteOptions::new().with_range(self.chunk_key(before, 0, 0));
+        let txn = Txn::new().when(conditions).and_then([
+            TxnOp::delete(self.entry_key(0), Some(range)),
+            TxnOp::delete(self.chunk_key(0, 0, 0), Some(chunk_range)),
+        ]);
         let response = self.run(Pace::Write, txn).await?;
         self.forget_history(&response).await
     }
@@ -154,6 +226,23 @@ impl Etcd {
     fn entry_key(&self, position: u64) -> String {
         format!("{}/entry/{position:020}", self.prefix)
     }
+
+    fn chunk_key(&self, position: u64, hash: u64, index: u64) -> String {
+        format!("{}/chunk/{position:020}/{hash:016x}/{index:010}", self.prefix)
+    }
+
+    fn changed_by_something_else(&self) -> Error {
+        Error::Etcd(format!("the keys under {} were changed by something else", self.prefix))
+    }
+}
+
+fn exists(key: &str) -> Compare {
+    Compare::version(key, CompareOp::Greater, 0)
+}
+
+/// The slot was compacted, or etcd was restored. Repeating the append settles it.
+fn chunks_vanished() -> Error {
+    Error::Etcd("the chunks of a large entry were deleted while it was being appended".into())
 }
 
 /// The rows that each of a transaction's `N` reads found.

@@ -1,6 +1,7 @@
 //! The ledger: a sequence of opaque entries with compare-and-append, in an embedded file or in etcd.
 
 mod args;
+mod chunks;
 mod embedded;
 pub(crate) mod endpoints;
 mod etcd;
@@ -75,8 +76,8 @@ impl Ledger {
         }
     }
 
-    /// Appends `entry` if `position` is exactly the end. After an error the entry may have landed, or may land later:
-    /// only repeating the call settles it.
+    /// Appends `entry`, of any size, if `position` is exactly the end. After an error the entry may have landed, or may
+    /// land later: only repeating the call settles it.
     pub async fn append(&self, position: u64, entry: &[u8]) -> Result<Appended> {
         self.append_after(position, None, entry).await
     }

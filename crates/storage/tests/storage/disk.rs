@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use instep_protocol::Step;
-use instep_protocol::piece::PieceKind::{Manifest, Seal, Shard, Slice};
+use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
 use instep_storage::{Disk, Error};
 
 use crate::{body, edit, files, key, shard};
@@ -35,8 +35,8 @@ const STRIDE: usize = 3 * 4096;
 fn pieces_of_every_kind_and_the_id_survive_a_restart() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("host/pieces");
-    let pieces = [(Shard, 20_000), (Seal, 300), (Slice, 9 << 20), (Manifest, 0)];
-    let pieces = pieces.map(|(kind, len)| (key(kind, 1), body(len as u64, len)));
+    let pieces = [(Shard, 1, 20_000), (Probe, 1, 300), (Slice, 2, 9 << 20), (Shard, 3, 0)];
+    let pieces = pieces.map(|(kind, step, len)| (key(kind, step), body(len as u64, len)));
     let batch = pieces.each_ref().map(|(key, body)| (*key, &body[..]));
     let disk = Disk::open(&path).unwrap();
     [&batch[..2], &batch[2..3], &batch[3..], &[]].iter().for_each(|batch| disk.write(batch).unwrap());
@@ -94,6 +94,14 @@ fn a_piece_that_rots_while_the_host_runs_is_an_error_and_can_be_replaced() {
     assert!(!disk.keys().contains(&shard(4)));
     write(&disk, 4, 10_000).unwrap();
     assert_holds(&disk, 0..10, 10_000);
+}
+
+#[test]
+fn a_listing_of_verified_pieces_leaves_out_one_that_has_rotted() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = ten_shards(dir.path());
+    edit(&files(dir.path(), "log-")[0], |bytes| bytes[4 * STRIDE + 5000] ^= 1);
+    assert_eq!(disk.verified_keys(), [0, 1, 2, 3, 5, 6, 7, 8, 9].map(shard));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
+use etcd_client::GetOptions;
 use instep_storage::{Appended, EtcdArgs, Ledger};
 use rustix::process::Signal;
 
@@ -139,4 +140,37 @@ async fn a_hole_made_by_something_else_is_an_error() {
     fill(&ledger, 0..5).await;
     etcd.client(0).await.delete(format!("/instep/entry/{:020}", 2), None).await.unwrap();
     assert!(ledger.read(0).await.unwrap_err().to_string().contains("changed by something else"));
+}
+
+#[tokio::test]
+async fn compaction_deletes_the_chunks_of_winners_and_losers_and_a_lost_chunk_is_an_error() {
+    let etcd = Etcd::start(1);
+    let (ledger, mut client) = (etcd.ledger().await, etcd.client(0).await);
+    for (position, fill, outcome) in [(0, 1, Appended::Yes), (0, 2, Appended::Conflict), (1, 3, Appended::Yes)] {
+        assert_eq!(ledger.append(position, &vec![fill; 1 << 20]).await.unwrap(), outcome);
+    }
+    ledger.compact(1).await.unwrap();
+    let left = client.get("/instep/chunk/", Some(GetOptions::new().with_prefix().with_keys_only())).await.unwrap();
+    assert_eq!(left.kvs().len(), 2);
+    client.delete(left.kvs()[0].key(), None).await.unwrap();
+    assert!(ledger.read(0).await.unwrap_err().to_string().contains("changed by something else"));
+}
+
+#[tokio::test]
+async fn a_reader_of_large_entries_that_compaction_overtakes_starts_again() {
+    let etcd = Etcd::start(1);
+    let link = Proxy::to(etcd.cluster.members[0].client).await;
+    let (writer, reader) = (etcd.ledger().await, ledger_at(vec![link.url.clone()]).await);
+    let large = |position| crate::body(position, 70_000);
+    assert_eq!(writer.append(0, &large(0)).await.unwrap(), Appended::Yes);
+    reader.read(0).await.unwrap();
+    link.delay_ms.store(400, SeqCst);
+    let overtake = async {
+        // The slots have been read by now, and their answer is on its way.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        assert_eq!(writer.append(1, &large(1)).await.unwrap(), Appended::Yes);
+        writer.compact(1).await.unwrap();
+    };
+    let page = tokio::join!(reader.read(0), overtake).0.unwrap();
+    assert!(!page.entries.is_empty() && page.entries == Vec::from_iter((page.first..page.end()).map(large)));
 }

@@ -5,10 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use instep_protocol::Step;
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::piece::PieceKind::Slice;
 use instep_storage::{Appended, Disk, Ledger, Store};
 
 use crate::disk::{assert_holds, write};
+use crate::slots::sized;
+use crate::store::object;
 use crate::{body, files, key, shard};
 
 const VARIABLE: &str = "INSTEP_TEST_SMALL_DISK";
@@ -112,6 +115,21 @@ async fn the_embedded_ledger_confirms_nothing_and_then_goes_on() {
 async fn a_full_store_lists_nothing_of_a_refused_put() {
     let Some(dir) = small_disk() else { return };
     let store = Store::open(&format!("file://{}", dir.display())).unwrap();
-    assert!(store.put(shard(1), vec![0; 25 << 20].into()).await.is_err());
-    assert_eq!(store.keys().await.unwrap(), []);
+    assert_eq!(store.answer(StoreRequest::Prepare).await, StoreAnswer::Done);
+    assert!(store.put(object(1), vec![(shard(1), vec![0; 25 << 20].into())]).await.is_err());
+    assert_eq!(store.answer(StoreRequest::ListObjects).await, StoreAnswer::Objects(vec![]));
+}
+
+#[test]
+fn commit_records_are_saved_on_a_full_disk_until_they_outgrow_their_slots() {
+    let Some(dir) = small_disk() else { return };
+    drop(Disk::open(&dir.join("host")).unwrap());
+    fill(&dir);
+    let disk = Disk::open(&dir.join("host")).unwrap();
+    (1..=5).for_each(|sequence| disk.save_record(&sized(sequence, 5000 * sequence as usize)).unwrap());
+    for _ in 0..3 {
+        assert!(disk.save_record(&sized(6, 1 << 20)).unwrap_err().is_disk_full());
+    }
+    drop(disk);
+    assert_eq!(Disk::open(&dir.join("host")).unwrap().record(), Some(sized(5, 25_000)));
 }

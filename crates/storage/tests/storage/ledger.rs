@@ -87,6 +87,34 @@ async fn keeps_its_promises(ledger: Ledger) {
     }
 }
 
+/// Several times etcd's limit on a request, and more than one call reads back.
+async fn takes_entries_of_any_size(ledger: Ledger) {
+    let [big, rival] = [0, 1].map(|seed| body(seed, (9 << 20) + 1));
+    let lookalike = format!("instep-chunks {:016x} 19", xxh3_64(&big)).into_bytes();
+    for _retry in 0..2 {
+        assert_eq!(ledger.append(0, &big).await.unwrap(), Yes);
+    }
+    for loser in [&rival, &lookalike] {
+        assert_eq!(ledger.append(0, loser).await.unwrap(), Conflict);
+    }
+    assert_eq!(ledger.append_after(1, Some(xxh3_64(&rival)), &big).await.unwrap(), Conflict);
+    assert_eq!(ledger.append_after(1, Some(xxh3_64(&big)), &lookalike).await.unwrap(), Yes);
+    assert_eq!(ledger.append(2, &rival).await.unwrap(), Yes);
+    ledger.compact_before(2, Some(xxh3_64(&big))).await.unwrap();
+    assert!(ledger.read(0).await.unwrap().entries == [big.clone(), lookalike, rival.clone()]);
+
+    ledger.compact_before(2, Some(xxh3_64(&rival))).await.unwrap();
+    assert_eq!(ledger.append(0, &big).await.unwrap(), Conflict);
+    assert!(ledger.read(0).await.unwrap().entries == [rival]);
+}
+
+#[tokio::test]
+async fn both_ledgers_take_entries_of_any_size() {
+    let (dir, etcd) = (tempfile::tempdir().unwrap(), Etcd::start(1));
+    takes_entries_of_any_size(Ledger::embedded(dir.path()).unwrap()).await;
+    takes_entries_of_any_size(etcd.ledger().await).await;
+}
+
 #[tokio::test]
 async fn the_embedded_ledger_keeps_its_promises() {
     let dir = tempfile::tempdir().unwrap();

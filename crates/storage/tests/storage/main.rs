@@ -11,9 +11,15 @@ mod ledger;
 mod measure;
 mod proxy;
 mod rejoin;
+#[path = "../../examples/s3_server/server.rs"]
+mod s3_server;
+mod slots;
 mod store;
 
+use std::sync::Arc;
+
 use instep_protocol::Step;
+use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::piece::{PieceKey, PieceKind};
 
 fn key(kind: PieceKind, step: u64) -> PieceKey {
@@ -22,6 +28,11 @@ fn key(kind: PieceKind, step: u64) -> PieceKey {
 
 fn shard(step: u64) -> PieceKey {
     key(PieceKind::Shard, step)
+}
+
+/// Rivals for one sequence number differ in their `hash`.
+fn record(sequence: u64, hash: u64) -> Arc<CommitRecord> {
+    Arc::new(CommitRecord { id: RecordId { sequence, hash, ..RecordId::default() }, ..CommitRecord::default() })
 }
 
 /// Bytes that differ from one `seed` to the next, and along their length.

@@ -1,35 +1,46 @@
 //! The store, as a directory and behind a real S3 server (s3s-fs, which checks signatures).
 
 use std::net::SocketAddr;
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant, SystemTime};
 
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto::Builder;
-use instep_protocol::Step;
-use instep_protocol::piece::PieceKind::{Manifest, Seal, Shard, Slice};
+use futures_util::future::join_all;
+use hyper::header::IF_NONE_MATCH;
+use instep_protocol::coordinator::StoreAnswer::{
+    self, Absent, Damaged, Done, Failed, Objects, Pieces, Record, Records, Taken, Unsuitable,
+};
+use instep_protocol::coordinator::StoreRequest::{
+    self, CreateRecord, Delete, GetRecord, ListObjects, ListRecords, Prepare, ReadObject, RepairRecord,
+};
+use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
+use instep_protocol::piece::{Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::{Generation, JobId, Step, Term};
 use instep_storage::{Error, Store};
-use s3s::auth::SimpleAuth;
-use s3s::service::S3ServiceBuilder;
+use s3s::{HttpRequest, HttpResponse};
+use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use crate::proxy::Proxy;
-use crate::{body, edit, files, key, shard};
+use crate::s3_server::{self, Failure, Server};
+use crate::{body, edit, files, key, record, shard};
 
-/// Serves `root`, with one bucket called `bucket`.
-async fn serve_s3(root: &Path) -> SocketAddr {
+/// Serves `root`, with one bucket called `bucket`. Every request goes through `answer`.
+async fn serve_s3_with<F>(root: &Path, answer: impl Fn(Arc<Server>, HttpRequest) -> F + Send + Sync + 'static) -> SocketAddr
+where
+    F: Future<Output = Result<HttpResponse, Failure>> + Send + 'static,
+{
     std::fs::create_dir(root.join("bucket")).unwrap();
-    let mut service = S3ServiceBuilder::new(s3s_fs::FileSystem::new(root).unwrap());
-    service.set_auth(SimpleAuth::from_single("id", "secret"));
-    let (service, listener) = (service.build(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (server, answer) = (Arc::new(Server::new(root).unwrap()), Arc::new(answer));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            let server = Builder::new(TokioExecutor::new());
-            tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()).into_owned());
-        }
-    });
+    tokio::spawn(s3_server::serve(listener, move |request| answer(server.clone(), request)));
     address
+}
+
+async fn serve_s3(root: &Path) -> SocketAddr {
+    serve_s3_with(root, Server::answer).await
 }
 
 fn s3(place: &str, endpoint: &str, secret: &str) -> Store {
@@ -37,78 +48,312 @@ fn s3(place: &str, endpoint: &str, secret: &str) -> Store {
     Store::open(&format!("s3://{place}?{options}")).unwrap()
 }
 
-/// `objects` is the folder where the store's objects end up.
-async fn keeps_its_promises(store: Store, objects: std::path::PathBuf) {
-    assert_eq!(store.keys().await.unwrap(), []);
-    let pieces = [(Shard, 20_000), (Seal, 300), (Slice, 3 << 20), (Manifest, 0)].into_iter().zip(8..);
-    let pieces: Vec<_> = pieces.map(|((kind, len), step)| (key(kind, step), body(step, len))).collect();
-    let keys: Vec<_> = pieces.iter().map(|(key, _)| *key).collect();
-    for (key, body) in pieces.iter().chain(&pieces) {
-        store.put(*key, body.clone().into()).await.unwrap();
-        assert!(store.get(*key).await.unwrap().unwrap() == body);
-    }
-    assert_eq!(store.get(shard(99)).await.unwrap(), None);
+fn s3_error(status: u16, code: &str) -> Result<HttpResponse, Failure> {
+    Ok(hyper::Response::builder().status(status).body(format!("<Error><Code>{code}</Code></Error>").into())?)
+}
 
-    let paths = files(&objects, "0");
-    std::fs::write(objects.join("notes.txt"), "not ours").unwrap();
-    std::fs::write(paths[0].with_extension("0123456789abcdef"), "a dead writer's draft").unwrap();
-    assert_eq!(store.keys().await.unwrap(), keys);
+/// A prepared store, and the folder where its files end up.
+struct Fixture {
+    store: Store,
+    root: PathBuf,
+    _dir: TempDir,
+}
 
-    std::fs::copy(&paths[1], &paths[3]).unwrap();
-    edit(&paths[0], |bytes| bytes[9000] ^= 1);
-    edit(&paths[1], |bytes| bytes.truncate(20));
-    edit(&paths[2], |bytes| bytes.truncate(2 << 20));
-    for &key in &keys {
-        assert!(matches!(store.get(key).await, Err(Error::Corrupt { .. })));
+/// A directory, then a bucket.
+async fn both() -> [Fixture; 2] {
+    let (share, disk) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let root = share.path().join("a job");
+    let directory = Fixture { store: Store::open(&format!("file://{}", root.display())).unwrap(), root, _dir: share };
+    let store = s3("bucket/job", &format!("http://{}", serve_s3(disk.path()).await), "secret");
+    let both = [directory, Fixture { store, root: disk.path().join("bucket/job"), _dir: disk }];
+    for Fixture { store, .. } in both.iter().chain(&both) {
+        assert_eq!(store.answer(Prepare).await, Done);
     }
+    both
+}
 
-    for _ in 0..2 {
-        store.trim(Step(10)).await.unwrap();
-        assert_eq!(store.keys().await.unwrap(), keys[2..]);
-    }
-    assert_eq!(files(&objects, "0"), paths[2..]);
-    assert!(objects.join("notes.txt").exists());
+pub fn object(step: u64) -> ObjectName {
+    let owner = Owner { job: JobId(0xabc), generation: Generation(2), term: Term(7) };
+    ObjectName { owner, step: Step(step), id: u64::MAX - 1, index: 3 }
+}
+
+fn location(object: ObjectName, key: PieceKey, offset: u64, len: usize) -> Location {
+    Location { key, len: len as u64, hash: None, replicas: Default::default(), object, offset }
+}
+
+/// Puts an object of one byte.
+async fn put(store: &Store, step: u64) -> Result<(), Error> {
+    store.put(object(step), vec![(shard(step), "x".into())]).await
+}
+
+async fn get(store: &Store, step: u64) -> Result<Option<bytes::Bytes>, Error> {
+    store.get(&location(object(step), shard(step), 0, 1)).await
+}
+
+fn create(sequence: u64, rival: u64) -> StoreRequest {
+    CreateRecord { sequence, record: record(sequence, rival) }
+}
+
+fn object_file(root: &Path, step: u64) -> PathBuf {
+    let is_it = |path: &PathBuf| path.to_string_lossy().contains(&format!("-0000000000000abc-g2-t7-s{step}-"));
+    files(&root.join("data"), "").into_iter().find(is_it).unwrap()
 }
 
 #[tokio::test]
-async fn a_directory_keeps_its_promises() {
-    let dir = tempfile::tempdir().unwrap();
-    let store = Store::open(&format!("file://{}/a job", dir.path().display())).unwrap();
-    // Spawned, to show that the futures are `Send`.
-    tokio::spawn(keeps_its_promises(store, dir.path().join("a job/pieces"))).await.unwrap();
+async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
+    for Fixture { store, root, _dir } in both().await {
+        let pieces = [(Shard, 20_000), (Shard, 300), (Probe, 0), (Slice, 3 << 20), (Shard, 1000)].into_iter().zip(8..);
+        let pieces: Vec<_> = pieces.map(|((kind, len), step)| (key(kind, step), body(step, len).into())).collect();
+        let mut offset = 0;
+        let locate = |(key, body): &(PieceKey, bytes::Bytes)| {
+            let location = location(object(1), *key, offset, body.len());
+            offset += PIECE_HEADER_BYTES + location.len;
+            location
+        };
+        let locations: Vec<_> = pieces.iter().map(locate).collect();
+        let keys: Vec<_> = pieces.iter().map(|(key, _)| *key).collect();
+        for _retry in 0..2 {
+            // Spawned, to show that the future is `Send`.
+            let (putter, pieces_put) = (store.clone(), pieces.clone());
+            tokio::spawn(async move { putter.put(object(1), pieces_put).await }).await.unwrap().unwrap();
+            for (location, (_, body)) in locations.iter().zip(&pieces) {
+                assert!(store.get(location).await.unwrap().unwrap() == body);
+            }
+        }
+        assert_eq!(object_file(&root, 1).metadata().unwrap().len(), offset);
+        assert_eq!(store.answer(ReadObject(object(1))).await, Pieces(keys.clone()));
+        assert_eq!(store.answer(ReadObject(object(99))).await, Pieces(vec![]));
+        assert_eq!(get(&store, 99).await.unwrap(), None);
+
+        edit(&object_file(&root, 1), |bytes| {
+            bytes[9000] ^= 1;
+            bytes[locations[1].offset as usize + 33] ^= 1;
+            bytes.truncate(2 << 20);
+        });
+        assert_eq!(store.answer(ReadObject(object(1))).await, Pieces(vec![keys[2]]));
+        assert!(store.get(&locations[2]).await.unwrap().is_some());
+        for damaged in [0, 1, 3, 4] {
+            let outcome = store.get(&locations[damaged]).await;
+            assert!(matches!(outcome, Err(Error::Corrupt { .. })), "{damaged}: {outcome:?}");
+        }
+
+        for step in [2, 3] {
+            put(&store, step).await.unwrap();
+        }
+        std::fs::copy(object_file(&root, 2), object_file(&root, 3)).unwrap();
+        assert!(matches!(get(&store, 3).await, Err(Error::Corrupt { .. })));
+    }
 }
 
 #[tokio::test]
-async fn a_bucket_keeps_its_promises() {
+async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
+    for Fixture { store, root, _dir } in both().await {
+        assert_eq!((store.answer(ListObjects).await, store.answer(ListRecords).await), (Objects(vec![]), Records(vec![])));
+        for number in [100, 9, 10] {
+            put(&store, number).await.unwrap();
+            assert_eq!(store.answer(create(number, 0)).await, Done);
+        }
+        let foreign = ["data/notes.txt", "data/draft-0123456789abcdef", "records/7"].map(|name| root.join(name));
+        foreign.iter().for_each(|path| std::fs::write(path, "not a piece").unwrap());
+        assert_eq!(store.answer(ListObjects).await, Objects([9, 10, 100].map(object).into()));
+        assert_eq!(store.answer(ListRecords).await, Records(vec![9, 10, 100]));
+        let prefixes: Vec<_> = [9, 10].map(|step| object_file(&root, step).file_name().unwrap().as_encoded_bytes()[..4].to_vec()).into();
+        assert_ne!(prefixes[0], prefixes[1]);
+
+        for _retry in 0..2 {
+            assert_eq!(store.answer(Delete { records: vec![7, 9], objects: vec![object(10)] }).await, Done);
+            assert_eq!(store.answer(ListObjects).await, Objects([9, 100].map(object).into()));
+            assert_eq!(store.answer(ListRecords).await, Records(vec![10, 100]));
+        }
+        assert!(foreign.iter().all(|path| path.exists()));
+    }
+}
+
+#[tokio::test]
+async fn jobs_under_different_prefixes_of_a_bucket_are_apart() {
     let dir = tempfile::tempdir().unwrap();
     let endpoint = format!("http://{}", serve_s3(dir.path()).await);
-    let other = s3("bucket/job2", &endpoint, "secret");
-    other.put(shard(1), "theirs".into()).await.unwrap();
-    keeps_its_promises(s3("bucket/job", &endpoint, "secret"), dir.path().join("bucket/job/pieces")).await;
-    assert_eq!(other.keys().await.unwrap(), [shard(1)]);
+    let [ours, theirs] = ["bucket/job", "bucket/job2"].map(|place| s3(place, &endpoint, "secret"));
+    put(&theirs, 1).await.unwrap();
+    assert_eq!(ours.answer(ListObjects).await, Objects(vec![]));
+    assert_eq!(ours.answer(Delete { records: vec![], objects: vec![object(1)] }).await, Done);
+    assert_eq!(theirs.answer(ListObjects).await, Objects(vec![object(1)]));
 }
 
+#[tokio::test]
+async fn the_drafts_of_dead_writers_are_deleted() {
+    let [Fixture { store, root, _dir }, _] = both().await;
+    let drafts = ["data", "records", "."].map(|folder| root.join(folder).join("draft-0123456789abcdef"));
+    let notes = root.join("draft-notes.txt");
+    for path in drafts.iter().chain([&notes]) {
+        std::fs::File::create(path).unwrap().set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+    }
+    store.answer(ListObjects).await;
+    store.answer(ListRecords).await;
+    assert!(drafts.iter().all(|draft| !draft.exists()) && notes.exists());
+}
+
+#[tokio::test]
+async fn a_record_is_created_once_and_repaired_when_damaged() {
+    for Fixture { store, root, _dir } in both().await {
+        assert_eq!(store.answer(GetRecord(5)).await, Absent);
+        assert!(store.newest_record().await.unwrap().is_none());
+        for (request, answer) in [(create(4, 0), Done), (create(5, 0), Done), (create(5, 1), Taken), (create(5, 0), Done)] {
+            assert_eq!(store.answer(request).await, answer);
+        }
+        assert_eq!(store.answer(GetRecord(5)).await, Record(record(5, 0)));
+        store.check(Some(record(5, 0).id), object(1)).await.unwrap();
+        assert_eq!(store.answer(ReadObject(object(1))).await, Pieces(vec![object(1).probe_key()]));
+        for other in [record(5, 1), record(6, 0)] {
+            assert!(matches!(store.check(Some(other.id), object(2)).await, Err(Error::OtherStore { .. })));
+        }
+        assert_eq!(store.answer(ListObjects).await, Objects(vec![object(1)]));
+
+        let [fourth, fifth] = [4, 5].map(|sequence| root.join(format!("records/{sequence:020}")));
+        let damages: [&dyn Fn(&mut Vec<u8>); 3] =
+            [&|bytes| bytes[45] ^= 1, &|bytes| bytes.clear(), &|bytes| *bytes = std::fs::read(&fourth).unwrap()];
+        for damage in damages {
+            edit(&fifth, damage);
+            assert_eq!((store.answer(GetRecord(5)).await, store.answer(create(5, 0)).await), (Damaged, Taken));
+            let newest = store.newest_record().await.unwrap().unwrap();
+            assert!(newest.record == record(4, 0) && newest.is_followed_by_damage);
+            assert_eq!(store.answer(RepairRecord(record(5, 0))).await, Done);
+            assert_eq!(store.answer(GetRecord(5)).await, Record(record(5, 0)));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn of_racing_creators_exactly_one_wins() {
+    for Fixture { store, _dir, .. } in both().await {
+        for sequence in 0..60 {
+            let race = |rival| {
+                let store = store.clone();
+                tokio::spawn(async move { store.answer(create(sequence, rival)).await })
+            };
+            let answers: Vec<StoreAnswer> = join_all((0..6).map(race)).await.into_iter().map(Result::unwrap).collect();
+            assert_eq!(answers.iter().filter(|answer| **answer == Taken).count(), 5, "{answers:?}");
+            let winner = answers.iter().position(|answer| *answer == Done).unwrap();
+            assert_eq!(store.answer(GetRecord(sequence)).await, Record(record(sequence, winner as u64)));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_listing_has_the_newest_record_while_a_leader_replaces_it() {
+    for Fixture { store, root, _dir } in both().await {
+        assert_eq!(store.answer(create(0, 0)).await, Done);
+        // These make a listing take many system calls.
+        (0..1500).for_each(|n| std::fs::write(root.join(format!("records/{n:060}")), "").unwrap());
+        let newest = Arc::new(AtomicU64::new(0));
+        let (leader, published) = (store.clone(), newest.clone());
+        let leader = tokio::spawn(async move {
+            for sequence in 1..40 {
+                assert_eq!(leader.answer(create(sequence, 0)).await, Done);
+                published.store(sequence, SeqCst);
+                assert_eq!(leader.answer(Delete { records: vec![sequence - 1], objects: vec![] }).await, Done);
+            }
+        });
+        while !leader.is_finished() {
+            let before = newest.load(SeqCst);
+            match store.answer(ListRecords).await {
+                Records(sequences) => assert!(sequences.last() >= Some(&before), "{sequences:?} lacks {before}"),
+                other => assert!(matches!(other, Failed(_))),
+            }
+        }
+        leader.await.unwrap();
+        assert_eq!(store.answer(ListRecords).await, Records(vec![39]));
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_cannot_fence_or_be_created_is_unsuitable() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().to_owned();
+    // The header is signed, so it is ignored by forgetting the object.
+    let ignore_the_header = move |server: Arc<Server>, request: HttpRequest| {
+        if request.headers().contains_key(IF_NONE_MATCH) {
+            std::fs::remove_file(root.join(&request.uri().path()[1..])).ok();
+        }
+        server.answer(request)
+    };
+    let store = s3("bucket", &format!("http://{}", serve_s3_with(dir.path(), ignore_the_header).await), "secret");
+    assert!(matches!(store.answer(Prepare).await, Unsuitable(why) if why.contains("If-None-Match")));
+
+    for (status, code) in [(501, "NotImplemented"), (404, "NoSuchBucket")] {
+        let dir = tempfile::tempdir().unwrap();
+        let address = serve_s3_with(dir.path(), move |_, _| async move { s3_error(status, code) }).await;
+        let answer = s3("bucket", &format!("http://{address}"), "secret").answer(Prepare).await;
+        assert!(matches!(answer, Unsuitable(_)), "{answer:?}");
+    }
+
+    std::fs::write(dir.path().join("file"), "").unwrap();
+    let store = Store::open(&format!("file://{}/file/store", dir.path().display())).unwrap();
+    assert!(matches!(store.answer(Prepare).await, Unsuitable(_)));
+}
+
+#[tokio::test]
+async fn a_conflict_is_not_taken_for_a_rival_and_neither_is_our_own_lost_put() {
+    let dir = tempfile::tempdir().unwrap();
+    let counts = Arc::new([const { AtomicU64::new(0) }; 2]);
+    let [conflicts, lost_answers] = &*counts.clone();
+    let misbehave = move |server: Arc<Server>, request: HttpRequest| {
+        let is_conditional = request.headers().contains_key(IF_NONE_MATCH);
+        let take = |count: &AtomicU64| is_conditional && count.try_update(SeqCst, SeqCst, |n| n.checked_sub(1)).is_ok();
+        let [conflict, lose_answer] = counts.each_ref().map(take);
+        async move {
+            if conflict {
+                return s3_error(409, "ConditionalRequestConflict");
+            }
+            let response = server.answer(request).await;
+            if lose_answer { s3_error(500, "InternalError") } else { response }
+        }
+    };
+    let store = s3("bucket", &format!("http://{}", serve_s3_with(dir.path(), misbehave).await), "secret");
+    lost_answers.store(1, SeqCst);
+    assert_eq!((store.answer(create(1, 0)).await, lost_answers.load(SeqCst)), (Done, 0));
+    conflicts.store(1, SeqCst);
+    assert_eq!((store.answer(create(2, 0)).await, conflicts.load(SeqCst)), (Done, 0));
+    conflicts.store(u64::MAX, SeqCst);
+    assert!(matches!(store.answer(create(3, 0)).await, Failed(_)));
+    assert_eq!(store.answer(ListRecords).await, Records(vec![1, 2]));
+}
+
+/// Asks everything but for a listing of the records.
 async fn assert_unavailable(store: &Store) {
-    let (put, get, keys) = tokio::join!(store.put(shard(1), "x".into()), store.get(shard(1)), store.keys());
-    for error in [put.unwrap_err(), get.unwrap_err(), keys.unwrap_err()] {
+    let (put, get) = tokio::join!(put(store, 1), get(store, 1));
+    for error in [put.unwrap_err(), get.unwrap_err()] {
         assert!(matches!(error, Error::Store { .. }) && !error.to_string().contains("secret"), "{error}");
     }
+    let delete = Delete { records: vec![1], objects: vec![object(1)] };
+    let requests = [GetRecord(1), create(1, 0), RepairRecord(record(1, 0)), ListObjects, ReadObject(object(1)), delete];
+    for answer in join_all(requests.map(|request| store.answer(request))).await {
+        assert!(matches!(&answer, Failed(why) if !why.contains("secret")), "{answer:?}");
+    }
+    assert!(store.newest_record().await.is_err());
 }
 
 #[tokio::test]
 async fn an_outage_is_never_taken_for_an_empty_store() {
     let dir = tempfile::tempdir().unwrap();
     let endpoint = format!("http://{}", serve_s3(dir.path()).await);
-    assert_unavailable(&s3("bucket", &endpoint, "wrong-secret")).await;
-    assert_unavailable(&s3("bucket", "http://127.0.0.1:1", "secret")).await;
+    for store in [s3("bucket", &endpoint, "wrong-secret"), s3("bucket", "http://127.0.0.1:1", "secret")] {
+        assert_unavailable(&store).await;
+        assert!(matches!(tokio::join!(store.answer(ListRecords), store.answer(Prepare)), (Failed(_), Failed(_))));
+    }
+    assert_eq!(s3("no-such-bucket", &endpoint, "secret").answer(ListRecords).await, Absent);
 
     let (share, unmounted) = (dir.path().join("share"), dir.path().join("unmounted"));
     let store = Store::open(&format!("file://{}", share.display())).unwrap();
+    assert!(store.answer(ListRecords).await == Absent && !share.exists());
+    assert_eq!(store.answer(Prepare).await, Done);
     std::fs::rename(&share, &unmounted).unwrap();
     std::fs::create_dir(&share).unwrap();
     assert_unavailable(&store).await;
+    assert_eq!(store.answer(ListRecords).await, Absent);
+    // This fails unless the mount point is still empty.
     std::fs::rename(&unmounted, &share).unwrap();
-    store.put(shard(1), "x".into()).await.unwrap();
+    put(&store, 1).await.unwrap();
 }
 
 #[tokio::test]
@@ -116,18 +361,24 @@ async fn a_put_on_a_silent_connection_is_overtaken_and_a_silent_store_times_out(
     let dir = tempfile::tempdir().unwrap();
     let link = Proxy::to(serve_s3(dir.path()).await).await;
     let store = s3("bucket", &link.url, "secret");
-    store.put(shard(1), "x".into()).await.unwrap();
+    put(&store, 1).await.unwrap();
 
     // Silences the pooled connection, and no later one.
     link.set_cut(false);
     let start = Instant::now();
-    store.put(shard(2), "y".into()).await.unwrap();
+    put(&store, 2).await.unwrap();
     assert!(start.elapsed() < Duration::from_secs(2));
-    assert_eq!(store.get(shard(2)).await.unwrap().unwrap(), "y");
+    assert_eq!(get(&store, 2).await.unwrap().unwrap(), "x");
+
+    link.set_cut(false);
+    let start = Instant::now();
+    assert_eq!(store.answer(create(1, 0)).await, Done);
+    assert!(start.elapsed() < Duration::from_secs(2));
 
     link.set_cut(true);
     tokio::time::pause();
-    assert!(store.put(shard(3), "z".into()).await.is_err());
+    assert!(put(&store, 3).await.is_err());
+    assert!(matches!(store.answer(create(2, 0)).await, Failed(_)));
 }
 
 #[tokio::test]
@@ -137,7 +388,8 @@ async fn urls_are_checked_and_a_delay_is_obeyed() {
     let wrong = ["/a/path", "file://relative/path", "gs://bucket", "s3://", "s3://b?what=1", &format!("{url}?delay=1")];
     wrong.iter().for_each(|url| assert!(matches!(Store::open(url), Err(Error::Config(_))), "{url}"));
 
+    assert_eq!(Store::open(&url).unwrap().answer(Prepare).await, Done);
     let (store, start) = (Store::open(&format!("{url}?delay_ms=80")).unwrap(), Instant::now());
-    store.put(shard(1), "x".into()).await.unwrap();
+    put(&store, 1).await.unwrap();
     assert!(start.elapsed() >= Duration::from_millis(80));
 }
