@@ -160,9 +160,7 @@ impl Control {
             Event::Heard(link, message) => self.machine.handle_message(now, link, message),
             Event::Say(link, frame) => self.say(link, frame),
             // A host that has been part of the job stays, since it may be one coordinator that is set up wrong.
-            Event::Rejected(_, why)
-                if self.machine.job().is_none() && self.links.iter().all(Option::is_none) =>
-            {
+            Event::Rejected(_, why) if self.machine.job().is_none() && self.links.iter().all(Option::is_none) => {
                 self.exit(Some(why))
             }
             Event::Rejected(link, why) => tracing::warn!("coordinator {link} turns this host away: {why}"),

@@ -117,8 +117,7 @@ impl Plane {
                 lost.then(|| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
             }
             (Input::Round(round, parts), Some(open)) => {
-                let layout =
-                    Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
+                let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
                 open.exchange.handle_round(round.index, layout.clone());
                 open.stages.insert(round.index, Arc::new(Stage { round, layout, parts }));
             }

@@ -87,7 +87,8 @@ impl Fetcher {
         shelf: &Shelf,
     ) -> Result<(), String> {
         let rounds = step.buffers().zip(&rounds);
-        let targets = rounds.flat_map(|((_, extent), parts)| (0..extent.shards as usize).map(|part| (parts.clone(), part)));
+        let targets =
+            rounds.flat_map(|((_, extent), parts)| (0..extent.shards as usize).map(|part| (parts.clone(), part)));
         let shards: Vec<_> = locations.into_iter().zip(targets).collect();
         let one = |(location, (parts, part)): (Location, (Arc<Parts>, usize))| async move {
             if let Some(here) = parts.get(part) {

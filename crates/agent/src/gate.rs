@@ -33,7 +33,11 @@ struct State {
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { state: Mutex::new(State { backlog: 0, trickle: Instant::now() }), idle: Condvar::new(), readers: Arc::new(Semaphore::new(MAX_READERS)) }
+        Self {
+            state: Mutex::new(State { backlog: 0, trickle: Instant::now() }),
+            idle: Condvar::new(),
+            readers: Arc::new(Semaphore::new(MAX_READERS)),
+        }
     }
 }
 

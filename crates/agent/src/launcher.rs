@@ -144,7 +144,9 @@ pub async fn supervise(
             Source::Launch { .. } => {
                 (brood.children.values().filter(|child| !child.attached).count() as u32, brood.children.is_empty())
             }
-            Source::Attach { .. } | Source::Absent => (options.workers.saturating_sub(ever_attached), noticed && attached == 0),
+            Source::Attach { .. } | Source::Absent => {
+                (options.workers.saturating_sub(ever_attached), noticed && attached == 0)
+            }
         };
         desk.post(Event::Starting(if noticed { 0 } else { starting }));
         if done {

@@ -27,8 +27,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use instep_net::{Listener, Security};
-use instep_protocol::membership::HostInfo;
 use instep_protocol::HostId;
+use instep_protocol::membership::HostInfo;
 use instep_storage::Disk;
 use tokio::runtime;
 use tokio::sync::mpsc;

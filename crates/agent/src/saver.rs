@@ -43,7 +43,8 @@ impl Piece {
 
 /// Asked after the write, since a worker may scribble during it. A bad slice is in no manifest, and is never read.
 pub fn check_unchanged(pieces: &[Piece]) -> Result<(), String> {
-    let changed = |piece: &Piece| piece.hash.is_some_and(|hash| part_hash(piece.key.index.into(), &piece.bytes) != hash);
+    let changed =
+        |piece: &Piece| piece.hash.is_some_and(|hash| part_hash(piece.key.index.into(), &piece.bytes) != hash);
     if pieces.iter().any(changed) { Err("a worker changed a slice while it was being saved".into()) } else { Ok(()) }
 }
 

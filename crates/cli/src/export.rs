@@ -102,7 +102,12 @@ async fn ask_leader(coordinators: &[String], security: &Security, store: Option<
             fetcher.peers = Arc::new(hosts);
             // The hosts may well be enough on a machine that can't open the job's store.
             fetcher.store = store.or_else(|| Store::open(&url?).ok());
-            Ok(Found { manifests: Vec::from_iter(record.snapshot.clone()), fetcher, committed: record.step, recorded: record.step })
+            Ok(Found {
+                manifests: Vec::from_iter(record.snapshot.clone()),
+                fetcher,
+                committed: record.step,
+                recorded: record.step,
+            })
         }
         Answer::Refused(why) => bail!(why),
         _ => bail!("the leader's answer makes no sense"),

@@ -56,8 +56,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let security = args.security.load()?;
     let temporary = args.dir.is_none().then(|| tempfile::Builder::new().prefix("instep-").tempdir()).transpose()?;
     let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
-    let coordinators =
-        if args.join.is_empty() { vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?] } else { args.join };
+    let coordinators = if args.join.is_empty() {
+        vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?]
+    } else {
+        args.join
+    };
 
     let (host, port) = match args.listen.as_deref() {
         Some(listen) if host_and_port(listen).is_ok() => {

@@ -40,7 +40,10 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     let committed = match &status.job {
         None => "nothing is known, since no job has been created or found".into(),
         Some(_) if status.recovering => {
-            format!("unknown until the leader has recovered; the ledger, which may be old, has step {}", status.committed)
+            format!(
+                "unknown until the leader has recovered; the ledger, which may be old, has step {}",
+                status.committed
+            )
         }
         Some(_) => format!("step {} ({} samples){when}{snapshot}{agreed}", status.committed, status.samples),
     };

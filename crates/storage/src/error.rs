@@ -26,7 +26,9 @@ pub enum Error {
     Etcd(String),
     #[error("the store {url} is unavailable: {cause}")]
     Store { url: String, cause: String },
-    #[error("the store {url} lacks the leader's commit record {sequence}, so it is not the leader's store; is it mounted here?")]
+    #[error(
+        "the store {url} lacks the leader's commit record {sequence}, so it is not the leader's store; is it mounted here?"
+    )]
     OtherStore { url: String, sequence: u64 },
     #[error("{0} was written by another version of instep")]
     Version(String),

@@ -99,7 +99,15 @@ impl Disk {
         // The id is an empty file's name: that can't be torn, and needs no free block.
         let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
         let id = id.unwrap_or_else(|| files::random() as u32);
-        let disk = Self { dir: dir.into(), id, index: Mutex::new(index), writers: None, claim: Mutex::default(), slots: Mutex::new(slots), record: Mutex::new(record) };
+        let disk = Self {
+            dir: dir.into(),
+            id,
+            index: Mutex::new(index),
+            writers: None,
+            claim: Mutex::default(),
+            slots: Mutex::new(slots),
+            record: Mutex::new(record),
+        };
         Ok((disk, empty))
     }
 

@@ -82,7 +82,8 @@ impl Slots {
             }
             let slot = &mut self.slots[index];
             if slot.file.is_none() {
-                let file = files::open(File::options().write(true).create(true), &slot.path).doing("open", &slot.path)?;
+                let file =
+                    files::open(File::options().write(true).create(true), &slot.path).doing("open", &slot.path)?;
                 reserve(&file, 0);
                 files::sync_dir(&self.dir)?;
                 slot.file = Some(file);

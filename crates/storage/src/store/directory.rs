@@ -96,7 +96,8 @@ impl Directory {
             if !dir.try_exists().doing("list", &dir)? {
                 return Ok(None);
             }
-            let names = if folder == RECORDS { list_records(root, || files::names(&dir))? } else { files::names(&dir)? };
+            let names =
+                if folder == RECORDS { list_records(root, || files::names(&dir))? } else { files::names(&dir)? };
             // A writer may have died before its sync, and the caller is about to rely on that file.
             sync_if_writable(&dir)?;
             delete_old_drafts(&dir, &names);
@@ -217,7 +218,9 @@ fn folder_of(path: &Path) -> &Path {
 fn unsuitable_if_lasting(error: Error) -> Box<dyn std::error::Error + Send + Sync> {
     use ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied, Unsupported};
     match &error {
-        Error::Io { cause, .. } if matches!(cause.kind(), AlreadyExists | NotADirectory | PermissionDenied | Unsupported) => {
+        Error::Io { cause, .. }
+            if matches!(cause.kind(), AlreadyExists | NotADirectory | PermissionDenied | Unsupported) =>
+        {
             Unsuitable(error.to_string()).into()
         }
         _ => error.into(),
@@ -243,7 +246,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let directory = Directory::new(root.path().into(), Duration::ZERO);
-        let create = |name: u64| runtime.block_on(directory.create(&format!("{RECORDS}/{name}"), Bytes::new())).unwrap();
+        let create =
+            |name: u64| runtime.block_on(directory.create(&format!("{RECORDS}/{name}"), Bytes::new())).unwrap();
         runtime.block_on(directory.create_folders()).unwrap();
         create(1);
         let mut newest = 1;

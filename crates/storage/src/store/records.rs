@@ -81,7 +81,9 @@ impl Store {
         put().await?;
         match put().await? {
             Created::Refused => Ok(StoreAnswer::Done),
-            Created::Yes => Err(Unsuitable("it ignores conditional puts (If-None-Match), which fence leaders".into()).into()),
+            Created::Yes => {
+                Err(Unsuitable("it ignores conditional puts (If-None-Match), which fence leaders".into()).into())
+            }
         }
     }
 

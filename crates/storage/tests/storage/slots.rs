@@ -21,7 +21,8 @@ fn found(dir: &Path) -> Option<Arc<CommitRecord>> {
 
 /// Saves a record, and returns the one slot that changed, with what it held before.
 fn save(disk: &Disk, dir: &Path, record: &Arc<CommitRecord>) -> (PathBuf, Vec<u8>) {
-    let mut slots: Vec<_> = files(dir, "record-").into_iter().map(|path| (path.clone(), std::fs::read(path).unwrap())).collect();
+    let mut slots: Vec<_> =
+        files(dir, "record-").into_iter().map(|path| (path.clone(), std::fs::read(path).unwrap())).collect();
     disk.save_record(record).unwrap();
     slots.retain(|(path, before)| std::fs::read(path).unwrap() != *before);
     assert_eq!(slots.len(), 1);

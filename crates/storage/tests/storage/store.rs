@@ -27,7 +27,10 @@ use crate::s3_server::{self, Failure, Server};
 use crate::{body, edit, files, key, record, shard};
 
 /// Serves `root`, with one bucket called `bucket`. Every request goes through `answer`.
-async fn serve_s3_with<F>(root: &Path, answer: impl Fn(Arc<Server>, HttpRequest) -> F + Send + Sync + 'static) -> SocketAddr
+async fn serve_s3_with<F>(
+    root: &Path,
+    answer: impl Fn(Arc<Server>, HttpRequest) -> F + Send + Sync + 'static,
+) -> SocketAddr
 where
     F: Future<Output = Result<HttpResponse, Failure>> + Send + 'static,
 {
@@ -148,7 +151,10 @@ async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() 
 #[tokio::test]
 async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
     for Fixture { store, root, _dir } in both().await {
-        assert_eq!((store.answer(ListObjects).await, store.answer(ListRecords).await), (Objects(vec![]), Records(vec![])));
+        assert_eq!(
+            (store.answer(ListObjects).await, store.answer(ListRecords).await),
+            (Objects(vec![]), Records(vec![]))
+        );
         for number in [100, 9, 10] {
             put(&store, number).await.unwrap();
             assert_eq!(store.answer(create(number, 0)).await, Done);
@@ -157,7 +163,8 @@ async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
         foreign.iter().for_each(|path| std::fs::write(path, "not a piece").unwrap());
         assert_eq!(store.answer(ListObjects).await, Objects([9, 10, 100].map(object).into()));
         assert_eq!(store.answer(ListRecords).await, Records(vec![9, 10, 100]));
-        let prefixes: Vec<_> = [9, 10].map(|step| object_file(&root, step).file_name().unwrap().as_encoded_bytes()[..4].to_vec()).into();
+        let prefixes: Vec<_> =
+            [9, 10].map(|step| object_file(&root, step).file_name().unwrap().as_encoded_bytes()[..4].to_vec()).into();
         assert_ne!(prefixes[0], prefixes[1]);
 
         for _retry in 0..2 {
@@ -198,7 +205,9 @@ async fn a_record_is_created_once_and_repaired_when_damaged() {
     for Fixture { store, root, _dir } in both().await {
         assert_eq!(store.answer(GetRecord(5)).await, Absent);
         assert!(store.newest_record().await.unwrap().is_none());
-        for (request, answer) in [(create(4, 0), Done), (create(5, 0), Done), (create(5, 1), Taken), (create(5, 0), Done)] {
+        for (request, answer) in
+            [(create(4, 0), Done), (create(5, 0), Done), (create(5, 1), Taken), (create(5, 0), Done)]
+        {
             assert_eq!(store.answer(request).await, answer);
         }
         assert_eq!(store.answer(GetRecord(5)).await, Record(record(5, 0)));
