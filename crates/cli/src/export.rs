@@ -154,7 +154,7 @@ async fn read(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u8>, String>
         let range = manifest.range(index);
         state.borrow_mut()[range.start as usize..range.end as usize].copy_from_slice(&slice);
     };
-    fetcher.slices(manifest.locations().collect(), |index, slice| place(index, slice)).await?;
+    fetcher.slices(manifest.locations().collect(), place).await?;
     Ok(state.into_inner())
 }
 

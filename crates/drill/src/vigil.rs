@@ -26,7 +26,7 @@ impl Vigil {
 
     pub fn observe(&mut self, status: &Status) {
         // A leader that is still asking the hosts lists none, and may have an old ledger's step.
-        if status.in_doubt {
+        if status.recovering {
             return;
         }
         self.moved |= status.committed > *self.at_end.get_or_insert(status.committed);

@@ -219,10 +219,10 @@ async fn a_record_is_created_once_and_repaired_when_damaged() {
         assert_eq!(store.answer(ListObjects).await, Objects(vec![object(1)]));
 
         let [fourth, fifth] = [4, 5].map(|sequence| root.join(format!("records/{sequence:020}")));
-        let damages: [&dyn Fn(&mut Vec<u8>); 3] =
-            [&|bytes| bytes[45] ^= 1, &|bytes| bytes.clear(), &|bytes| *bytes = std::fs::read(&fourth).unwrap()];
-        for damage in damages {
-            edit(&fifth, damage);
+        let mut flipped = std::fs::read(&fifth).unwrap();
+        flipped[45] ^= 1;
+        for damaged in [flipped, Vec::new(), std::fs::read(&fourth).unwrap()] {
+            std::fs::write(&fifth, damaged).unwrap();
             assert_eq!((store.answer(GetRecord(5)).await, store.answer(create(5, 0)).await), (Damaged, Taken));
             let newest = store.newest_record().await.unwrap().unwrap();
             assert!(newest.record == record(4, 0) && newest.is_followed_by_damage);
