@@ -64,15 +64,26 @@ pub struct Quorums {
 }
 
 impl Quorums {
-    /// Every set that counts. A job that no host has joined yet has none.
+    /// Every set, the empty one of a job that no host has joined yet included.
+    pub fn all(&self) -> impl Iterator<Item = &Witnesses> {
+        self.earlier.iter().chain([&self.witnesses])
+    }
+
+    /// The sets that have a quorum.
     pub fn sets(&self) -> impl Iterator<Item = &Witnesses> {
-        self.earlier.iter().chain([&self.witnesses]).filter(|set| !set.is_empty())
+        self.all().filter(|set| !set.is_empty())
+    }
+
+    /// Whether no set of witnesses may have committed anything yet. The first set overlaps none, so another could have
+    /// taken its place, and a host's copy of such a record says nothing about where the job stands.
+    pub fn is_provisional(&self) -> bool {
+        self.all().any(Witnesses::is_empty)
     }
 
     /// The quorums of a record with these witnesses, after records with the `before` sets.
     pub fn after<'a>(before: impl IntoIterator<Item = &'a Witnesses>, witnesses: Witnesses) -> Self {
         let earlier: BTreeSet<&Witnesses> = before.into_iter().filter(|set| **set != witnesses).collect();
-        Self { earlier: earlier.into_iter().filter(|set| !set.is_empty()).cloned().collect(), witnesses }
+        Self { earlier: earlier.into_iter().cloned().collect(), witnesses }
     }
 }
 

@@ -31,6 +31,12 @@ pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types encode into memory without fail")
 }
 
+/// The length of [`encode`]'s result, without making it.
+pub(crate) fn encoded_len<T: serde::Serialize>(value: T) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    postcard::serialize_with_flavor(&value, counter).expect("counting bytes can't fail")
+}
+
 /// The inverse of [`encode`], for bytes that may be anything.
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postcard::Error> {
     postcard::from_bytes(bytes)

@@ -265,11 +265,13 @@ pub struct Inquiry {
     pub attempt: AttemptId,
 }
 
-/// A host's answer to an [`Inquiry`]. It comes from memory, so a full or hung disk doesn't delay it.
+/// A host's answer to an [`Inquiry`]. It comes from memory at once, and again when the promise is binding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inventory {
     /// The highest ballot that it has promised. It is the inquiry's if the promise was given.
     pub promised: Ballot,
+    /// The promise is synced, so that a restart can't undo it; or the disk is past taking it.
+    pub is_binding: bool,
     /// The term of that inquiry.
     pub asked: Term,
     pub job: Option<JobId>,

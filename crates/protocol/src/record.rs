@@ -203,7 +203,15 @@ impl Record {
     /// The step that the open attempt makes if it is agreed with these results.
     pub fn next_step(&self, rounds: Vec<Extent>, window: u64, digest: u64) -> AgreedStep {
         let cursor = self.deal.after.clone();
-        AgreedStep { step: self.agreed.next(), epoch: self.epoch(), attempt: self.attempt, cursor, rounds, window, digest }
+        AgreedStep {
+            step: self.agreed.next(),
+            epoch: self.epoch(),
+            attempt: self.attempt,
+            cursor,
+            rounds,
+            window,
+            digest,
+        }
     }
 
     pub fn entry(&self, body: Body) -> Entry {

@@ -4,17 +4,18 @@ use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Hello, ToLeader};
+use instep_protocol::message::{Command, Decision, DecisionKind, Hello};
 use instep_protocol::record::{Body, Item, Record};
 
 #[test]
-fn a_cold_leader_that_reads_its_own_checkpoint_stays_in_office() {
+fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
     let (mut now, host) = (Duration::ZERO, HostInfo::default());
-    coordinator.handle_hello(now, Hello { host: host.clone(), job: None, sealed: None });
+    coordinator.handle_hello(now, Hello { host, job: None, has_unknown_data: false });
     coordinator.handle_page(now, Page::default());
     coordinator.handle_appended(now, true);
-    coordinator.handle_message(now, host.id, ToLeader::Holdings(Box::default()));
+    let init = Decision { id: 1, kind: DecisionKind::Init, accept_data_loss: false };
+    coordinator.handle_command(now, Command::Decide(init));
     let mut items = Vec::new();
     while now < Duration::from_secs(1) {
         now += TICK;
@@ -34,7 +35,7 @@ fn a_cold_leader_that_reads_its_own_checkpoint_stays_in_office() {
 #[test]
 fn a_standby_whose_ledger_has_its_length_but_another_history_reads_it_anew() {
     let history = |nonce| {
-        let term = Body::Term { leader: "a".into(), nonce, limits: Default::default(), cold: true };
+        let term = Body::Term { leader: "a".into(), nonce, limits: Default::default() };
         Item::Entry(Record::default().entry(term))
     };
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });

@@ -51,7 +51,7 @@ impl Admission {
             }
             Command::Stop => Change::Stop,
             Command::Insist(demand) => return self.take(cx, demand),
-            Command::Status | Command::Snapshot | Command::Timeline(_) => {
+            Command::Status | Command::Snapshot | Command::Timeline(_) | Command::Decide(_) => {
                 return Answer::Refused("not a proposal".into());
             }
         };
@@ -123,8 +123,8 @@ impl Admission {
         if leave.is_empty() {
             return None;
         }
-        self.detained.take_if(|(step, _)| *step != record.committed);
-        let (_, since) = *self.detained.get_or_insert((record.committed, cx.now));
+        self.detained.take_if(|(step, _)| *step != record.agreed);
+        let (_, since) = *self.detained.get_or_insert((record.agreed, cx.now));
         (cx.since(since) >= NOTICE_WAIT.max(ms(record.typical_ms.into()) * 3)).then(|| {
             let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
             Proposal { changes: record.epoch(), leave, reason, ..Proposal::default() }

@@ -1,31 +1,77 @@
 //! What every part of a leader works with.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
-use super::action::{Action, Config};
+use super::action::{Action, Config, StoreRequest};
+use super::decisions::Decisions;
+use super::durability::StoreHealth;
 use super::fleet::Fleet;
-use super::trail::Trail;
-use crate::message::ToHost;
+use super::store_calls::StoreCalls;
+use crate::commit::CommitRecord;
+use crate::message::{Sink, ToHost};
 use crate::record::Record;
-use crate::{HostId, Time};
+use crate::{HostId, JobId, Time};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Context {
     pub now: Time,
     pub config: Config,
     pub record: Record,
+    /// The newest record that this term has committed. It is blank until the term's fence is committed.
+    pub committed: Arc<CommitRecord>,
+    /// The store that hosts write to. It is the job's, unless the job `is_moving` to this one.
+    pub data_store: Option<String>,
+    pub is_moving: bool,
+    pub store_health: StoreHealth,
+    pub store_calls: StoreCalls,
+    pub decisions: Decisions,
     pub fleet: Fleet,
-    pub trail: Trail,
+    /// Set by any part of the leader that finds that this term can't go on.
+    pub restart: Option<Restart>,
     pub out: VecDeque<Action>,
     pub draws: u64,
 }
 
+/// The leader steps down, and begins another term if the ledger still names it.
+#[derive(Clone, Debug)]
+pub struct Restart {
+    pub why: String,
+    /// Nothing suggests another leader, so the next term needs no quorum to believe the ledger.
+    pub is_trusted: bool,
+}
+
 impl Context {
-    pub fn waits_for_store(&self) -> bool {
-        self.config.store.is_some() && !(self.config.store_trails && self.record.may_trail())
+    /// The writes that count. With a store, host disks are only a cache.
+    pub fn sink(&self) -> Sink {
+        if self.data_store.is_some() { Sink::Store } else { Sink::Disk }
+    }
+
+    pub fn call_store(&mut self, url: &str, request: StoreRequest) {
+        self.out.push_back(self.store_calls.start(self.now, url, request));
+    }
+
+    /// Says why, if no host can write to the store and some have failed to.
+    pub fn store_access_trouble(&self) -> Option<String> {
+        let failure = self.fleet.heard(self.now).find_map(|peer| Some((peer.info(), peer.store.failure()?)));
+        let (host, why) = failure.filter(|_| !self.fleet.heard(self.now).any(|peer| peer.can_write(Sink::Store)))?;
+        Some(format!("a host that can write to the store. {} can't: {why}", host.name))
+    }
+
+    /// Sends away the hosts whose disks hold another job. `known` may know more of a host than its first message said.
+    pub fn turn_away_strangers(&mut self, job: JobId, known: impl Fn(HostId) -> Option<JobId>) {
+        let jobs = self.fleet.iter().filter_map(|peer| Some((peer.info(), peer.hello.job.or(known(peer.info().id))?)));
+        let strangers: Vec<_> =
+            jobs.filter(|(_, other)| *other != job).map(|(host, other)| (host.clone(), other)).collect();
+        for (host, other) in strangers {
+            self.note(format!("turned away {} ({}): it holds another job's data", host.name, host.address));
+            let why = format!("its directory holds another job's data (job {other}, and this is job {job})");
+            self.send(host.id, ToHost::TurnedAway(why));
+            self.fleet.remove(host.id);
+        }
     }
 
     pub fn send(&mut self, to: HostId, message: ToHost) {

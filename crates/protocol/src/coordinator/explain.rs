@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::leader::Leader;
 use super::snapshots::Protection;
-use super::{Context, Coordinator, Role, liveness, trail};
+use super::{Context, Coordinator, Role, liveness};
 use crate::clock::ms;
 use crate::message::{Holdup, Stage};
 use crate::mismatch::spans;
@@ -20,9 +20,15 @@ impl Coordinator {
         let hosts = leader.map(|_| hosts(&self.cx)).unwrap_or_default();
         let workers = hosts.iter().flat_map(|host| &host.workers);
         let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
+        let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
+        let cursor = record.step(committed).map_or_else(|| record.commit.position().cursor, |step| step.cursor.clone());
         Status {
-            committed: record.committed,
-            in_doubt: record.in_doubt,
+            job: record.job.map(|job| job.to_string()),
+            generation: record.commit.id.generation,
+            store: record.commit.store.clone(),
+            committed,
+            agreed: record.agreed,
+            recovering: record.recovering,
             epoch: record.epoch(),
             term: record.term,
             members: record.membership.workers().map(|worker| worker.to_string()).collect(),
@@ -35,19 +41,20 @@ impl Coordinator {
             waiting_for: holdup.map(|holdup| holdup.reason),
             survives: survives(&self.cx, protection),
             copies: protection.copies,
-            store_trails_by: trail::stored_step(&self.cx).map(|step| record.committed.0.saturating_sub(step.0)),
+            stored: protection.stored,
             finished: record.finished,
             phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
                 None => Phase::Idle,
+                Some(_) if committed < record.agreed => Phase::Commit,
                 Some(negotiation) if negotiation.is_sealed() => Phase::Commit,
                 Some(negotiation) if negotiation.has_rounds() => Phase::Round,
                 Some(_) => Phase::Compute,
             },
             snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
-            snapshot: record.snapshot.as_ref().map(|snapshot| snapshot.step),
+            snapshot: record.commit.snapshot.as_ref().map(|snapshot| snapshot.step),
             failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
             snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
-            samples: record.cursor.next.saturating_sub(record.cursor.owed.len()),
+            samples: cursor.next.saturating_sub(cursor.owed.len()),
             min_workers: record.limits.min_workers,
             max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),
             hosts,
@@ -65,16 +72,17 @@ impl Coordinator {
             return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
         }
         match &self.role {
-            Role::Surveying(survey) => Some(survey.holdup.clone()),
+            Role::Recovering(recovery) => match cx.store_calls.trouble(cx.now) {
+                Some(trouble) => Some(Holdup { reason: store_trouble(&trouble), data_lost: false }),
+                None => Some(recovery.holdup.clone()),
+            },
             Role::Leading(leader) => {
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
-                // A veteran that is heard can save its state anew. A newcomer may be the very one that lacks the piece.
-                let crews = cx.fleet.awake(cx.now).filter_map(|(peer, _)| cx.record.membership.crew(peer.info().id));
-                let mut heard = crews.flat_map(|crew| crew.workers());
-                match missing.filter(|_| heard.all(|worker| cx.record.newcomers.contains(&worker))) {
-                    Some((what, _)) => {
-                        Some(Holdup { reason: format!("a host or a store that holds {what}"), data_lost: true })
-                    }
+                match missing.filter(|_| !Leader::has_state(cx)) {
+                    Some((what, _)) => Some(Holdup {
+                        reason: format!("a host or a store that holds {what}. If it is gone, run `instep recover`"),
+                        data_lost: true,
+                    }),
                     None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
                 }
             }
@@ -83,17 +91,28 @@ impl Coordinator {
     }
 }
 
+pub fn store_trouble(trouble: &str) -> String {
+    format!("{trouble}. If it is gone for good, run `instep store --accept-data-loss` with another URL or --none")
+}
+
 fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let record = &cx.record;
+    let is_stalled = cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
+    if let Some(reason) = is_stalled.then(|| leader.durability.holdup(cx)).flatten() {
+        return Some(reason);
+    }
     if record.finished || record.is_over() {
         return None;
     }
     let Some(negotiation) = &leader.negotiation else {
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         let (members, least) = (record.membership.len(), record.limits.min_workers);
-        if record.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
-            let store = if cx.config.store.is_some() { " and the store" } else { "" };
-            return Some(format!("the first snapshot, to be saved to a host's disk{store}"));
+        if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
+            return Some(trouble);
+        }
+        if record.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
+            let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
+            return Some(format!("the first snapshot, to be saved to {place}"));
         }
         return Some(format!(
             "workers: {members} of at least {least} are members, {} are on their way",
@@ -104,17 +123,17 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         return None;
     }
     if negotiation.is_voted() {
-        let is_safe = Protection::of(cx).allows_commit(cx);
-        return Some(
-            if is_safe && trail::is_too_long(cx) {
-                "the store, which may trail no further"
-            } else if is_safe {
-                "the ledger, to take the commit"
-            } else {
-                "a snapshot, since part of the log has no reachable copy"
-            }
-            .into(),
-        );
+        let protection = Protection::of(cx);
+        let reason = if protection.allows_commit(cx) {
+            "the ledger, to take the step"
+        } else if protection.is_log_too_long() {
+            "a snapshot, since the log has grown too long"
+        } else if record.commit.store.is_some() {
+            "a snapshot, since the store has lost part of what is committed"
+        } else {
+            "a snapshot, since part of the log has no reachable copy"
+        };
+        return Some(reason.into());
     }
     let peers = || record.membership.crews.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));
@@ -138,15 +157,12 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         let tensor = tensor.map(|listing| format!("; others have tensor {:?} ready", listing.signature.name));
         return Some(format!("the compute of {who}{}", tensor.unwrap_or_default()));
     }
-    let stages = [(Stage::Store, "the store, from"), (Stage::Disk, "the disk of"), (Stage::Network, "the network, at")];
-    let held = stages.into_iter().find_map(|(stage, what)| {
-        let at = peers().filter(|(_, peer)| peer.is_some_and(|peer| peer.beat.stage == stage));
-        Some(format!("{what} {}", some_of(at.map(|(crew, _)| &*crew.host.name))?))
-    });
+    let exchanging = peers().filter(|(_, peer)| peer.is_some_and(|peer| peer.beat.stage == Stage::Network));
+    let held = some_of(exchanging.map(|(crew, _)| &*crew.host.name)).map(|hosts| format!("the network, at {hosts}"));
     Some(held.unwrap_or_else(|| "members to agree on their tensors".into()))
 }
 
-fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
+pub fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
     let names: Vec<&str> = names.collect();
     match names.len() {
         0 => None,
@@ -156,18 +172,15 @@ fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
 }
 
 fn survives(cx: &Context, protection: Protection) -> String {
-    let on_disks = match protection {
-        _ if cx.record.snapshot.is_none() => return "nothing is saved yet".into(),
-        Protection { stored: true, .. } if !cx.config.store_trails => {
-            return "the loss of every host: the store has every committed step".into();
+    match protection {
+        _ if cx.record.commit.snapshot.is_none() => "nothing is saved yet".into(),
+        Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
+        _ if !cx.store_health.damaged.is_empty() => {
+            "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
         }
         Protection { copies: 0, .. } => "no loss: part of the snapshot or log has no copy on a reachable host".into(),
         Protection { copies: 1, .. } => "any crash or power loss, but not the loss of a disk".into(),
         Protection { copies, .. } => format!("any crash or power loss, and the loss of {} disk(s) on top", copies - 1),
-    };
-    match trail::stored_step(cx).filter(|_| cx.config.store_trails) {
-        Some(step) => format!("{on_disks}; without any host, only up to step {step}"),
-        None => on_disks,
     }
 }
 

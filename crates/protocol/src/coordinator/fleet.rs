@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::Action;
 use crate::clock::ms;
 use crate::membership::HostInfo;
-use crate::message::{Heartbeat, Hello, Roster};
+use crate::message::{Heartbeat, Hello, Roster, Sink};
+use crate::piece::ObjectName;
 use crate::record::Record;
 use crate::{Epoch, HostId, Time};
 
@@ -33,6 +34,31 @@ pub struct Peer {
     pub goodbye: Option<Time>,
     /// It is given nothing to keep until then, since its disk or its way to the store held the job up.
     pub shunned_until: Time,
+    pub store: StoreAccess,
+}
+
+/// Whether a host's writes to the store count.
+#[derive(Clone, Debug)]
+pub enum StoreAccess {
+    Unchecked,
+    Checking { probe: ObjectName, since: Time, last_failure: Option<String> },
+    Verified,
+    Failed { at: Time, why: String },
+}
+
+impl StoreAccess {
+    pub fn is_checking(&self, object: ObjectName) -> bool {
+        matches!(self, Self::Checking { probe, .. } if *probe == object)
+    }
+
+    /// Why the last check or write failed, unless a check has passed since.
+    pub fn failure(&self) -> Option<&str> {
+        match self {
+            Self::Checking { last_failure, .. } => last_failure.as_deref(),
+            Self::Failed { why, .. } => Some(why),
+            Self::Unchecked | Self::Verified => None,
+        }
+    }
 }
 
 impl Peer {
@@ -42,6 +68,13 @@ impl Peer {
 
     pub fn can_keep(&self, now: Time) -> bool {
         !self.beat.disk_failing && now >= self.shunned_until
+    }
+
+    pub fn can_write(&self, sink: Sink) -> bool {
+        match sink {
+            Sink::Disk => !self.beat.disk_failing,
+            Sink::Store => matches!(self.store, StoreAccess::Verified),
+        }
     }
 
     /// Counts a ping to the leader, and returns whether the host must have been won over by a deposed one.
@@ -84,6 +117,7 @@ impl Fleet {
             applied: None,
             goodbye: None,
             shunned_until: Time::ZERO,
+            store: StoreAccess::Unchecked,
         };
         self.peers.insert(peer.info().id, peer);
     }
@@ -103,6 +137,7 @@ impl Fleet {
         for peer in self.peers.values_mut() {
             (peer.heard, peer.roster, peer.applied, peer.changed) = (now, None, None, Epoch(0));
             (peer.beat, peer.bare_pings, peer.goodbye) = (Heartbeat::default(), 0, None);
+            peer.store = StoreAccess::Unchecked;
         }
     }
 
@@ -132,11 +167,27 @@ impl Fleet {
         self.peers.values()
     }
 
-    /// The hosts that were heard a moment ago, with their rosters.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Peer> {
+        self.peers.values_mut()
+    }
+
+    fn moment(&self) -> Duration {
+        ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat
+    }
+
+    pub fn is_heard(&self, now: Time, host: HostId) -> bool {
+        self.get(host).is_some_and(|peer| now.saturating_sub(peer.heard) < self.moment())
+    }
+
+    /// The hosts that were heard a moment ago.
+    pub fn heard(&self, now: Time) -> impl Iterator<Item = &Peer> {
+        let moment = self.moment();
+        self.iter().filter(move |peer| now.saturating_sub(peer.heard) < moment)
+    }
+
+    /// Those of them that have sent their rosters.
     pub fn awake(&self, now: Time) -> impl Iterator<Item = (&Peer, &Roster)> {
-        let moment = ms(150) + 2 * crate::message::Cadence::of(self.peers.len()).heartbeat;
-        let awake = self.iter().filter(move |peer| now.saturating_sub(peer.heard) < moment);
-        awake.filter_map(|peer| Some((peer, peer.roster.as_ref()?)))
+        self.heard(now).filter_map(|peer| Some((peer, peer.roster.as_ref()?)))
     }
 
     pub fn directory(&self) -> Vec<HostInfo> {

@@ -74,7 +74,7 @@ impl Inquest {
         let membership = &cx.record.membership;
         let Some(testimony) = self.testimony.as_ref().filter(|all| all.len() == membership.crews.len()) else { return };
         let conduct: Vec<&Conduct> = membership.crews.iter().flat_map(|crew| &testimony[&crew.host.id]).collect();
-        let Some(case) = Case::new(cx.record.committed.next(), membership, &conduct, catalogue) else { return };
+        let Some(case) = Case::new(cx.record.agreed.next(), membership, &conduct, catalogue) else { return };
         self.ask_at = None;
         if let Some(mismatch) = case.judge() {
             let computing = conduct.iter().any(|member| member.posture == Posture::Computing);

@@ -3,15 +3,16 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::Context;
 use super::admission::{self, Admission};
+use super::durability::Durability;
 use super::foresight::Foresight;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
-use super::salvage::Salvage;
+use super::recovery::Start;
 use super::snapshots::{Protection, Snapshots};
 use super::troubles::Troubles;
-use super::{Action, Context, trail};
 use crate::audit::Finding;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
@@ -19,7 +20,7 @@ use crate::membership::Proposal;
 use crate::message::{Report, Rest, ToHost, ToLeader};
 use crate::mismatch::Mismatch;
 use crate::record::{Body, Cause, Entry};
-use crate::saved::Commit;
+use crate::saved::AgreedStep;
 use crate::status::StepTimes;
 use crate::trace::{Trace, Traces};
 use crate::{HostId, Time, WorkerId};
@@ -42,8 +43,8 @@ pub struct Leader {
     pub troubles: Troubles,
     pub admission: Admission,
     pub snapshots: Snapshots,
-    pub salvage: Salvage,
-    /// As of the last commit that was decided. Finding it out walks the whole log.
+    pub durability: Durability,
+    /// As of the last step that was agreed. Finding it out walks the whole log.
     protection: Option<Protection>,
     census: Census,
     /// Those blamed for a mismatch since the last commit.
@@ -55,7 +56,8 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: &Context) -> Self {
+    /// `began` is when this coordinator claimed the office.
+    pub fn new(cx: &Context, start: &Start, began: Time) -> Self {
         Self {
             catalogue: Catalogue::default(),
             negotiation: cx
@@ -64,11 +66,11 @@ impl Leader {
                 .then(|| Negotiation::new(cx, &Catalogue::default(), &Foresight::default())),
             foresight: Foresight::default(),
             inquest: Inquest::default(),
-            liveness: Liveness::new(cx.now),
+            liveness: Liveness::new(began, cx.now),
             troubles: Troubles::default(),
             admission: Admission::default(),
             snapshots: Snapshots::new(cx),
-            salvage: Salvage::default(),
+            durability: Durability::new(cx, start),
             protection: None,
             census: Census::default(),
             wrong: BTreeSet::new(),
@@ -81,6 +83,7 @@ impl Leader {
 
     /// Messages on the host's old link may have been lost, in either direction.
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
+        self.durability.segments.handle_reconnected(host);
         if self.snapshots.involves(host) {
             self.snapshots.give_up(cx, format!("{} connected again", cx.fleet.name(host)));
         }
@@ -116,9 +119,23 @@ impl Leader {
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));
             }
-            ToLeader::Holdings(holdings) => self.salvage.hear(*holdings),
-            ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead => {}
+            ToLeader::PartSaved { .. } | ToLeader::Witnessed(_) | ToLeader::StoreChecked { .. } => {
+                self.durability.handle_message(cx, host, message);
+            }
+            ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
         }
+    }
+
+    /// Whether a member that is heard has the job's state, and so could save it anew. A newcomer may be the very one
+    /// that lacks a piece.
+    pub fn has_state(cx: &Context) -> bool {
+        let crews = cx.fleet.awake(cx.now).filter_map(|(peer, _)| cx.record.membership.crew(peer.info().id));
+        crews.flat_map(|crew| crew.workers()).any(|worker| !cx.record.newcomers.contains(&worker))
+    }
+
+    /// Whether there is nothing that an operator could have to give up.
+    pub fn has_all_it_needs(&self, cx: &Context) -> bool {
+        Self::has_state(cx) && !self.durability.lacks_witnesses()
     }
 
     fn handle_report(&mut self, cx: &mut Context, host: HostId, report: Report) {
@@ -142,11 +159,10 @@ impl Leader {
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
             self.inquest.handle_tick(cx, self.census.waiting > 0 && !negotiation.is_sealed());
-            self.troubles.watch_votes(cx, negotiation);
         }
-        match &cx.record.snapshot {
-            Some(snapshot) => cx.trail.advance(&cx.fleet, snapshot.step),
-            None => self.snapshots.found(cx),
+        self.durability.handle_tick(cx, &mut self.snapshots);
+        if cx.record.commit.snapshot.is_none() && !self.durability.is_moving() {
+            self.snapshots.found(cx);
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
@@ -194,8 +210,9 @@ impl Leader {
         let idle = cx.record.finished || cx.record.membership.is_empty();
         let fetching = cx.fleet.awake(cx.now).any(|(peer, _)| peer.beat.lease.is_some());
         let spare = protection.stored || if idle { !fetching } else { protection.copies >= protection.wanted };
+        let is_committing = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
         for (host, since) in departing {
-            let saving = self.snapshots.involves(host) || cx.trail.awaits(&cx.fleet, host);
+            let saving = self.snapshots.involves(host) || is_committing;
             let done = spare && !saving && cx.record.membership.crew(host).is_none();
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
             if (done && (cx.config.embedded || cx.since(since) > ms(150))) || cx.since(since) > LINGER {
@@ -206,6 +223,13 @@ impl Leader {
 
     /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        if let Some(body) = self.durability.decide(cx, &self.snapshots) {
+            return Some(body);
+        }
+        // Almost any entry may begin an epoch, and only a committed record can reserve its number.
+        if cx.record.next_epoch >= cx.committed.epoch_limit {
+            return None;
+        }
         if let Some(body) = self.conclude_attempt(cx, tick) {
             return Some(body);
         }
@@ -215,8 +239,7 @@ impl Leader {
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
             return Some(Body::Propose(proposal));
         }
-        let body = self.troubles.decide(cx).or_else(|| self.snapshots.decide(cx)).or_else(|| self.salvage.decide(cx));
-        let body = body.or_else(|| self.wind_down(cx));
+        let body = self.troubles.decide(cx).or_else(|| self.wind_down(cx));
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
         let mut proposal =
             || self.admission.between_commits(cx, &self.liveness).or_else(|| self.admission.release(cx, saving));
@@ -236,15 +259,25 @@ impl Leader {
             _ if !negotiation.is_voted() => return None,
             _ => {}
         }
-        let Some(commit) = negotiation.commit(cx) else {
+        let Some(step) = negotiation.step(cx) else {
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
         self.snapshots.state_bytes = negotiation.audit.state_bytes;
-        if !self.protection.insert(Protection::of(cx)).allows_commit(cx) {
-            self.snapshots.order_from_members(cx);
+        if self.durability.pauses_steps() {
             return None;
         }
-        if trail::is_too_long(cx) {
+        // The members wait for the commit anyway. While the step is not agreed, a failure can still abort it.
+        if !self.durability.segments.has_saved(step.step) {
+            if self.durability.segments.push(&step, cx.record.membership.crews.iter().map(|crew| crew.host.id)) {
+                self.durability.segments.advance(cx);
+            }
+            self.durability.segments.has_saved(step.step).then_some(())?;
+        }
+        let protection = *self.protection.insert(Protection::of(cx));
+        if !protection.allows_commit(cx) {
+            if cx.record.commit.store.is_none() || self.snapshots.needs_repair(cx, protection) {
+                self.snapshots.order_from_members(cx);
+            }
             return None;
         }
         // When all leave together they stay members, to save the last snapshot.
@@ -259,7 +292,7 @@ impl Leader {
             self.liveness.add_laggards(cx, &mut proposal);
         }
         let proposal = self.admission.at_commit(cx, &self.liveness, proposal, ending);
-        Some(Body::Commit { commit, proposal, listeners: admission::listeners(cx), typical_ms: self.typical_ms(cx) })
+        Some(Body::Agree { step, proposal, listeners: admission::listeners(cx), typical_ms: self.typical_ms(cx) })
     }
 
     fn typical_ms(&self, cx: &Context) -> u32 {
@@ -298,10 +331,15 @@ impl Leader {
         if rests.len() < members || rests.iter().any(|(_, rest)| *rest == Rest::Aside) {
             return None;
         }
-        let saved = cx.record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.committed);
+        if cx.committed.step < cx.record.agreed {
+            return None;
+        }
+        let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
         // The log has every step anyway, so a snapshot that keeps failing doesn't keep the workers.
         if !saved && self.snapshots.failures < 3 {
-            self.snapshots.order_from_members(cx);
+            if cx.record.commit.snapshot.as_ref().is_none_or(|snapshot| snapshot.step < cx.record.agreed) {
+                self.snapshots.order_from_members(cx);
+            }
             if Snapshots::is_possible(cx) {
                 return None;
             }
@@ -325,7 +363,7 @@ impl Leader {
             let (epoch, members) = (cx.record.epoch(), cx.record.membership.len());
             cx.note(format!(
                 "epoch {epoch} has {members} members from step {}: {}",
-                cx.record.committed.next(),
+                cx.record.agreed.next(),
                 proposal.reason
             ));
             let hosts =
@@ -335,39 +373,38 @@ impl Leader {
             }
         }
         match &entry.body {
-            Body::Commit { commit, proposal, .. } => {
-                if let Some(negotiation) = self.negotiation.as_ref().filter(|_| cx.config.store_trails) {
-                    cx.trail.expect(cx.now, commit.step, negotiation.membership.clone());
-                }
+            Body::Agree { step, proposal, .. } => {
                 if let Some(negotiation) = &mut self.negotiation {
                     self.foresight.learn(std::mem::take(&mut negotiation.hindsight));
                 }
-                self.time_step(cx, commit);
+                self.time_step(cx, step);
                 self.wrong.clear();
                 self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
             }
-            Body::Snapshot { keep_from, .. } => {
-                self.snapshots.handle_recorded(cx.now);
-                cx.out.push_back(Action::TrimStore { before: *keep_from });
-            }
-            Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.committed.next())),
-            Body::Finish => cx.note(format!("finished at step {}", cx.record.committed)),
-            Body::Term { .. } | Body::Propose(_) => {}
+            Body::Commit(update) if update.snapshot.is_some() => self.snapshots.handle_recorded(cx.now),
+            Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
+            Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
+            Body::Term { .. } | Body::Propose(_) | Body::Commit(_) => {}
         }
         if cx.record.attempt == cx.record.head {
+            self.durability.segments.forget_after(cx.record.agreed);
             self.catalogue.next_attempt();
             self.liveness.next_attempt(cx.now);
             self.troubles.next_attempt(cx.now);
             (self.inquest, self.census) = Default::default();
             self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx, &self.catalogue, &self.foresight));
         }
+        let is_commit = matches!(entry.body, Body::Commit(_));
         cx.send_to_all(ToHost::Entry(entry));
+        if is_commit {
+            self.durability.handle_recorded(cx);
+        }
     }
 
-    fn time_step(&mut self, cx: &Context, commit: &Commit) {
+    fn time_step(&mut self, cx: &Context, step: &AgreedStep) {
         let before = std::mem::replace(&mut self.last_commit, cx.now);
         let Some(Negotiation { trace, samples, membership, .. }) = &mut self.negotiation else { return };
-        let times = Trace { step: commit.step, began: before, committed: cx.now, ..std::mem::take(trace) };
+        let times = Trace { step: step.step, began: before, committed: cx.now, ..std::mem::take(trace) };
         let (Some(&(_, first)), Some(&(straggler, last)), Some(&(_, voted))) =
             (times.closed.first(), times.closed.last(), times.voted.last())
         else {
@@ -375,11 +412,11 @@ impl Leader {
         };
         let between = |from: Time, to: Time| to.saturating_sub(from).as_secs_f64() * 1e3;
         self.steps.push_back(StepTimes {
-            step: commit.step,
+            step: step.step,
             samples: *samples,
             members: membership.len() as u32,
             able: cx.able().max(membership.len() as u32),
-            rounds: commit.rounds.len() as u32,
+            rounds: step.rounds.len() as u32,
             at_ms: between(Time::ZERO, cx.now),
             void_ms: between(before, times.opened),
             compute_ms: between(times.opened, first),

@@ -83,8 +83,8 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    pub fn new(now: Time) -> Self {
-        Self { took_office: now, opened: now, ..Self::default() }
+    pub fn new(took_office: Time, now: Time) -> Self {
+        Self { took_office, opened: now, ..Self::default() }
     }
 
     pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
@@ -332,6 +332,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::super::leader::Leader;
+    use super::super::recovery::Start;
     use super::super::{Config, Coordinator};
     use super::*;
     use crate::membership::{HostInfo, Member, Membership};
@@ -340,8 +341,8 @@ mod tests {
     #[test]
     fn a_sleeper_that_is_admitted_between_two_heartbeats_is_not_removed_for_its_old_silence() {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
-        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, sealed: None });
-        let mut leader = Leader::new(&cx);
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        let mut leader = Leader::new(&cx, &Start::default(), cx.now);
         let member = |serial| Member { serial, pid: 0, batch: 1 };
         let beat = Heartbeat { silent: vec![(1, ms(30_000)), (2, ms(30_000))], ..Heartbeat::default() };
         let roster = Roster { alive: [1, 2].into(), candidates: vec![member(1)], ..Roster::default() };

@@ -6,8 +6,8 @@
 mod action;
 mod admission;
 mod context;
-mod doubt;
-mod evidence;
+mod decisions;
+mod durability;
 mod explain;
 mod fleet;
 mod foresight;
@@ -19,26 +19,24 @@ mod negotiation;
 mod patience;
 mod placement;
 mod reading;
-mod salvage;
+mod recovery;
 mod snapshots;
-mod survey;
-mod trail;
+mod store_calls;
+mod store_scan;
 mod troubles;
 mod uncut;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-pub use self::action::{Action, Config, Page};
-use self::context::Context;
-pub use self::doubt::IF_GONE;
+pub use self::action::{Action, Config, Page, StoreAnswer, StoreRequest};
+use self::context::{Context, Restart};
 use self::fleet::Peer;
 use self::leader::Leader;
-use self::survey::Survey;
-use self::trail::Trail;
+use self::recovery::{Recovery, Start};
 use crate::clock::{AwakeClock, ms};
-use crate::message::{Answer, Command, Hello, Holdings, Holdup, Query, ToHost, ToLeader};
-use crate::record::{Body, Entry, Item, Record};
+use crate::commit::RecordId;
+use crate::message::{Answer, Command, Hello, ToHost, ToLeader};
+use crate::record::{Entry, Item, Record};
 use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
@@ -53,7 +51,7 @@ const CHECKPOINT_EVERY: u64 = 512;
 enum Role {
     Standby(Watch),
     Claiming,
-    Surveying(Box<Survey>),
+    Recovering(Box<Recovery>),
     Leading(Box<Leader>),
 }
 
@@ -61,12 +59,8 @@ enum Role {
 #[derive(Clone, Debug, Default)]
 struct Watch {
     pulse: Option<u64>,
-    /// When the ledger was first read.
-    since: Time,
     moved: Time,
     quiet_reads: u32,
-    /// It has seen a live leader on this very ledger, which therefore is not an old one.
-    warm: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -86,15 +80,18 @@ pub struct Coordinator {
     reading: Option<u64>,
     last_read: Time,
     last_ping: Time,
-    /// What this process knew before the ledger went back.
+    /// What this process knew before the ledger was rolled back.
     remembered: Option<Record>,
+    /// The record that this process had committed when it stepped down of its own accord.
+    trusted: Option<RecordId>,
+    /// The caller's time at the last event, and at the last sign that we are in touch with the ledger.
+    outside: Time,
+    last_contact: Option<Time>,
 }
 
 impl Coordinator {
     pub fn new(config: Config) -> Self {
-        let out = VecDeque::from([Action::Read { from: 0 }]);
-        let (record, fleet, trail) = Default::default();
-        let cx = Context { now: Time::ZERO, config, record, fleet, trail, out, draws: 0 };
+        let cx = Context { config, out: [Action::Read { from: 0 }].into(), ..Context::default() };
         Self {
             clock: AwakeClock::default(),
             cx,
@@ -108,6 +105,9 @@ impl Coordinator {
             last_read: Time::ZERO,
             last_ping: Time::ZERO,
             remembered: None,
+            trusted: None,
+            outside: Time::ZERO,
+            last_contact: None,
         }
     }
 
@@ -120,32 +120,35 @@ impl Coordinator {
     }
 
     pub fn is_leader(&self) -> bool {
-        matches!(self.role, Role::Surveying(_) | Role::Leading(_))
+        matches!(self.role, Role::Recovering(_) | Role::Leading(_))
     }
 
     /// A host has connected, or connected again. Messages on its earlier link must not be handed in any more.
     pub fn handle_hello(&mut self, now: Time, hello: Hello) {
-        self.cx.now = self.clock.advance(now);
+        self.advance_clock(now);
         let host = hello.host.id;
         self.cx.fleet.connect(self.cx.now, hello);
         match &mut self.role {
-            Role::Surveying(survey) => survey.ask(&mut self.cx, host),
+            Role::Recovering(recovery) => recovery.ask(&mut self.cx, vec![host]),
             Role::Leading(_) => self.welcome(vec![host], true),
             Role::Standby(_) | Role::Claiming => {}
         }
     }
 
     pub fn handle_closed(&mut self, now: Time, host: HostId) {
-        self.cx.now = self.clock.advance(now);
+        self.advance_clock(now);
         self.cx.fleet.remove(host);
     }
 
     pub fn handle_message(&mut self, now: Time, host: HostId, message: ToLeader) {
-        self.cx.now = self.clock.advance(now);
+        self.advance_clock(now);
         let Some(silence) = self.cx.fleet.hear(self.cx.now, host) else { return };
         match (&mut self.role, message) {
-            (Role::Surveying(survey), ToLeader::Holdings(holdings)) => survey.hear(self.cx.now, host, *holdings),
-            (Role::Leading(_), ToLeader::Ahead) => self.step_down(format!("host {host} knows more than our record")),
+            (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&self.cx, host, *it),
+            (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
+            (Role::Leading(_), ToLeader::Ahead) => {
+                self.step_down(format!("{} knows of a later term or commit record", self.cx.fleet.name(host)));
+            }
             (Role::Leading(_), ToLeader::Ping) if self.cx.fleet.get_mut(host).is_some_and(Peer::has_strayed) => {
                 self.welcome(vec![host], true);
             }
@@ -157,83 +160,84 @@ impl Coordinator {
         }
     }
 
-    pub fn handle_store_holdings(&mut self, query: Query, holdings: Holdings) {
-        if let Role::Surveying(survey) = &mut self.role {
-            survey.hear_store(query, holdings);
+    /// Answers the [`Action::Store`] with this id.
+    pub fn handle_store(&mut self, now: Time, id: u64, answer: StoreAnswer) {
+        self.advance_clock(now);
+        let Some(answered) = self.cx.store_calls.handle(self.cx.now, id, answer) else { return };
+        match &mut self.role {
+            Role::Recovering(recovery) => recovery.handle_store(&mut self.cx, answered),
+            Role::Leading(leader) => leader.durability.handle_store(&mut self.cx, answered),
+            Role::Standby(_) | Role::Claiming => {}
+        }
+        self.drive(false);
+    }
+
+    /// A leader that has been out of touch for as long as a takeover takes may have been replaced.
+    fn advance_clock(&mut self, now: Time) {
+        self.cx.now = self.clock.advance(now);
+        self.outside = now;
+        let gap = self.last_contact.map_or(Duration::ZERO, |contact| now.saturating_sub(contact));
+        if gap >= reading::TAKEOVER.0 {
+            self.trusted = None;
+            match &mut self.role {
+                Role::Leading(leader) => leader.durability.handle_out_of_touch(&self.cx, gap),
+                Role::Recovering(recovery) => recovery.handle_out_of_touch(),
+                Role::Standby(_) | Role::Claiming => {}
+            }
+        }
+        if !self.cx.config.shared_ledger {
+            self.note_contact();
         }
     }
 
-    pub fn handle_manifest_stored(&mut self, snapshot: u64) {
-        if let Role::Leading(leader) = &mut self.role {
-            leader.snapshots.handle_stored(snapshot);
-        }
-    }
-
-    /// The store answered, and has no sound manifest of this snapshot.
-    pub fn handle_manifest_missing(&mut self, snapshot: u64) {
-        let is_newest = self.cx.record.snapshot.as_ref().is_some_and(|newest| newest.id == snapshot && newest.stored);
-        if is_newest && self.cx.trail.vanished.replace(snapshot) != Some(snapshot) {
-            self.cx.note("the store has lost the newest snapshot, and counts for nothing until it has another".into());
-        }
+    fn note_contact(&mut self) {
+        self.last_contact = Some(self.outside);
     }
 
     pub fn handle_command(&mut self, now: Time, command: Command) -> Answer {
-        self.cx.now = self.clock.advance(now);
-        let Context { record, fleet, config, .. } = &self.cx;
+        self.advance_clock(now);
+        let Context { record, committed, fleet, config, .. } = &self.cx;
         let proposing = matches!(&self.appending, Some((Item::Entry(entry), _)) if entry.body.proposal().is_some());
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
-            (Role::Leading(_), Command::Snapshot) => match record.snapshot.clone() {
-                Some(manifest) => {
-                    let (hosts, store) = (fleet.directory(), config.store.clone());
-                    Answer::Snapshot { manifest, committed: record.committed, hosts, store }
-                }
-                None => Answer::Refused("the job has no state yet".into()),
-            },
+            (_, Command::Decide(decision)) => self.handle_decision(decision),
+            (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {
+                Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
+            }
+            (Role::Leading(_), Command::Snapshot) => Answer::Refused("the job has no committed state yet".into()),
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.traces.page(from)),
             (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
             // It may be in the entry that is on its way, and must not make a second epoch.
             (Role::Leading(_), Command::Insist(demand)) if proposing => Answer::Pending(demand),
-            (Role::Surveying(_), Command::Insist(demand)) => Answer::Pending(demand),
+            (Role::Recovering(_), Command::Insist(demand)) => Answer::Pending(demand),
             (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
-            (Role::Surveying(_), _) => Answer::Refused("the leader is still asking the hosts what they hold".into()),
+            (Role::Recovering(recovery), _) => {
+                Answer::Refused(format!("the leader is still waiting for {}", recovery.holdup.reason))
+            }
             (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.leader_address()),
         }
     }
 
     pub fn handle_tick(&mut self, now: Time) {
-        self.cx.now = self.clock.advance(now);
+        self.advance_clock(now);
         let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
         let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
-        if idle && matches!(&self.role, Role::Surveying(survey) if survey.is_written) {
-            self.read(self.position - 2);
-        } else if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
+        if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
             self.read(self.position);
         }
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
             let holdup = self.holdup().filter(|_| self.is_leader());
-            if let (Role::Leading(leader), Some(Holdup { data_lost: true, .. })) = (&mut self.role, &holdup) {
-                leader.salvage.ask(&mut self.cx);
-                if self.cx.config.accept_data_loss && self.cx.record.membership.is_empty() {
-                    self.step_down("the members that had the state are gone".into());
-                }
-            }
-            self.cx.send_to_all(holdup.map_or(ToHost::Ping, ToHost::Holdup));
+            let ping = ToHost::Ping { leading: matches!(self.role, Role::Leading(_)) };
+            self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
         }
-        match &mut self.role {
-            Role::Surveying(survey) if self.appending.is_none() && !survey.is_written => {
-                if let Some(record) = survey.conclude(&mut self.cx) {
-                    self.append(Item::Checkpoint(Box::new(record)));
-                }
-            }
-            Role::Leading(leader) => {
-                leader.handle_tick(&mut self.cx);
-                self.drive(true);
-            }
-            _ => {}
+        self.cx.store_calls.retry(self.cx.now, &mut self.cx.out);
+        self.cx.decisions.handle_tick(self.cx.now);
+        if let Role::Leading(leader) = &mut self.role {
+            leader.handle_tick(&mut self.cx);
         }
+        self.drive(true);
     }
 
     fn append(&mut self, item: Item) {
@@ -243,13 +247,12 @@ impl Coordinator {
 
     /// The append in flight has filled its slot, or something else has.
     pub fn handle_appended(&mut self, now: Time, landed: bool) {
-        self.cx.now = self.clock.advance(now);
+        self.advance_clock(now);
         let Some((item, _)) = self.appending.take() else { return };
         if !landed {
             self.step_down("another coordinator wrote to the ledger".into());
             // We have read on since the first time and found nothing, so the ledger has our length but another history.
             if self.refused_at.replace(self.position) == Some(self.position) {
-                self.remembered = Some(self.cx.record.clone());
                 self.start_over();
             }
             return;
@@ -259,87 +262,95 @@ impl Coordinator {
             Item::Entry(entry) => self.enact(entry),
             Item::Checkpoint(record) => {
                 self.cx.record = *record;
-                match &mut self.role {
-                    Role::Surveying(survey) if self.cx.config.shared_ledger => survey.is_written = true,
-                    Role::Surveying(_) | Role::Leading(_) => self.adopt_checkpoint(),
-                    Role::Standby(_) | Role::Claiming => self.start_over(),
+                self.checkpoint = self.position - 1;
+                self.cx.out.push_back(Action::Compact { before: self.checkpoint, kept: self.newest });
+                if let Role::Recovering(recovery) = &mut self.role
+                    && let Some(start) = recovery.finish()
+                {
+                    let (began, was_out_of_touch) = (recovery.began, recovery.was_out_of_touch);
+                    self.lead(&start, began, was_out_of_touch);
                 }
             }
         }
         self.drive(false);
     }
 
-    /// The ledger's last item is our checkpoint.
-    fn adopt_checkpoint(&mut self) {
-        self.checkpoint = self.position - 1;
-        self.cx.out.push_back(Action::Compact { before: self.checkpoint, kept: self.newest });
-        if matches!(self.role, Role::Surveying(_)) {
-            // Members were trusted to have the state. The operator's word holds until a commit shows that they did.
-            self.cx.config.accept_data_loss &= !self.cx.record.membership.is_empty();
-            self.lead();
-        }
-    }
-
     fn enact(&mut self, entry: Entry) {
         if self.cx.record.apply(&entry).is_err() {
             return self.step_down("our own entry doesn't follow our record".into());
         }
-        self.cx.config.accept_data_loss &= !matches!(entry.body, Body::Commit { .. });
         match &mut self.role {
-            Role::Claiming if self.cx.record.in_doubt => {
-                self.role = Role::Surveying(Box::new(Survey::begin(&mut self.cx, self.remembered.take())));
+            Role::Claiming => {
+                let is_trusted = self.trusted.take() == Some(self.cx.record.commit.id);
+                self.role =
+                    Role::Recovering(Box::new(Recovery::begin(&mut self.cx, self.remembered.clone(), is_trusted)));
             }
-            Role::Claiming => self.lead(),
             Role::Leading(leader) => leader.enact(&mut self.cx, entry),
-            Role::Standby(_) | Role::Surveying(_) => {}
+            Role::Standby(_) | Role::Recovering(_) => {}
         }
     }
 
-    fn lead(&mut self) {
-        let Record { term, committed, .. } = self.cx.record;
-        self.cx.note(format!("leading term {term}, after step {committed}"));
-        self.cx.fleet.begin_term(self.cx.now);
-        self.cx.trail = Trail::after(committed);
-        self.role = Role::Leading(Box::new(Leader::new(&self.cx)));
+    fn lead(&mut self, start: &Start, began: Time, was_out_of_touch: bool) {
+        let cx = &mut self.cx;
+        let Record { term, agreed, .. } = cx.record;
+        cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
+        cx.fleet.begin_term(cx.now);
+        cx.config.store.clone_from(&start.store);
+        cx.data_store.clone_from(&start.store);
+        self.remembered = None;
+        self.role = Role::Leading(Box::new(Leader::new(cx, start, began)));
         self.welcome(self.cx.fleet.ids().collect(), false);
+        if let Role::Leading(leader) = &mut self.role {
+            if was_out_of_touch {
+                leader.durability.handle_out_of_touch(&self.cx, reading::TAKEOVER.0);
+            }
+            leader.durability.handle_recorded(&mut self.cx);
+        }
     }
 
     fn welcome(&mut self, mut hosts: Vec<HostId>, reconnected: bool) {
-        let Role::Leading(leader) = &mut self.role else { return };
-        let Context { record, fleet, .. } = &self.cx;
-        let hellos = || hosts.iter().filter_map(|host| fleet.get(*host)).map(|peer| &peer.hello);
-        if let Some(hello) = hellos().find(|hello| survey::gives_away(hello, record)) {
-            return self.step_down(format!("{} holds steps that the ledger lacks", hello.host.name));
-        }
-        let foreign = hellos().filter(|hello| hello.job.is_some_and(|job| Some(job) != record.job));
-        for host in foreign.map(|hello| hello.host.clone()).collect::<Vec<_>>() {
-            self.cx.note(format!("turned away {} ({}): it holds another job's data", host.name, host.address));
-            self.cx.send(host.id, ToHost::TurnedAway("its directory holds another job's data".into()));
-            self.cx.fleet.remove(host.id);
-            hosts.retain(|id| *id != host.id);
-        }
+        let (Role::Leading(leader), cx) = (&mut self.role, &mut self.cx) else { return };
+        cx.turn_away_strangers(cx.record.commit.job, |_| None);
+        hosts.retain(|host| cx.fleet.get(*host).is_some());
         if reconnected {
-            hosts.iter().for_each(|host| leader.handle_reconnected(&mut self.cx, *host));
+            hosts.iter().for_each(|host| leader.handle_reconnected(cx, *host));
         }
-        let (store, store_trails) = (self.cx.config.store.clone(), self.cx.config.store_trails);
-        let welcome = ToHost::Welcome { record: Box::new(self.cx.record.clone()), store, store_trails };
-        self.cx.out.push_back(Action::Send(hosts, welcome));
+        let welcome = ToHost::Welcome { record: Box::new(cx.record.clone()), store: cx.data_store.clone() };
+        cx.out.push_back(Action::Send(hosts.clone(), welcome));
+        if cx.committed.id == cx.record.commit.id {
+            cx.out.push_back(Action::Send(hosts, ToHost::Committed(cx.committed.id)));
+        }
     }
 
-    /// Goes back to reading the ledger. If that still names us, we take office again, cold.
+    /// Goes back to reading the ledger. If that still names us, we claim the office again.
     fn step_down(&mut self, why: String) {
         if self.is_leader() {
             self.cx.note(format!("stepping down: {why}"));
         }
         self.role = Role::Standby(Watch::default());
+        self.cx.store_calls.abandon();
+        (self.cx.committed, self.cx.store_health, self.cx.is_moving, self.cx.restart) = Default::default();
     }
 
+    /// Appends whatever is due, if the ledger is free.
     fn drive(&mut self, tick: bool) {
-        let (Role::Leading(leader), None) = (&mut self.role, &self.appending) else { return };
-        if self.position - self.checkpoint >= CHECKPOINT_EVERY {
-            self.append(Item::Checkpoint(Box::new(self.cx.record.clone())));
-        } else if let Some(body) = leader.decide(&mut self.cx, tick) {
-            self.append(Item::Entry(self.cx.record.entry(body)));
+        let item = match &mut self.role {
+            _ if self.appending.is_some() || self.cx.restart.is_some() => None,
+            Role::Recovering(recovery) => recovery.advance(&mut self.cx).map(|state| Item::Checkpoint(Box::new(state))),
+            Role::Leading(_) if self.position - self.checkpoint >= CHECKPOINT_EVERY => {
+                Some(Item::Checkpoint(Box::new(self.cx.record.clone())))
+            }
+            Role::Leading(leader) => {
+                leader.decide(&mut self.cx, tick).map(|body| Item::Entry(self.cx.record.entry(body)))
+            }
+            Role::Standby(_) | Role::Claiming => None,
+        };
+        if let Some(Restart { why, is_trusted }) = self.cx.restart.take() {
+            let is_sure = matches!(&self.role, Role::Leading(leader) if leader.durability.is_sure());
+            self.trusted = (is_trusted && is_sure).then_some(self.cx.record.commit.id);
+            self.step_down(why);
+        } else if let Some(item) = item {
+            self.append(item);
         }
     }
 

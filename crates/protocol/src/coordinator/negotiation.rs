@@ -7,14 +7,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Context;
 use super::foresight::{Foresight, Hindsight};
-use super::placement::Ring;
 use super::uncut::Uncut;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::message::{Cadence, Progress, ToHost};
 use crate::piece::SHARD_BYTES;
-use crate::saved::{Commit, Extent, RoundPlan};
+use crate::saved::{AgreedStep, Extent};
 use crate::tensor::Key;
 use crate::trace::{RoundTrace, Trace};
 use crate::{HostId, Time, WorkerId};
@@ -45,23 +44,22 @@ struct Forecast {
 pub struct Negotiation {
     seats: FxHashMap<HostId, Seat>,
     cadence: Cadence,
-    ring: Ring,
-    /// Hosts that keep nothing in this attempt.
-    excused: Vec<HostId>,
     /// On how many hosts each tensor is ready, until it is ready on all.
     partial: FxHashMap<Key, usize>,
     uncut: Uncut,
     uncut_since: Time,
     wanted: FxHashSet<Key>,
     last_cut: Time,
-    /// The bytes that are still to come, if this step is like the last.
+    /// The bytes of the last step, and those that are still to come if this one is like it.
+    last_bytes: u64,
     expected: u64,
     forecast: Option<Forecast>,
     pub hindsight: Hindsight,
-    rounds: Vec<RoundPlan>,
+    rounds: Vec<Extent>,
     closed: usize,
     votes: usize,
     sealed: bool,
+    step: Option<Arc<AgreedStep>>,
     pub audit: Audit,
     /// The audit's outcome, once every host has closed.
     pub finding: Option<Finding>,
@@ -82,26 +80,24 @@ impl Negotiation {
             })
         });
         let hosts = || cx.record.membership.crews.iter().map(|crew| &crew.host);
-        let can_keep = |host: HostId| cx.fleet.get(host).is_none_or(|peer| peer.can_keep(cx.now));
-        // With no sound disk at all, every host must try: the step waits rather than go unsaved.
-        let none_can = !hosts().any(|host| can_keep(host.id));
+        let last_bytes = cx.record.step_bytes().unwrap_or(0);
         Self {
             seats: hosts().map(|host| (host.id, Seat::default())).collect(),
             cadence: Cadence::of(hosts().count()),
-            ring: Ring::new(hosts().filter(|host| none_can || can_keep(host.id)), cx.record.attempt.hash),
-            excused: hosts().map(|host| host.id).filter(|host| !none_can && !can_keep(*host)).collect(),
             partial: FxHashMap::default(),
             uncut: Uncut::default(),
             uncut_since: cx.now,
             wanted: FxHashSet::default(),
             last_cut: Time::ZERO,
-            expected: cx.record.log.back().map_or(0, |commit| commit.bytes()),
+            last_bytes,
+            expected: last_bytes,
             forecast,
             hindsight: Hindsight::default(),
             rounds: Vec::new(),
             closed: 0,
             votes: 0,
             sealed: false,
+            step: None,
             audit: Audit::default(),
             finding: None,
             leaving: BTreeSet::new(),
@@ -180,7 +176,7 @@ impl Negotiation {
         else {
             return;
         };
-        *plan = RoundPlan::default();
+        *plan = Extent::default();
         keys.into_iter().filter(|key| !outstanding.contains(key)).for_each(|key| self.uncut.push(key));
         self.trace.rounds.pop();
         cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, index: self.rounds.len() as u32 - 1 });
@@ -199,38 +195,33 @@ impl Negotiation {
         let foresee = self.forecast.as_ref().is_some_and(is_near);
         // Only the last round is waited for, and every round costs hosts x hosts messages. So the others are few, but
         // start early enough for a slow network to finish them, and shrink towards the end.
-        let worth = (self.expected / 2).min(cx.record.log.back().map_or(0, |commit| commit.bytes()) / EARLY_ROUNDS);
+        let worth = (self.expected / 2).min(self.last_bytes / EARLY_ROUNDS);
         let ripe = payload >= SMALLEST_ROUND
             && (foresee || (payload >= worth && cx.since(self.last_cut) >= self.cadence.batching));
         if !self.uncut.keys().is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
             let keys = self.uncut.take();
-            self.cut(cx, catalogue, keys, last);
+            self.cut(cx, catalogue, keys);
         }
         if let Some(forecast) = self.forecast.as_mut().filter(|_| foresee) {
             let keys: Vec<Key> = self.uncut.take().into_iter().chain(forecast.outstanding.iter().copied()).collect();
             forecast.announced = Some(keys.clone());
-            self.cut(cx, catalogue, keys, true);
+            self.cut(cx, catalogue, keys);
         }
         if last && !self.sealed {
             (self.sealed, self.trace.sealed) = (true, cx.now);
-            let storer = self.ring.place(1)[0];
-            cx.send_to_members(ToHost::Seal { attempt: cx.record.attempt, excused: self.excused.clone(), storer });
+            cx.send_to_members(ToHost::Prepare(cx.record.attempt));
         }
     }
 
-    fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>, last: bool) {
+    fn cut(&mut self, cx: &mut Context, catalogue: &Catalogue, keys: Vec<Key>) {
         let (payload, table) = sizes(catalogue, &keys).unwrap_or_default();
-        // A put to a bucket takes longer the larger it is, whereas a file in a directory costs its syncs.
-        let is_bucket = cx.config.store.as_ref().is_some_and(|url| url.starts_with("s3:"));
-        let urgent = last && is_bucket && !cx.config.store_trails;
-        let keepers = (0..Extent::shards_for(payload, urgent)).map(|_| self.ring.place(cx.config.copies)).collect();
-        let plan = RoundPlan { payload, table, keepers };
+        let extent = Extent::new(payload, table);
         let (attempt, index) = (cx.record.attempt, self.rounds.len() as u32);
-        self.rounds.push(plan.clone());
+        self.rounds.push(extent);
         let (ready, tensors) = (self.uncut_since, keys.len() as u32);
         self.trace.rounds.push(RoundTrace { ready, announced: cx.now, tensors, bytes: payload });
-        (self.last_cut, self.expected) = (cx.now, self.expected.saturating_sub(plan.bytes()));
-        cx.send_to_members(ToHost::Round { attempt, index, keys, plan });
+        (self.last_cut, self.expected) = (cx.now, self.expected.saturating_sub(extent.bytes()));
+        cx.send_to_members(ToHost::Round { attempt, index, keys, extent });
     }
 
     pub fn handle_vote(&mut self, now: Time, host: HostId, digest: u64) {
@@ -244,12 +235,15 @@ impl Negotiation {
         self.votes == self.seats.len()
     }
 
-    /// The commit, if every host has voted for the same results.
-    pub fn commit(&self, cx: &Context) -> Option<Arc<Commit>> {
-        let digest = self.seats.values().next()?.vote?;
-        let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-        let seal = cx.record.seal(self.rounds.clone(), self.audit.window(), cx.waits_for_store());
-        unanimous.then(|| Arc::new(Commit { digest: Some(digest), ..seal }))
+    /// The step, if every host has voted for the same results.
+    pub fn step(&mut self, cx: &Context) -> Option<Arc<AgreedStep>> {
+        if self.step.is_none() {
+            let digest = self.seats.values().next()?.vote?;
+            let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
+            self.step =
+                unanimous.then(|| Arc::new(cx.record.next_step(self.rounds.clone(), self.audit.window(), digest)));
+        }
+        self.step.clone()
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -262,10 +256,6 @@ impl Negotiation {
 
     pub fn has_closed(&self, host: HostId) -> bool {
         self.seats.get(&host).is_some_and(|seat| seat.closed)
-    }
-
-    pub fn has_voted(&self, host: HostId) -> bool {
-        self.seats.get(&host).is_some_and(|seat| seat.vote.is_some())
     }
 
     /// Every member has called `commit`, and not with the same tensors.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::HostId;
 use crate::membership::HostInfo;
-use crate::saved::Keepers;
+use crate::piece::Replicas;
 
 /// Hosts that can keep pieces. Successive pieces go round it, so that writing and later fetching are spread.
 #[derive(Clone, Debug, Default)]
@@ -30,26 +30,34 @@ impl Ring {
         self.hosts.len()
     }
 
-    /// The keepers of the next piece: on as many machines as there are, and on different hosts beyond that.
-    pub fn place(&mut self, copies: u32) -> Keepers {
-        let copies = (copies as usize).min(self.hosts.len());
+    /// The replica hosts of the next piece: on as many machines as there are, and on different hosts beyond that.
+    pub fn place(&mut self, copies: u32) -> Replicas {
+        self.place_beside(Replicas::new(), copies as usize)
+    }
+
+    /// The hosts to add to those that are `taken`, to have `copies` in all as far as there are any.
+    pub fn place_beside(&mut self, taken: Replicas, copies: usize) -> Replicas {
         let onward = || self.hosts[self.next..].iter().chain(&self.hosts[..self.next]);
-        let mut chosen: Vec<(HostId, usize)> = Vec::with_capacity(copies);
+        let machine_of =
+            |taken: &HostId| self.hosts.iter().find(|(host, _)| host == taken).map(|(_, machine)| *machine);
+        let mut machines: Vec<usize> = taken.iter().filter_map(machine_of).collect();
+        let mut added = Replicas::new();
         for apart in [true, false] {
-            let enough = if apart { copies.min(self.machines) } else { copies };
             for &(host, machine) in onward() {
-                if chosen.len() == enough {
+                if taken.len() + added.len() >= copies || (apart && machines.len() >= self.machines) {
                     break;
                 }
-                if chosen.iter().all(|taken| if apart { taken.1 != machine } else { taken.0 != host }) {
-                    chosen.push((host, machine));
+                let is_used = taken.contains(&host) || added.contains(&host) || (apart && machines.contains(&machine));
+                if !is_used {
+                    added.push(host);
+                    machines.push(machine);
                 }
             }
         }
-        // The first keeper also writes to the store, so it must change even when every host keeps every piece.
-        let stride = if copies < self.hosts.len() { copies } else { 1 };
+        // The first replica host of a slice also writes to the store, so it changes even when every host has a copy.
+        let stride = if added.len() < self.hosts.len() { added.len() } else { 1 };
         self.next = (self.next + stride) % self.hosts.len().max(1);
-        chosen.into_iter().map(|(host, _)| host).collect()
+        added
     }
 }
 

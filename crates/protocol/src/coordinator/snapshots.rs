@@ -6,26 +6,29 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::fleet::Peer;
+use super::Context;
+use super::fleet::{Peer, StoreAccess};
 use super::placement::Ring;
-use super::{Action, Context, trail};
 use crate::clock::ms;
+use crate::commit::{CommitRecord, NewSnapshot};
 use crate::membership::HostInfo;
-use crate::message::{Order, SavedSlices, ToHost};
-use crate::record::Body;
-use crate::saved::{Keepers, Manifest, Slice};
-use crate::{HostId, JobId, Serial, Step, Time, WorkerId};
+use crate::message::{Order, SavedSlices, Sink, ToHost};
+use crate::piece::{Owner, Replicas};
+use crate::saved::{MOST_PARTS, Manifest};
+use crate::{HostId, Serial, Step, Time, WorkerId, encoded_len};
 
 const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
 /// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
 const MOST_SLICES: u64 = 4096;
 /// A snapshot is due when the log is twice the state and this old, which keeps a learner's replay short...
 const USUAL_AGE: Duration = ms(4_000);
-/// ...and in any case at this age or this many steps, which bounds the record.
+/// ...and in any case at this age, or when describing the log takes this many bytes of every commit record.
 const GREATEST_AGE: Duration = ms(60_000);
-const MOST_STEPS: usize = 512;
-/// The most shards that a learner's lease keeps from being let go; it must start over beyond that.
-const LEASED_SHARDS: usize = 4096;
+const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
+/// A learner's lease keeps old segments while their description is within this. It must start over beyond that.
+const LEASED_LOG_DESCRIPTION: usize = 256 << 10;
+/// If snapshots keep failing, steps wait once the description has grown to this. It is far below any message's limit.
+const MOST_LOG_DESCRIPTION: usize = 4 << 20;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
 
@@ -36,8 +39,6 @@ struct Taking {
     writers: BTreeMap<HostId, Vec<(u32, bool)>>,
     hashes: BTreeMap<u32, u64>,
     deadline: Time,
-    /// The store has the manifest, or there is no store.
-    published: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -62,40 +63,53 @@ pub struct Protection {
     pub copies: u32,
     /// As many as the members could keep.
     pub wanted: u32,
-    /// The store has every such piece.
+    /// The store has every such piece, as far as the scrub knows.
     pub stored: bool,
+    /// The bytes that the log since the snapshot takes in a commit record.
+    log_description: usize,
 }
 
 impl Protection {
     pub fn of(cx: &Context) -> Self {
-        let record = &cx.record;
-        let members = record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        let commit = &cx.record.commit;
+        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         let wanted = cx.config.copies.min(members.clone().filter(|peer| peer.can_keep(cx.now)).count() as u32);
-        let Some(snapshot) = &record.snapshot else { return Self { copies: 0, wanted, stored: false } };
+        let log_description = commit.log_since_snapshot().map(encoded_len).sum();
+        let Some(snapshot) = &commit.snapshot else {
+            return Self { copies: 0, wanted, stored: false, log_description };
+        };
         let reachable =
             members.chain(cx.fleet.awake(cx.now).map(|(peer, _)| peer)).filter(|peer| peer.goodbye.is_none());
         let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
-        let shards = record.log_since_snapshot().flat_map(|commit| &commit.rounds).flat_map(|round| &round.keepers);
-        let left = |keepers: &Keepers| keepers.iter().filter(|host| reachable.contains(host)).count() as u32;
-        Self {
-            copies: snapshot.slices.iter().map(|slice| &slice.keepers).chain(shards).map(left).min().unwrap_or(0),
-            wanted,
-            stored: trail::stored_step(cx) == Some(record.committed),
-        }
+        // A part without shards has no replica hosts.
+        let parts = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
+        let left = |replicas: &Replicas| replicas.iter().filter(|host| reachable.contains(host)).count() as u32;
+        let copies = snapshot.replicas.iter().chain(parts).map(left).min().unwrap_or(0);
+        // What was saved before an operator's decision may have been only a cache, or found by luck.
+        let copies = if snapshot.owner.generation == commit.id.generation { copies } else { 0 };
+        Self { copies, wanted, stored: commit.store.is_some() && cx.store_health.is_sound(), log_description }
     }
 
     /// A step is committed only on top of what could be rebuilt. The first one also waits for the founder's
     /// snapshot to be copied.
     pub fn allows_commit(&self, cx: &Context) -> bool {
-        self.stored || self.copies >= if cx.record.committed == Step(0) { self.wanted.max(1) } else { 1 }
+        let is_safe = match cx.record.commit.store {
+            Some(_) => self.stored,
+            None => self.copies >= if cx.record.commit.step == Step(0) { self.wanted.max(1) } else { 1 },
+        };
+        is_safe && !self.is_log_too_long()
+    }
+
+    pub fn is_log_too_long(&self) -> bool {
+        self.log_description > MOST_LOG_DESCRIPTION
     }
 }
 
-/// The members that a snapshot is taken from, by host: veterans on sound disks, or else the next best.
+/// The members that a snapshot is taken from, by host: veterans on hosts that can save, or else the next best.
 fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
     let record = &cx.record;
     let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
-        let is_able = |peer: &Peer| peer.can_keep(cx.now) || (even_shunned && !peer.beat.disk_failing);
+        let is_able = |peer: &Peer| peer.can_write(cx.sink()) && (even_shunned || cx.now >= peer.shunned_until);
         let trusted = |worker: &WorkerId| !veterans_only || !record.newcomers.contains(worker);
         let able = record.membership.crews.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
         able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
@@ -106,15 +120,41 @@ fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
     choices.map(|(veterans, shunned)| choose(veterans, shunned)).find(|hosts| !hosts.is_empty()).unwrap_or_default()
 }
 
+/// Whether a member's host is about to be able to write to the store, and would take a share of the work.
+fn is_checking_stores(cx: &Context) -> bool {
+    let is_checking = |peer: &Peer| match &peer.store {
+        StoreAccess::Unchecked => cx.fleet.is_heard(cx.now, peer.info().id),
+        StoreAccess::Checking { since, last_failure, .. } => last_failure.is_none() && cx.since(*since) < ms(2_000),
+        StoreAccess::Verified | StoreAccess::Failed { .. } => false,
+    };
+    let mut members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+    cx.sink() == Sink::Store && members.any(is_checking)
+}
+
+/// The step from which the log is kept for learners, once `manifest` is the snapshot.
+fn keep_from(cx: &Context, commit: &CommitRecord, manifest: &Manifest) -> Step {
+    let mut bytes = 0;
+    let affordable = commit.log.iter().rev().take_while(|segment| {
+        bytes += encoded_len(segment);
+        bytes <= LEASED_LOG_DESCRIPTION
+    });
+    let first = affordable.last().and_then(|segment| segment.steps.first());
+    let oldest = first.map_or(manifest.step, |first| Step(first.step.0.saturating_sub(1)));
+    let leases = cx.fleet.awake(cx.now).filter_map(|(peer, _)| peer.beat.lease).filter(|lease| *lease >= oldest);
+    // One step of slack, for a learner whose lease is still on its way.
+    let slack = Step(manifest.step.0.saturating_sub(1));
+    leases.fold(slack, Step::min).max(commit.keep_from).min(manifest.step)
+}
+
 impl Snapshots {
-    /// Whether any member's disk could take a snapshot.
+    /// Whether any member's host could save a snapshot, now or once its store is checked.
     pub fn is_possible(cx: &Context) -> bool {
-        !sources(cx).is_empty()
+        !sources(cx).is_empty() || is_checking_stores(cx)
     }
 
     pub fn new(cx: &Context) -> Self {
         Self {
-            state_bytes: cx.record.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
+            state_bytes: cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
             ended: cx.now,
             ..Self::default()
         }
@@ -130,32 +170,37 @@ impl Snapshots {
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
         // Another snapshot from the same few hosts would be no better than the last.
-        (protection.copies < protection.wanted && (protection.copies as usize) < sources(cx).len())
-            || trail::has_hole(cx)
+        let lacks_copies = || protection.copies < protection.wanted && (protection.copies as usize) < sources(cx).len();
+        (cx.record.commit.store.is_none() && lacks_copies())
+            || !cx.store_health.damaged.is_empty()
+            || protection.is_log_too_long()
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
     }
 
-    /// Called at a commit, before it is announced, so that workers copy their slices while they compute.
-    /// `protection` is as it was just before, if the commit changed no membership.
+    /// Called when a step is agreed, before it is announced, so that workers copy their slices while they compute.
+    /// `protection` is as it was just before, if the entry changed no membership.
     pub fn consider(&mut self, cx: &mut Context, protection: Option<Protection>) {
         if self.is_taking() || cx.since(self.ended) < BREATHER {
             return;
         }
-        let (steps, bytes) =
-            cx.record.log_since_snapshot().fold((0, 0), |(n, bytes), commit| (n + 1, bytes + commit.bytes()));
+        let protection = protection.unwrap_or_else(|| Protection::of(cx));
+        let logged = cx.record.commit.log_since_snapshot().map(|segment| segment.bytes());
+        let bytes = logged.chain(cx.record.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
         let age = cx.since(self.ended);
         // While a learner holds on to the log, a snapshot frees nothing, and takes the disks that it reads from.
         let is_worth =
             bytes >= 2 * self.state_bytes && cx.fleet.awake(cx.now).all(|(peer, _)| peer.beat.lease.is_none());
-        let long = (age >= USUAL_AGE && is_worth) || age >= GREATEST_AGE || steps >= MOST_STEPS;
-        if long || self.needs_repair(cx, protection.unwrap_or_else(|| Protection::of(cx))) {
+        let long = (age >= USUAL_AGE && is_worth)
+            || age >= GREATEST_AGE
+            || protection.log_description >= USUAL_LOG_DESCRIPTION;
+        if long || self.needs_repair(cx, protection) {
             self.order_from_members(cx);
         }
     }
 
     /// Orders a snapshot of the newest step, unless one is being taken or has just failed.
     pub fn order_from_members(&mut self, cx: &mut Context) {
-        if self.is_taking() || cx.since(self.ended) < BREATHER * self.failures.min(10) {
+        if self.is_taking() || cx.since(self.ended) < BREATHER * self.failures.min(10) || is_checking_stores(cx) {
             return;
         }
         self.order(cx, sources(cx));
@@ -163,16 +208,14 @@ impl Snapshots {
 
     /// Initial states differ, so snapshot 0 is one worker's.
     pub fn found(&mut self, cx: &mut Context) {
-        // Hosts that hold a job which an empty ledger has forgotten get the time to say so.
-        let settled = cx.config.embedded || cx.fleet.iter().any(|peer| cx.since(peer.connected) >= ms(500));
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         let waiting = self.is_taking() || cx.since(self.ended) < BREATHER * self.failures.min(10);
-        if waiting || !settled || present < cx.record.limits.min_workers as usize {
+        if waiting || present < cx.record.limits.min_workers as usize {
             return;
         }
-        let able = cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_keep(cx.now));
+        let able = cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
         let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder?)));
-        if let Some((peer, (serial, bytes))) = founders.min_by_key(|(peer, _)| peer.connected) {
+        if let Some((peer, (serial, bytes))) = founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected)) {
             self.state_bytes = bytes;
             self.order(cx, vec![(peer.info().clone(), vec![serial])]);
         }
@@ -182,46 +225,37 @@ impl Snapshots {
         if sources.is_empty() {
             return;
         }
-        let (id, new_job) = (cx.random(), JobId(cx.random()));
+        let id = cx.random();
         let mut ring = Ring::new(sources.iter().map(|(host, _)| host), id);
         let slice_bytes = (self.state_bytes / ring.len() as u64).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
         let count = self.state_bytes.div_ceil(slice_bytes).clamp(1, MOST_SLICES) as u32;
         // Two copies at least, since comparing them is what keeps a drifted replica out of a snapshot.
         let copies = cx.config.copies.max(2);
-        let slices: Vec<_> = (0..count).map(|_| Slice { hash: 0, keepers: ring.place(copies) }).collect();
-        let stored = cx.config.store.is_some();
+        let replicas: Vec<Replicas> = (0..count.min(MOST_PARTS)).map(|_| ring.place(copies)).collect();
+        let required = cx.sink();
         let mut writers: BTreeMap<HostId, Vec<(u32, bool)>> = BTreeMap::new();
-        for (slice, index) in slices.iter().zip(0..) {
-            for (copy, host) in slice.keepers.iter().enumerate() {
-                writers.entry(*host).or_default().push((index, stored && copy == 0));
+        for (index, hosts) in (0..count).zip(replicas.iter().cycle()) {
+            for (copy, host) in hosts.iter().enumerate() {
+                writers.entry(*host).or_default().push((index, required == Sink::Store && copy == 0));
             }
         }
-        let (step, witness) = (cx.record.committed, slices[0].keepers.len() == 1);
+        // The snapshot of a move belongs to the generation that it begins.
+        let owner = cx.record.commit.owner();
+        let owner = if cx.is_moving { Owner { generation: owner.generation.next(), ..owner } } else { owner };
+        let (step, hash_twice) = (cx.record.agreed, ring.len() == 1);
         for (host, from) in sources {
             if let Some(slices) = writers.get(&host.id).cloned() {
-                cx.send(host.id, ToHost::Order(Order { snapshot: id, step, count, slices, from, witness }));
+                let order = Order { owner, snapshot: id, step, count, slices, from, hash_twice, required };
+                cx.send(host.id, ToHost::Order(order));
             }
         }
         let record = &cx.record;
-        let manifest = Manifest {
-            job: record.job.unwrap_or(new_job),
-            id,
-            index: record.head.index,
-            step,
-            epoch: record.epoch(),
-            disks: record.membership.disks(),
-            attempt: record.last_committed,
-            cursor: record.cursor.clone(),
-            pace: record.pace,
-            slices,
-            stored,
-            trailed: cx.config.store_trails,
-            ..Manifest::default()
-        };
+        let (attempt, cursor, pace) = (record.last_agreed, record.cursor.clone(), record.pace);
+        let manifest = Manifest { owner, id, step, attempt, cursor, pace, replicas, ..Manifest::default() };
         // A step's wait, and 20 MB/s, doubled after each failure so that a slow disk gets there in the end.
         let allowed = ms(5_000) + ms(record.typical_ms.into()) * 2 + ms(self.state_bytes / 20_000);
         let deadline = cx.now + allowed * (1 << self.failures.min(4));
-        self.taking = Some(Taking { manifest, writers, hashes: BTreeMap::new(), deadline, published: !stored });
+        self.taking = Some(Taking { manifest, writers, hashes: BTreeMap::new(), deadline });
     }
 
     pub fn handle_saved(&mut self, cx: &mut Context, host: HostId, snapshot: u64, saved: Option<SavedSlices>) {
@@ -230,11 +264,14 @@ impl Snapshots {
         let whole =
             |saved: &SavedSlices| slices.iter().all(|(index, _)| saved.hashes.iter().any(|(saved, _)| saved == index));
         let Some(saved) = saved.filter(whole) else {
+            if let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.data_store.is_some()) {
+                peer.store = StoreAccess::Unchecked;
+            }
             return self.give_up(cx, format!("{} could not save its slices", cx.fleet.name(host)));
         };
         let mut agreed = taking.hashes.is_empty() || taking.manifest.bytes == saved.state_bytes;
         (taking.manifest.bytes, taking.manifest.model) = (saved.state_bytes, saved.model);
-        for (index, hash) in saved.hashes {
+        for (index, hash) in saved.hashes.into_iter().filter(|(index, _)| slices.iter().any(|(it, _)| it == index)) {
             agreed &= *taking.hashes.entry(index).or_insert(hash) == hash;
         }
         if !agreed {
@@ -242,18 +279,8 @@ impl Snapshots {
             return self.give_up(cx, "copies of a slice differ".into());
         }
         if taking.writers.is_empty() {
-            taking.manifest.slices.iter_mut().zip(taking.hashes.values()).for_each(|(slice, hash)| slice.hash = *hash);
-            if !taking.published {
-                cx.out.push_back(Action::StoreManifest(Arc::new(taking.manifest.clone())));
-            }
+            taking.manifest.hashes = taking.hashes.values().copied().collect();
         }
-    }
-
-    pub fn handle_stored(&mut self, snapshot: u64) {
-        self.taking
-            .iter_mut()
-            .filter(|taking| taking.manifest.id == snapshot)
-            .for_each(|taking| taking.published = true);
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
@@ -280,23 +307,21 @@ impl Snapshots {
         }
     }
 
-    /// The entry for a snapshot that is now saved.
-    pub fn decide(&mut self, cx: &Context) -> Option<Body> {
-        let manifest =
-            self.taking.as_ref().filter(|taking| taking.writers.is_empty() && taking.published)?.manifest.clone();
-        let mut shards = 0;
-        let affordable = cx.record.log.iter().rev().take_while(|commit| {
-            shards += 1 + commit.rounds.iter().map(|round| round.keepers.len()).sum::<usize>();
-            shards <= LEASED_SHARDS
-        });
-        let oldest = affordable.last().map_or(manifest.step, |commit| Step(commit.step.0 - 1));
-        let leases = cx.fleet.awake(cx.now).filter_map(|(peer, _)| peer.beat.lease).filter(|lease| *lease >= oldest);
-        // One step of slack, for a learner whose lease is still on its way.
-        let keep_from = leases.chain([Step(manifest.step.0.saturating_sub(1))]).min()?;
-        Some(Body::Snapshot {
-            keep_from: keep_from.max(cx.record.keep_from).min(manifest.step),
-            manifest: Arc::new(manifest),
-        })
+    /// Drops the snapshot that is being taken, without counting that as a failure.
+    pub fn cancel(&mut self) {
+        self.taking = None;
+    }
+
+    /// Whether a snapshot is saved, and may be named by a record that commits the steps up to `step`.
+    pub fn is_ready(&self, step: Step) -> bool {
+        self.taking.as_ref().is_some_and(|taking| taking.writers.is_empty() && taking.manifest.step <= step)
+    }
+
+    pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
+        let manifest = &self.taking.as_ref().filter(|_| self.is_ready(step))?.manifest;
+        // After a move, the log is in the store that was left.
+        let keep_from = if cx.is_moving { manifest.step } else { keep_from(cx, &cx.record.commit, manifest) };
+        Some(NewSnapshot { manifest: Arc::new(manifest.clone()), keep_from })
     }
 
     pub fn handle_recorded(&mut self, now: Time) {

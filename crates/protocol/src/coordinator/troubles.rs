@@ -1,14 +1,12 @@
-//! Attempts that can't finish although every member is alive: broken links between hosts, and bad disks.
+//! Attempts that can't finish although every member is alive: broken links between hosts, and workers that abort.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Context;
-use super::liveness::Liveness;
-use super::negotiation::Negotiation;
 use crate::clock::ms;
 use crate::membership::Proposal;
-use crate::message::{Stage, ToHost, Trouble};
+use crate::message::{ToHost, Trouble};
 use crate::record::{Body, Cause};
 use crate::{AttemptId, HostId, Time};
 
@@ -16,7 +14,6 @@ use crate::{AttemptId, HostId, Time};
 const GATHERING: Duration = ms(100);
 /// Two complaints about one link within this time mean that connecting again did not help.
 const RELAPSE: Duration = ms(10_000);
-const SHUNNED: Duration = ms(30_000);
 
 #[derive(Clone, Copy, Debug)]
 struct Complaint {
@@ -37,12 +34,11 @@ pub struct Troubles {
     /// Why the open attempt must be run again, and since when.
     broken: Option<(String, Time)>,
     complaints: Vec<Complaint>,
-    most_voted_since: Option<Time>,
 }
 
 impl Troubles {
     pub fn next_attempt(&mut self, now: Time) {
-        (self.broken, self.most_voted_since) = (None, None);
+        self.broken = None;
         self.complaints.retain(|complaint| now < complaint.at + RELAPSE);
     }
 
@@ -54,10 +50,6 @@ impl Troubles {
         let name = cx.fleet.name(host);
         let why = match trouble {
             Trouble::Abandoned => format!("a worker on {name} went on without calling commit"),
-            Trouble::Disk => {
-                cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.beat.disk_failing = true);
-                format!("the disk of {name} is failing")
-            }
             Trouble::Peer(about) => {
                 // A host that the leader can't hear either is not behind a bad link.
                 if cx.fleet.awake(cx.now).any(|(peer, _)| peer.info().id == about) {
@@ -69,37 +61,16 @@ impl Troubles {
         self.break_attempt(cx.now, why);
     }
 
-    /// A host whose saving keeps most of the others waiting is given nothing to keep for a while.
-    pub fn watch_votes(&mut self, cx: &mut Context, negotiation: &Negotiation) {
-        let hosts = || cx.record.membership.crews.iter().map(|crew| crew.host.id);
-        if !negotiation.is_sealed() || 2 * hosts().filter(|host| negotiation.has_voted(*host)).count() < hosts().count()
-        {
-            return;
-        }
-        if cx.since(*self.most_voted_since.get_or_insert(cx.now)) < 2 * Liveness::lateness(cx) {
-            return;
-        }
-        let stage = |host| cx.fleet.get(host).map(|peer| peer.beat.stage);
-        let stuck = hosts()
-            .filter(|host| !negotiation.has_voted(*host) && matches!(stage(*host), Some(Stage::Disk | Stage::Store)));
-        for host in stuck.collect::<Vec<_>>() {
-            self.break_attempt(cx.now, format!("{} is too slow to save its share", cx.fleet.name(host)));
-            cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.shunned_until = cx.now + SHUNNED);
-        }
-    }
-
     pub fn why_broken(&self) -> Option<&str> {
         self.broken.as_ref().map(|(why, _)| why.as_str())
     }
 
     pub fn decide(&mut self, cx: &mut Context) -> Option<Body> {
         let (why, _) = self.broken.clone().filter(|(_, since)| cx.since(*since) >= GATHERING)?;
-        // Another attempt would fare no better while a host is silent or no disk works.
+        // Another attempt would fare no better while a host is silent.
         let members = || cx.record.membership.crews.iter().map(|crew| cx.fleet.get(crew.host.id));
         let awake: BTreeSet<HostId> = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id).collect();
-        if !members().all(|peer| peer.is_some_and(|peer| awake.contains(&peer.info().id)))
-            || members().flatten().all(|peer| peer.beat.disk_failing)
-        {
+        if !members().all(|peer| peer.is_some_and(|peer| awake.contains(&peer.info().id))) {
             return None;
         }
         Some(Body::Retry { cause: Cause::Trouble(why), proposal: self.separate(cx) })

@@ -5,6 +5,7 @@ use std::sync::Arc;
 #[cfg(doc)]
 use super::Host;
 use crate::commit::{CommitRecord, RecordId};
+use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
 use crate::message::ToLeader;
@@ -32,6 +33,9 @@ pub enum Action {
     /// Replace the commit record on the disk and sync it, then call [`Host::handle_record_saved`]. One is in flight at
     /// a time, and it must not wait behind pieces.
     SaveRecord(Arc<CommitRecord>),
+    /// Replace the promise on the disk and sync it, then call [`Host::handle_promise_saved`]. One is in flight at a
+    /// time. It should be written in place, in room that was set aside, so that it works on a full disk.
+    SavePromise(Ballot),
     /// Fill the buffers, then call [`Host::handle_fetched`].
     Fetch {
         what: Wanted,
@@ -62,6 +66,16 @@ pub enum Action {
     Warn(String),
     /// The agent may exit, or with a reason must.
     Exit(Option<String>),
+}
+
+/// What an agent finds on its disk when it starts.
+#[derive(Clone, Debug, Default)]
+pub struct DiskContents {
+    /// From the last [`Action::SaveRecord`].
+    pub record: Option<Arc<CommitRecord>>,
+    /// From the last [`Action::SavePromise`].
+    pub promised: Option<Ballot>,
+    pub has_pieces: bool,
 }
 
 /// This host's part in an attempt.
@@ -108,17 +122,9 @@ pub enum WriteId {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Source {
     /// In a buffer that [`Keep`] covers. If the host doesn't have it, the write fails.
-    Shard {
-        round: Buffer,
-        shard: u32,
-    },
+    Shard { round: Buffer, shard: u32 },
     /// In a worker's arena. It counts as not saved unless it has this hash.
-    Slice {
-        serial: Serial,
-        place: u64,
-        len: u64,
-        hash: u64,
-    },
+    Slice { serial: Serial, place: u64, len: u64, hash: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -1,36 +1,34 @@
 //! What every part of a host's machine works with.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::action::{Action, Link, Sink, Source};
-use super::puts::Puts;
+use super::action::{Action, Link, Write};
+use super::disk::DiskHealth;
+use crate::commit::CommitRecord;
 use crate::local::ToWorker;
-use crate::message::{Cadence, Hello, ToLeader};
-use crate::piece::{Buffer, PieceKey};
+use crate::membership::HostInfo;
+use crate::message::{Cadence, ToLeader};
+use crate::piece::Buffer;
 use crate::record::Record;
 use crate::{HostId, Serial, Time};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Context {
     pub now: Time,
-    pub hello: Hello,
+    pub info: HostInfo,
     pub record: Record,
+    /// The newest commit record that is known to be committed. Workers are given nothing that it doesn't have.
+    pub committed: Arc<CommitRecord>,
     pub leader: Option<Link>,
-    pub has_store: bool,
-    pub store_trails: bool,
-    pub puts: Puts,
-    pub disk_failing: bool,
+    pub disk: DiskHealth,
     pub out: VecDeque<Action>,
 }
 
 impl Context {
     pub fn id(&self) -> HostId {
-        self.hello.host.id
-    }
-
-    pub fn runs_ahead_of_store(&self) -> bool {
-        self.store_trails && self.record.may_trail()
+        self.info.id
     }
 
     /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.
@@ -42,8 +40,13 @@ impl Context {
         self.out.push_back(Action::Tell(serial, message));
     }
 
-    pub fn save(&mut self, key: PieceKey, source: Source, to: Sink) {
-        self.out.push_back(Action::Save { key, source, to });
+    pub fn write(&mut self, write: Write, bytes: u64) {
+        if write.to_disk {
+            self.disk.write_started(self.now, write.id, bytes);
+        }
+        if write.to_disk || write.to_store.is_some() {
+            self.out.push_back(Action::Write(write));
+        }
     }
 
     pub fn since(&self, then: Time) -> Duration {

@@ -7,37 +7,42 @@
 mod action;
 mod attempt;
 mod context;
-mod manifests;
-mod puts;
+mod disk;
 mod saving;
+mod segments;
 mod supply;
 mod tally;
+mod witness;
 mod workers;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::action::{Action, Keep, Link, Round, Sink, Source, Team, Wanted};
+pub use self::action::{Action, DiskContents, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
 use self::attempt::Attempt;
 pub use self::attempt::Scribble;
 use self::context::Context;
-use self::manifests::Manifests;
-use self::puts::Puts;
 use self::saving::Saving;
 use self::supply::Supply;
+use self::witness::Witness;
 use self::workers::Worker;
 use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
+use crate::commit::RecordId;
+use crate::lineage::Ballot;
 use crate::membership::HostInfo;
-use crate::message::{Heartbeat, Hello, Holdup, Report, Roster, ToHost, ToLeader, Trouble};
-use crate::piece::{PieceKey, PieceKind};
+use crate::message::{Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble};
+use crate::piece::ObjectName;
 use crate::record::{Body, Record};
-use crate::{AttemptId, Epoch, HostId, Serial, Time};
+use crate::{AttemptId, Epoch, HostId, JobId, Serial, Time};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
 const CHORES_EVERY: Duration = ms(500);
 /// How long an agent without workers stays for a leader that doesn't answer.
 const LINGER_ALONE: Duration = ms(3_000);
+/// A leader pings twice a second. After this much silence, the host may promise to follow one on another ledger.
+const LEADER_SILENT: Duration = ms(1_500);
 
 #[derive(Clone, Debug)]
 pub struct Host {
@@ -55,34 +60,28 @@ pub struct Host {
     leaving: bool,
     supply: Supply,
     saving: Option<Saving>,
-    manifests: Manifests,
+    witness: Witness,
+    /// The disk had pieces when the agent started.
+    had_pieces: bool,
+    /// The inquiry that was last given a promise, until that promise is binding.
+    inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
     /// Since when some workers have been ready to join while others were still catching up.
     gathering: Option<Time>,
     roster_sent: Option<Roster>,
     last_heartbeat: Time,
     last_chores: Time,
+    /// When the leader was last heard, and when any coordinator last said what the job waits for.
     last_heard: Time,
+    last_holdup: Time,
     departing: bool,
 }
 
 impl Host {
-    /// `hello` says what is on the host's disk.
-    pub fn new(hello: Hello) -> Self {
-        let (record, out) = Default::default();
+    pub fn new(info: HostInfo, disk: DiskContents) -> Self {
         Self {
             clock: AwakeClock::default(),
-            cx: Context {
-                now: Time::ZERO,
-                hello,
-                record,
-                leader: None,
-                has_store: false,
-                store_trails: false,
-                puts: Puts::default(),
-                disk_failing: false,
-                out,
-            },
+            cx: Context { info, ..Context::default() },
             catalogue: Catalogue::default(),
             begun: AttemptId::default(),
             attempt: None,
@@ -92,13 +91,16 @@ impl Host {
             leaving: false,
             supply: Supply::default(),
             saving: None,
-            manifests: Manifests::default(),
+            had_pieces: disk.has_pieces,
+            witness: Witness::new(disk),
+            inquiry: None,
             must_reach: Vec::new(),
             gathering: None,
             roster_sent: None,
             last_heartbeat: Time::ZERO,
             last_chores: Time::ZERO,
             last_heard: Time::ZERO,
+            last_holdup: Time::ZERO,
             departing: false,
         }
     }
@@ -109,16 +111,17 @@ impl Host {
 
     /// The first message on every new link to a coordinator.
     pub fn hello(&self) -> Hello {
-        self.cx.hello.clone()
+        let job = self.witness.job();
+        Hello { host: self.cx.info.clone(), job, has_unknown_data: self.had_pieces && job.is_none() }
     }
 
     pub fn record(&self) -> &Record {
         &self.cx.record
     }
 
-    /// Whether a put of the log is to go on although its attempt is over.
-    pub fn still_puts(&self, key: PieceKey) -> bool {
-        self.cx.puts.contains(key)
+    /// The job whose leader this process has followed.
+    pub fn job(&self) -> Option<JobId> {
+        self.cx.record.job
     }
 
     /// How often to read the workers' queues and then call [`Self::handle_tick`].
@@ -135,18 +138,23 @@ impl Host {
     pub fn handle_message(&mut self, now: Time, link: Link, message: ToHost) {
         self.cx.now = self.clock.advance(now);
         let leads = self.cx.leader == Some(link);
-        if leads || matches!(message, ToHost::Holdup(_)) {
+        if leads {
             self.last_heard = self.cx.now;
         }
         match message {
-            ToHost::Welcome { record, store, store_trails } => self.handle_welcome(link, *record, store, store_trails),
-            ToHost::Survey(query) => {
-                let record = self.cx.record.job.map(|_| Box::new(self.cx.record.clone()));
-                self.cx.out.push_back(Action::Survey { link, query, record });
+            ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
+            ToHost::Inquiry(inquiry) => self.handle_inquiry(link, inquiry),
+            ToHost::ListPieces => self.cx.out.push_back(Action::ListPieces(link)),
+            // A stray coordinator's troubles are not the job's.
+            ToHost::Holdup(holdup) if leads || !self.has_live_leader() => {
+                self.last_holdup = self.cx.now;
+                self.pass_on(holdup);
             }
-            ToHost::Holdup(holdup) => self.pass_on(holdup),
+            // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
+            ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
             ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Some(why))),
             _ if !leads => {}
+            ToHost::Ping { leading: false } => self.handle_unlinked(link),
             ToHost::Entry(entry) => {
                 let was_finished = self.cx.record.finished;
                 if self.cx.record.apply(&entry).is_err() {
@@ -154,14 +162,21 @@ impl Host {
                     self.cx.send(ToLeader::Ahead);
                     return self.handle_unlinked(link);
                 }
-                if matches!(entry.body, Body::Commit { .. }) {
-                    self.check_paces();
+                match entry.body {
+                    Body::Agree { .. } => self.check_paces(),
+                    Body::Commit(_) => self.witness.follow(&mut self.cx),
+                    _ => {}
                 }
                 self.follow_record(was_finished);
             }
-            ToHost::Round { attempt, index, keys, plan } => {
+            ToHost::Committed(id) if id == self.cx.record.commit.id => self.handle_committed(),
+            ToHost::Save(order) => segments::save(&mut self.cx, &order),
+            ToHost::CheckStore { url, fence, probe } => {
+                self.cx.out.extend([Action::UseStore(Some(url)), Action::CheckStore { fence, probe }]);
+            }
+            ToHost::Round { attempt, index, keys, extent } => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    open.handle_round(&mut self.cx, index, keys, plan);
+                    open.handle_round(&mut self.cx, index, keys, extent);
                 }
             }
             ToHost::Withdraw { attempt, index } => {
@@ -169,10 +184,9 @@ impl Host {
                     open.handle_withdraw(&mut self.cx, index);
                 }
             }
-            ToHost::Seal { attempt, excused, storer } => {
+            ToHost::Prepare(attempt) => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    let me = self.cx.id();
-                    open.handle_seal(&mut self.cx, !excused.contains(&me), storer == me);
+                    open.handle_prepare(&mut self.cx);
                 }
             }
             ToHost::Inquire(attempt) => {
@@ -190,36 +204,82 @@ impl Host {
             ToHost::MustReach(peer) => self.must_reach.push(peer),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed if self.departing => self.cx.out.push_back(Action::Exit(None)),
-            ToHost::Dismissed | ToHost::Ping => {}
+            ToHost::Dismissed | ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
         }
     }
 
-    fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>, store_trails: bool) {
-        if self.cx.record.is_ahead_of(&record) {
+    fn has_live_leader(&self) -> bool {
+        self.cx.leader.is_some() && self.cx.since(self.last_heard) < LEADER_SILENT
+    }
+
+    fn handle_inquiry(&mut self, link: Link, inquiry: Inquiry) {
+        // A leader that asks has stepped down.
+        self.handle_unlinked(link);
+        let has_live_leader = self.has_live_leader();
+        let is_promised = self.witness.promise(&mut self.cx, &inquiry, has_live_leader);
+        self.answer_inquiry(link, &inquiry);
+        if is_promised {
+            (self.cx.leader, self.inquiry) = (None, Some((link, inquiry)));
+        }
+    }
+
+    /// The promise is synced, or could not be. Either way, waiting longer would not make it more binding.
+    pub fn handle_promise_saved(&mut self, ballot: Ballot) {
+        self.witness.handle_promise_saved(&mut self.cx, ballot);
+        if let Some((link, inquiry)) = self.inquiry.take_if(|(_, inquiry)| inquiry.ballot == ballot) {
+            self.answer_inquiry(link, &inquiry);
+        }
+    }
+
+    fn answer_inquiry(&mut self, link: Link, inquiry: &Inquiry) {
+        let record = &self.cx.record;
+        let is_known = record.attempt == inquiry.attempt || record.attempt.index < inquiry.attempt.index;
+        let inventory = Inventory {
+            has_followed: record.job.is_some(),
+            state: (record.job.is_some() && !is_known).then(|| Box::new(record.clone())),
+            held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
+            applied: self.workers.values().filter_map(Worker::applied).max(),
+            ..self.witness.inventory(&self.cx, inquiry)
+        };
+        self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));
+    }
+
+    /// The open attempt, if this host has its results. The last leader may have agreed it without telling us.
+    fn voted_attempt(&self) -> Option<AttemptId> {
+        Some(self.attempt.as_ref()?.results()?.attempt)
+    }
+
+    fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>) {
+        if !self.witness.accepts(&record.commit) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
         self.attempt.iter_mut().for_each(Attempt::sever);
-        // A ledger that went back may give an epoch's number to other members.
-        self.workers.values_mut().for_each(Worker::forget_members);
         let old = std::mem::replace(&mut self.cx.record, record);
-        if old.floor != self.cx.record.floor && !self.cx.record.descends_from(&old) {
-            // Steps were given up, and some may be in our workers' states.
-            self.give_up_states();
-            self.supply = Supply::default();
+        let shared = old.commit.lineage.shared_with(&self.cx.record.commit.lineage);
+        self.give_up_steps(shared);
+        self.supply.keep_shared(shared);
+        if !shared.includes(self.cx.committed.state()) {
+            self.cx.committed = Arc::default();
         }
-        (self.cx.leader, self.cx.has_store, self.last_heard) = (Some(link), store.is_some(), self.cx.now);
-        self.cx.store_trails = store_trails;
+        (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
         self.cx.out.push_back(Action::UseStore(store));
+        self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
         // A job that had finished before this host first heard of it is one that the host has come to resume.
-        self.follow_record(old.finished || old.head == AttemptId::default());
+        self.follow_record(old.finished || old.job.is_none());
         self.send_heartbeat();
     }
 
+    fn handle_committed(&mut self) {
+        self.witness.handle_committed();
+        let old = std::mem::replace(&mut self.cx.committed, self.cx.record.commit.clone());
+        if old.keep_from != self.cx.committed.keep_from {
+            self.cx.out.push_back(Action::Trim { before: self.cx.committed.keep_from });
+        }
+        self.tend_workers();
+    }
+
     fn follow_record(&mut self, was_finished: bool) {
-        self.cx.hello.job = self.cx.record.job.or(self.cx.hello.job);
-        self.manifests.follow(&mut self.cx);
-        self.cx.puts.follow(&self.cx.record);
         if self.begun != self.cx.record.attempt {
             self.next_attempt();
         }
@@ -244,9 +304,9 @@ impl Host {
     }
 
     /// A shard of the open attempt is finished and in its buffer.
-    pub fn handle_shard(&mut self, attempt: AttemptId, round: u32, shard: u32, hash: u64) {
+    pub fn handle_shard(&mut self, attempt: AttemptId, round: u32, _shard: u32, hash: u64) {
         if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-            open.handle_shard(&mut self.cx, round, shard, hash);
+            open.handle_shard(&mut self.cx, round, hash);
         }
     }
 
@@ -261,29 +321,33 @@ impl Host {
         self.must_reach.retain(|other| other.id != peer);
     }
 
-    /// A piece is synced, or could not be.
-    pub fn handle_saved(&mut self, key: PieceKey, to: Sink, saved: bool) {
-        self.cx.disk_failing |= to == Sink::Disk && !saved;
-        if to == Sink::Disk && saved {
-            self.manifests.follow(&mut self.cx);
+    /// A write is synced, or could not be.
+    pub fn handle_written(&mut self, id: WriteId, sink: Sink, outcome: Result<(), String>) {
+        if sink == Sink::Disk {
+            self.cx.disk.write_ended(id, outcome.is_ok());
         }
-        match key.kind {
-            _ if to == Sink::Store && self.cx.puts.end(key, saved) => {}
-            PieceKind::Shard | PieceKind::Seal => {
-                if let Some(open) = self.attempt.as_mut().filter(|open| open.id.hash == key.origin) {
-                    open.handle_saved(&mut self.cx, to, saved);
-                }
+        match id {
+            WriteId::Part { segment, part } => {
+                segments::handle_written(&mut self.cx, segment, part, sink, outcome.err())
             }
-            PieceKind::Slice => {
-                self.saving = self.saving.take().and_then(|saving| saving.handle_saved(&mut self.cx, key, saved));
+            WriteId::Slice { snapshot, .. } => {
+                let saving = self.saving.take();
+                self.saving = saving.and_then(|it| it.handle_written(&mut self.cx, snapshot, sink, outcome.is_ok()));
             }
-            PieceKind::Manifest => self.manifests.handle_saved(&mut self.cx, key.step, saved),
         }
     }
 
+    pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
+        self.witness.handle_saved(&mut self.cx, id, saved);
+    }
+
+    pub fn handle_store_checked(&mut self, probe: ObjectName, outcome: Result<(), String>) {
+        self.cx.send(ToLeader::StoreChecked { probe, error: outcome.err() });
+    }
+
     pub fn handle_disk_probed(&mut self, works: bool) {
-        if works && std::mem::take(&mut self.cx.disk_failing) {
-            self.manifests.follow(&mut self.cx);
+        if self.cx.disk.handle_probed(works) {
+            self.witness.save(&mut self.cx);
         }
     }
 
@@ -331,11 +395,10 @@ impl Host {
     fn do_chores(&mut self) {
         self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
-        self.manifests.make_room(&mut self.cx);
-        if self.cx.disk_failing {
+        if self.cx.disk.needs_probe(self.cx.now) {
             self.cx.out.push_back(Action::ProbeDisk);
         }
-        let alone = self.cx.since(self.last_heard);
+        let alone = self.cx.since(self.last_heard.max(self.last_holdup));
         if alone > LINGER_ALONE / 2 {
             self.pass_on(Holdup {
                 reason: "a leader, since no coordinator answers this host as one".into(),
@@ -344,7 +407,7 @@ impl Host {
         }
         if self.departing {
             self.cx.send(ToLeader::Goodbye);
-            if alone > LINGER_ALONE || self.begun == AttemptId::default() {
+            if self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default() {
                 self.cx.out.push_back(Action::Exit(None));
             }
         }
@@ -356,8 +419,7 @@ impl Host {
         let mut beat = Heartbeat {
             silent: silent.collect(),
             lease: self.supply.lease,
-            put_through: self.cx.puts.through(&self.cx.record),
-            disk_failing: self.cx.disk_failing,
+            disk_failing: self.cx.disk.is_failing(self.cx.now),
             ..Heartbeat::default()
         };
         if let Some(attempt) = &self.attempt {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::workers::Worker;
-use super::{Context, Sink, Source};
+use super::{Context, Source, Write, WriteId};
 use crate::Serial;
 use crate::local::{Chore, ToWorker};
-use crate::message::{Order, SavedSlices, ToLeader};
-use crate::piece::PieceKey;
+use crate::message::{Order, SavedSlices, Sink, ToLeader};
+use crate::piece::ObjectName;
 use crate::saved::{Manifest, part_range};
 
 /// Each method returns it for as long as it is not over.
@@ -25,16 +25,16 @@ impl Saving {
         let is_able = |serial: &Serial| workers.get(serial).is_some_and(|worker| worker.will_reach(cx, order.step));
         let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
         let mut saving = Self { order, awaited: BTreeMap::new(), unsaved: 0, saved: SavedSlices::default() };
-        if able.is_empty() {
+        if able.is_empty() || (saving.order.required == Sink::Disk && cx.disk.is_hung(cx.now)) {
             return saving.end(cx, false);
         }
-        let Order { snapshot, step, count, witness, .. } = saving.order;
+        let Order { snapshot, step, count, hash_twice, .. } = saving.order;
         let mut chores: BTreeMap<Serial, Chore> = BTreeMap::new();
         let blank = Chore { snapshot, step, count, copy: Vec::new(), hash: Vec::new() };
         // Starting anywhere, so that it is not always the same workers that are kept from their compute.
         for (&(slice, _), turn) in saving.order.slices.iter().zip(snapshot as u16 as usize..) {
             chores.entry(able[turn % able.len()]).or_insert_with(|| blank.clone()).copy.push(slice);
-            if witness && able.len() > 1 {
+            if hash_twice && able.len() > 1 {
                 chores.entry(able[(turn + 1) % able.len()]).or_insert_with(|| blank.clone()).hash.push(slice);
             }
         }
@@ -61,21 +61,30 @@ impl Saving {
                 return self.end(cx, false);
             };
             let range = part_range(copied.state_bytes, index, self.order.count);
-            let source = Source::Slice { serial, place, len: range.end - range.start, hash };
-            place = place.saturating_add(range.end - range.start);
-            let to_store = self.order.slices.contains(&(index, true));
-            for to in [Sink::Disk].into_iter().chain(to_store.then_some(Sink::Store)) {
-                self.unsaved += 1;
-                cx.save(Manifest::slice_key(self.order.step, snapshot, index), source.clone(), to);
-            }
+            let len = range.end - range.start;
+            let Order { owner, step, required, .. } = self.order;
+            let write = Write {
+                id: WriteId::Slice { snapshot, index },
+                pieces: vec![(Manifest::slice_key(step, snapshot, index), Source::Slice { serial, place, len, hash })],
+                to_disk: required == Sink::Disk || cx.disk.can_cache(cx.now),
+                to_store: self.order.slices.contains(&(index, true)).then_some(ObjectName {
+                    owner,
+                    step,
+                    id: snapshot,
+                    index,
+                }),
+            };
+            self.unsaved += usize::from(required == Sink::Disk || write.to_store.is_some());
+            place = place.saturating_add(len);
+            cx.write(write, len);
         }
         (self.saved.state_bytes, self.saved.model) = (copied.state_bytes, copied.model);
         self.saved.hashes.extend(copied.hashes);
         self.end_if_done(cx)
     }
 
-    pub fn handle_saved(mut self, cx: &mut Context, key: PieceKey, saved: bool) -> Option<Self> {
-        if key.origin != self.order.snapshot {
+    pub fn handle_written(mut self, cx: &mut Context, snapshot: u64, sink: Sink, saved: bool) -> Option<Self> {
+        if snapshot != self.order.snapshot || sink != self.order.required {
             return Some(self);
         }
         self.unsaved -= 1;
@@ -84,8 +93,8 @@ impl Saving {
 
     /// Gives up if a worker that it waits for has died or was removed, so that the leader can ask someone else.
     pub fn check(self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>, crew: &[Serial]) -> Option<Self> {
-        // An order arrives just before the commit of its step, and the founder is no member.
-        let judged = cx.record.snapshot.is_some() && cx.record.committed >= self.order.step;
+        // An order arrives just before its step is agreed, and the founder is no member.
+        let judged = cx.record.commit.snapshot.is_some() && cx.record.agreed >= self.order.step;
         let lost = |serial: &Serial| {
             workers.get(serial).is_none_or(|worker| worker.stops_before(self.order.step))
                 || (judged && !crew.contains(serial))

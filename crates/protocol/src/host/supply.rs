@@ -5,30 +5,31 @@ use std::sync::Arc;
 
 use super::{Action, Context, Keep, Wanted};
 use crate::clock::ms;
+use crate::lineage::Shared;
 use crate::membership::HostInfo;
 use crate::message::ToLeader;
 use crate::record::Record;
-use crate::saved::{Commit, Manifest};
-use crate::{Step, Time};
+use crate::saved::{AgreedStep, Manifest};
+use crate::{AttemptId, Step, Time};
 
 /// A worker this many steps behind a snapshot loads it instead of replaying.
 const WORTH_LOADING: u64 = 32;
 
 /// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
 pub fn depth(record: &Record) -> u64 {
-    if record.log.back().is_some_and(|commit| commit.bytes() > 64 << 20) { 1 } else { 6 }
+    if record.step_bytes().is_some_and(|bytes| bytes > 64 << 20) { 1 } else { 6 }
 }
 
 /// What a worker should be given next.
 pub enum Feed {
     Load(Arc<Manifest>),
-    Apply(Arc<Commit>),
+    Apply(Arc<AgreedStep>),
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Supply {
     /// Each with whether it has arrived.
-    steps: BTreeMap<Step, (Arc<Commit>, bool)>,
+    steps: BTreeMap<Step, (Arc<AgreedStep>, bool)>,
     image: Option<(Arc<Manifest>, bool)>,
     /// What was asked for in this pass over the workers: the states to go on from, and whether any needs the image.
     asked: BTreeSet<Step>,
@@ -45,23 +46,35 @@ pub struct Supply {
 
 impl Supply {
     /// This host took part in the step, and has its results.
-    pub fn hold(&mut self, commit: Arc<Commit>) {
+    pub fn hold(&mut self, commit: Arc<AgreedStep>) {
         self.steps.insert(commit.step, (commit, true));
+    }
+
+    /// The attempts of the steps after `committed` whose results are here.
+    pub fn held(&self, committed: Step) -> impl Iterator<Item = AttemptId> {
+        self.steps.range(committed.next()..).filter(|(_, (_, here))| *here).map(|(_, (step, _))| step.attempt)
+    }
+
+    /// Lets go of whatever a new leader's history doesn't share with the last one's.
+    pub fn keep_shared(&mut self, shared: Shared) {
+        self.steps.retain(|step, _| shared.includes(Some(*step)));
+        self.gaps.retain(|step| shared.includes(Some(*step)));
+        self.image.take_if(|(manifest, _)| !shared.includes(Some(manifest.step)));
     }
 
     /// Fetches what a worker with the state after `state` needs, and returns the first of it that is here.
     pub fn next(&mut self, cx: &mut Context, state: Option<Step>) -> Option<Feed> {
-        let newest = cx.record.snapshot.clone()?;
+        let newest = cx.committed.snapshot.clone()?;
         let replays = state.filter(|&state| {
             let shortcut = cx.record.finished
                 || self.has_gap(state, newest.step)
                 || newest.step.0.saturating_sub(state.0) > WORTH_LOADING;
-            cx.record.replays_from(state) && !(shortcut && newest.step > state)
+            cx.committed.replays_from(state) && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
         self.asked.insert(from);
         for step in (1..=depth(&cx.record)).map(|ahead| Step(from.0.saturating_add(ahead))) {
-            let Some(commit) = cx.record.commit_of(step).cloned() else { break };
+            let Some(commit) = cx.committed.logged(step).cloned() else { break };
             if !self.steps.contains_key(&step) && cx.now >= self.retry_at {
                 self.steps.insert(step, (commit.clone(), false));
                 self.fetch(cx, Wanted::Step(commit));
@@ -83,8 +96,9 @@ impl Supply {
     fn need_image(&mut self, cx: &mut Context, newest: &Arc<Manifest>, state: Option<Step>) -> Step {
         self.image_needed = true;
         let serves = |held: &Manifest| {
-            let useful =
-                Some(held.step) > state && cx.record.replays_from(held.step) && !self.has_gap(held.step, newest.step);
+            let useful = Some(held.step) > state
+                && cx.committed.replays_from(held.step)
+                && !self.has_gap(held.step, newest.step);
             held.id == newest.id || (useful && !cx.record.finished)
         };
         if !self.image.as_ref().is_some_and(|(held, _)| serves(held)) {
@@ -104,7 +118,14 @@ impl Supply {
     fn fetch(&self, cx: &mut Context, what: Wanted) {
         let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
         let peers = members.chain(&self.directory).cloned().collect();
-        cx.out.push_back(Action::Fetch { what, peers });
+        let pieces = match &what {
+            Wanted::Snapshot(manifest) => manifest.locations().collect(),
+            Wanted::Step(wanted) => {
+                let all = cx.committed.segment_of(wanted.step).into_iter().flat_map(|segment| segment.locations());
+                all.filter(|location| location.key.step == wanted.step).collect()
+            }
+        };
+        cx.out.push_back(Action::Fetch { what, pieces, peers });
     }
 
     /// Ends a pass over the workers, and lets go of what none asked for. Workers that are still starting will want
@@ -112,9 +133,9 @@ impl Supply {
     /// are about to go.
     pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
         let last = cx.record.finished;
-        if starting && (self.image.is_some() || !self.prefetched || last) && cx.record.snapshot.is_some() {
+        if starting && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
             self.prefetched = true;
-            let stale = self.image.as_ref().is_some_and(|(held, _)| !cx.record.replays_from(held.step));
+            let stale = self.image.as_ref().is_some_and(|(held, _)| !cx.committed.replays_from(held.step));
             if !stale || last {
                 self.next(cx, None);
             }
@@ -125,15 +146,21 @@ impl Supply {
         let asked = std::mem::take(&mut self.asked);
         let oldest = asked.first().copied();
         self.lease =
-            oldest.filter(|oldest| *oldest < cx.record.committed || self.image.as_ref().is_some_and(|(_, here)| !here));
+            oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
         let reach = 2 * depth(&cx.record);
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         self.steps.retain(|step, _| {
             let nearest = asked.range(..*step).next_back();
-            nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.record.committed.0)
+            let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
+            // The leader may have any host save a step that is not committed yet.
+            is_asked || *step > cx.committed.step
         });
+        // A host that only follows the attempts has been sent the shards of steps that it may not apply yet.
+        let uncommitted = (cx.committed.step.0..cx.record.agreed.0).rev();
+        let uncommitted = uncommitted.map_while(|before| cx.record.step(Step(before + 1)));
+        let attempts = self.steps.values().map(|(step, _)| step).chain(uncommitted).map(|step| step.attempt);
         let keep = Keep {
-            attempts: self.steps.values().map(|(commit, _)| commit.attempt).collect(),
+            attempts: attempts.collect::<BTreeSet<_>>().into_iter().collect(),
             open: cx.record.attempt,
             snapshot: self.image.as_ref().map(|(manifest, _)| manifest.id),
         };
@@ -160,7 +187,7 @@ impl Supply {
             if let Wanted::Step(commit) = what {
                 self.gaps.remove(&commit.step);
             }
-            self.gaps.retain(|gap| *gap > cx.record.keep_from);
+            self.gaps.retain(|gap| *gap > cx.committed.keep_from);
             if cx.now >= self.retry_at && (self.gaps.is_empty() || matches!(what, Wanted::Snapshot(_))) {
                 self.tries /= 2;
             }
@@ -191,15 +218,23 @@ impl Supply {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::host::Host;
-    use crate::message::Hello;
+    use crate::commit::CommitRecord;
+    use crate::saved::Segment;
+
+    /// A host that knows of a snapshot, and of a log with these steps.
+    fn context(snapshot: &Arc<Manifest>, log: std::ops::Range<u64>, committed: u64) -> Context {
+        let segment = |step| {
+            let steps = vec![Arc::new(AgreedStep { step, ..AgreedStep::default() })];
+            Arc::new(Segment { steps, last: step, ..Segment::default() })
+        };
+        let (snapshot, log) = (Some(snapshot.clone()), log.map(Step).map(segment).collect());
+        let committed = Arc::new(CommitRecord { snapshot, log, step: Step(committed), ..CommitRecord::default() });
+        Context { committed, ..Context::default() }
+    }
 
     #[test]
     fn workers_far_apart_in_the_log_each_fetch_their_steps_once() {
-        let mut cx = Host::new(Hello { host: HostInfo::default(), job: None, sealed: None }).cx;
-        cx.record.snapshot = Some(Arc::default());
-        cx.record.log = (1..=100).map(|step| Arc::new(Commit { step: Step(step), ..Commit::default() })).collect();
-        cx.record.committed = Step(100);
+        let mut cx = context(&Arc::default(), 1..101, 100);
         let mut supply = Supply::default();
         for _ in 0..3 {
             supply.next(&mut cx, Some(Step(1)));
@@ -212,9 +247,8 @@ mod tests {
 
     #[test]
     fn a_snapshot_that_the_log_does_not_follow_is_loaded_only_once() {
-        let mut cx = Host::new(Hello { host: HostInfo::default(), job: None, sealed: None }).cx;
         let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
-        (cx.record.snapshot, cx.record.committed) = (Some(snapshot.clone()), Step(9));
+        let mut cx = context(&snapshot, 0..0, 9);
         let mut supply = Supply::default();
         supply.next(&mut cx, None);
         supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
@@ -224,12 +258,9 @@ mod tests {
 
     #[test]
     fn a_snapshot_gets_a_worker_past_a_step_that_nobody_has() {
-        let mut cx = Host::new(Hello { host: HostInfo::default(), job: None, sealed: None }).cx;
         let snapshot = Arc::new(Manifest { step: Step(3), ..Manifest::default() });
-        cx.record.snapshot = Some(snapshot.clone());
-        cx.record.log = (1..=3).map(|step| Arc::new(Commit { step: Step(step), ..Commit::default() })).collect();
-        cx.record.committed = Step(3);
-        let (mut supply, lost) = (Supply::default(), Wanted::Step(cx.record.log[1].clone()));
+        let mut cx = context(&snapshot, 1..4, 3);
+        let (mut supply, lost) = (Supply::default(), Wanted::Step(cx.committed.logged(Step(2)).unwrap().clone()));
         supply.next(&mut cx, Some(Step(1)));
         supply.handle_fetched(&mut cx, &lost, Err("it".into()));
         cx.now = ms(1_000);

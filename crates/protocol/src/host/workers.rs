@@ -7,12 +7,13 @@ use super::attempt::{Attempt, Scribble};
 use super::supply::{self, Feed};
 use super::{Context, Host};
 use crate::clock::ms;
+use crate::lineage::Shared;
 use crate::local::{Crews, Introduction, ToAgent, ToWorker};
 use crate::membership::Member;
 use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
 use crate::piece::Buffer;
 use crate::record::{Cause, Verdict};
-use crate::saved::Commit;
+use crate::saved::AgreedStep;
 use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
 
 /// A worker beats far more often than this.
@@ -33,6 +34,8 @@ pub struct Worker {
     candidate: bool,
     /// The attempt that it was offered and has had no verdict on.
     opened: Option<AttemptId>,
+    /// That attempt is agreed, and its verdict is given once it is committed.
+    awaited: Option<Awaited>,
     knows_members_of: Option<Epoch>,
     rest: Option<Rest>,
     released: bool,
@@ -43,9 +46,17 @@ pub struct Worker {
     missed_finish: bool,
 }
 
+#[derive(Clone, Debug)]
+struct Awaited {
+    step: Arc<AgreedStep>,
+    /// The leader was told that the worker leaves after this step.
+    is_last: bool,
+}
+
 impl Worker {
-    pub fn forget_members(&mut self) {
-        self.knows_members_of = None;
+    /// The last step in its state, once it has handled all that it was sent.
+    pub fn applied(&self) -> Option<Step> {
+        self.sent
     }
 
     pub fn silence(&self, now: Time) -> Option<Duration> {
@@ -67,7 +78,7 @@ impl Worker {
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
-        self.sent.map_or(cx.record.snapshot.is_none(), |sent| sent <= step) && !self.stops_before(step)
+        self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step) && !self.stops_before(step)
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -79,8 +90,8 @@ impl Worker {
         matches!(self.rest, Some(Rest::Ended | Rest::Noticed))
     }
 
-    fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &Commit) {
-        let Commit { attempt, step, epoch, window, .. } = *commit;
+    fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
+        let AgreedStep { attempt, step, epoch, window, .. } = *commit;
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, window, rounds });
         self.sent = Some(step);
@@ -174,7 +185,7 @@ impl Host {
             ToAgent::Noticed => worker.going = true,
             ToAgent::Drifted => {
                 worker.heal();
-                worker.opened = None;
+                (worker.opened, worker.awaited) = (None, None);
             }
             ToAgent::Rest(rest) => {
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
@@ -201,19 +212,30 @@ impl Host {
         }
     }
 
-    /// If not even a snapshot is left, the job needs an initial state again, which only a new process has.
-    pub(super) fn give_up_states(&mut self) {
-        for (serial, worker) in &mut self.workers {
-            let changed = worker.sent.is_some() || worker.healing;
-            if changed && self.cx.record.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
-                let why = "the job has gone back to its very beginning, so this worker must be started again";
-                self.cx.tell(*serial, ToWorker::Incompatible(why.into()));
+    /// A new leader has kept only the `shared` steps of those that we knew of.
+    pub(super) fn give_up_steps(&mut self, shared: Shared) {
+        let cx = &mut self.cx;
+        for (&serial, worker) in &mut self.workers {
+            if let Some(Awaited { step, .. }) = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))) {
+                (worker.opened, worker.present) = (None, false);
+                match shared {
+                    Shared::Unknown => cx.tell(serial, ToWorker::Forgotten(step.attempt)),
+                    _ => cx.tell(serial, ToWorker::Void { attempt: step.attempt, mismatch: None }),
+                }
             }
-            worker.forget_state();
+            // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
+            let changed = worker.sent.is_some() || worker.healing;
+            if changed && cx.record.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
+                let why = "the job has gone back to its very beginning, so this worker must be started again";
+                cx.tell(serial, ToWorker::Incompatible(why.into()));
+            }
+            if !shared.includes(worker.sent) {
+                worker.forget_state();
+            }
         }
     }
 
-    /// A commit shows that there are live members, whose way of counting samples is the job's.
+    /// An agreed step shows that there are live members, whose way of counting samples is the job's.
     pub(super) fn check_paces(&mut self) {
         let pace = self.cx.record.pace;
         for (serial, worker) in
@@ -235,28 +257,24 @@ impl Host {
             }
             _ => None,
         };
-        if let (Verdict::Committed, Some(seal)) = (verdict, over.results()) {
-            supply.hold(seal.clone());
-        }
+        // The leader's description of the step is the one that replays are checked against.
+        let agreed = over.results().filter(|_| verdict == Verdict::Agreed);
+        let agreed = agreed.map(|own| cx.record.step(over.step).unwrap_or(own).clone());
+        agreed.iter().for_each(|step| supply.hold(step.clone()));
         for (&serial, worker) in workers.iter_mut().filter(|(_, worker)| worker.opened == Some(over.id)) {
             let goes_on = next.as_ref().is_some_and(|next| next.step == over.step && next.seat_of(serial).is_some());
-            match (verdict, over.results()) {
-                (Verdict::Committed, Some(seal)) => {
-                    worker.apply(cx, serial, seal);
-                    if worker.going && over.was_last(serial) {
-                        worker.end(cx, serial, Rest::Noticed);
-                    }
+            match (verdict, &agreed) {
+                (_, Some(step)) => {
+                    worker.awaited = Some(Awaited { step: step.clone(), is_last: over.was_last(serial) });
+                    continue;
                 }
-                // A cold leader found it logged by others. It is fetched like any step, and is then the verdict.
-                (Verdict::Committed, None) => continue,
-                (Verdict::Forgotten, _) => cx.tell(serial, ToWorker::Forgotten(over.id)),
+                (Verdict::Forgotten | Verdict::Agreed, None) => cx.tell(serial, ToWorker::Forgotten(over.id)),
                 // The next opening says it, and lets the worker carry its gradients.
                 _ if goes_on && mismatch.is_none() && worker.sent.is_some() => {}
                 _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
-            worker.present &=
-                verdict == Verdict::Committed || cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            worker.present &= cx.record.membership.contains(WorkerId { host: cx.id(), serial });
             worker.opened = None;
         }
     }
@@ -283,19 +301,24 @@ impl Host {
 
     fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let Self { cx, supply, .. } = self;
-        let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member && worker.opened.is_none());
-        if worker.is_done() || worker.opened == Some(cx.record.attempt) || (away && !cx.record.finished) {
+        if let Some(Awaited { step, is_last }) = worker.awaited.take_if(|it| it.step.step <= cx.committed.step) {
+            worker.apply(cx, serial, &step);
+            if worker.going && is_last {
+                worker.end(cx, serial, Rest::Noticed);
+            }
+        }
+        let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member);
+        if worker.is_done() || worker.opened.is_some() || (away && !cx.record.finished) {
             worker.candidate = false;
             return;
         }
         // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
-        while worker.sent != Some(cx.record.committed) {
+        while worker.sent < Some(cx.committed.step) {
             let has_room =
                 worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
             match supply.next(cx, worker.sent).filter(|_| has_room && !away) {
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
-                    worker.opened.take().into_iter().for_each(|attempt| cx.tell(serial, ToWorker::Forgotten(attempt)));
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
                     cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
                     (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
@@ -304,7 +327,7 @@ impl Host {
             }
         }
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
-        let behind = cx.record.committed.0.saturating_sub(worker.reached.0);
+        let behind = cx.committed.step.0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
         worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended;
     }
@@ -312,7 +335,7 @@ impl Host {
     fn offer(&mut self, serial: Serial, worker: &mut Worker, crews: &mut Option<Arc<Crews>>) {
         let cx = &mut self.cx;
         let Some(attempt) =
-            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.record.committed) && worker.opened.is_none())
+            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.record.agreed) && worker.opened.is_none())
         else {
             return;
         };
@@ -333,7 +356,7 @@ impl Host {
 
     fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
-        let current = worker.sent == Some(cx.record.committed);
+        let current = worker.sent == Some(cx.record.agreed);
         if worker.is_done() {
             if (!member || cx.record.finished) && !std::mem::replace(&mut worker.released, true) {
                 cx.tell(serial, ToWorker::Released);
@@ -374,9 +397,9 @@ impl Host {
         }
         let is_near = |worker: &Worker| {
             worker.sent.is_some()
-                && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.record.committed.0
+                && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
         };
-        let founder = learners().find(|(_, worker)| cx.record.snapshot.is_none() && worker.sent.is_none());
+        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
         Roster {
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),

@@ -1,4 +1,4 @@
-//! One attempt as a host sees it: readiness goes up, rounds come down, and the host votes once all is saved.
+//! One attempt as a host sees it: readiness goes up, rounds come down, and the host votes once it has the results.
 
 mod rounds;
 
@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::tally::Tally;
-use super::{Action, Context, Sink, Source, Team};
+use super::{Action, Context, Team};
 use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
 use crate::local::{ARENA_TENSORS, AttemptStart};
 use crate::message::{Closing, Progress, Report, Stage, ToLeader, Trouble};
 use crate::mismatch::{Conduct, Posture};
 use crate::piece::{Buffer, SHARD_BYTES};
-use crate::saved::{Commit, RoundPlan};
+use crate::saved::{AgreedStep, Extent};
 use crate::tensor::{Key, Signature};
-use crate::{AttemptId, Epoch, Rank, Serial, Step, Time, WorkerId, decode, encode};
+use crate::{AttemptId, Epoch, Rank, Serial, Step, Time, WorkerId, decode};
 
 #[derive(Clone, Debug)]
 struct Seat {
@@ -28,9 +28,9 @@ struct Seat {
 
 #[derive(Clone, Debug)]
 struct Running {
-    plan: RoundPlan,
+    extent: Extent,
     first_shard: u32,
-    unfinished: usize,
+    unfinished: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -52,13 +52,13 @@ pub struct Attempt {
     closed: bool,
     rounds: Vec<Running>,
     /// The next round, until its tensors are here; and whether the leader has been told that they won't be.
-    announced: Option<(Vec<Key>, RoundPlan)>,
+    announced: Option<(Vec<Key>, Extent)>,
     declined: bool,
     digest: u64,
-    /// Writes that have not been synced yet.
-    unsaved: (usize, usize),
-    seal: Option<Arc<Commit>>,
-    voted: bool,
+    /// The leader has said that there will be no more rounds.
+    prepared: bool,
+    /// The step that this host has voted for.
+    voted: Option<Arc<AgreedStep>>,
     severed: bool,
     complaints: Vec<Trouble>,
 }
@@ -86,7 +86,7 @@ impl Attempt {
         };
         let seats: Vec<Seat> = crew.members.iter().zip(ranks).zip(duties).map(seat).collect();
         let team = Team {
-            step: record.committed.next(),
+            step: record.agreed.next(),
             membership: record.membership.clone(),
             me,
             contributors: seats
@@ -99,13 +99,13 @@ impl Attempt {
         cx.out.push_back(Action::Begin(record.attempt, Some(team)));
         Some(Self {
             id: record.attempt,
-            step: record.committed.next(),
+            step: record.agreed.next(),
             epoch: record.epoch(),
             tally: Tally::new(seats.len()),
             seats,
             news: Progress::default(),
             news_bytes: 0,
-            until_end: cx.record.log.back().map(|commit| commit.bytes() / 3 * 2),
+            until_end: cx.record.step_bytes().map(|bytes| bytes / 3 * 2),
             urgent: false,
             last_report: cx.now,
             suspected: false,
@@ -115,9 +115,8 @@ impl Attempt {
             announced: None,
             declined: false,
             digest: 0,
-            unsaved: (0, 0),
-            seal: None,
-            voted: false,
+            prepared: false,
+            voted: None,
             severed: false,
             complaints: Vec::new(),
         })
@@ -247,52 +246,15 @@ impl Attempt {
         }
     }
 
-    pub fn handle_seal(&mut self, cx: &mut Context, to_disk: bool, to_store: bool) {
-        if !self.closed || !self.tally.is_all_in_rounds() || self.seal.is_some() || self.announced.is_some() {
-            return;
-        }
-        let rounds = self.rounds.iter().map(|running| running.plan.clone()).collect();
-        let seal = cx.record.seal(rounds, self.audit.window(), cx.has_store && !cx.runs_ahead_of_store());
-        cx.hello.sealed = Some((self.id, self.step));
-        self.save(cx, seal.seal_key(), Source::Bytes(encode(&seal)), (to_disk, to_store));
-        self.seal = Some(Arc::new(seal));
-        self.vote(cx);
-    }
-
-    fn save(
-        &mut self,
-        cx: &mut Context,
-        key: crate::piece::PieceKey,
-        source: Source,
-        (to_disk, to_store): (bool, bool),
-    ) {
-        if to_store && cx.has_store {
-            if cx.runs_ahead_of_store() {
-                cx.puts.begin(key);
-            } else {
-                self.unsaved.1 += 1;
-            }
-            cx.save(key, source.clone(), Sink::Store);
-        }
-        if to_disk {
-            self.unsaved.0 += 1;
-            cx.save(key, source, Sink::Disk);
-        }
-    }
-
-    pub fn handle_saved(&mut self, cx: &mut Context, to: Sink, saved: bool) {
-        match to {
-            // It stays unsaved, so this attempt never gets our vote.
-            _ if !saved => self.complain(cx, Trouble::Disk),
-            Sink::Disk => self.unsaved.0 -= 1,
-            Sink::Store => self.unsaved.1 -= 1,
-        }
+    pub fn handle_prepare(&mut self, cx: &mut Context) {
+        self.prepared |= self.closed && self.tally.is_all_in_rounds() && self.announced.is_none();
         self.vote(cx);
     }
 
     fn vote(&mut self, cx: &mut Context) {
-        if !self.voted && self.results().is_some() && self.unsaved == (0, 0) {
-            self.voted = true;
+        if self.voted.is_none() && self.prepared && self.is_exchanged() {
+            let rounds = self.rounds.iter().map(|running| running.extent).collect();
+            self.voted = Some(Arc::new(cx.record.next_step(rounds, self.audit.window(), self.digest)));
             cx.send(ToLeader::Report(self.id, Report::Vote { digest: self.digest }));
         }
     }
@@ -304,9 +266,9 @@ impl Attempt {
         }
     }
 
-    /// The seal, once this host has every result of the step.
-    pub fn results(&self) -> Option<&Arc<Commit>> {
-        self.seal.as_ref().filter(|_| self.is_exchanged())
+    /// The step, once this host has every result of it.
+    pub fn results(&self) -> Option<&Arc<AgreedStep>> {
+        self.voted.as_ref()
     }
 
     fn is_exchanged(&self) -> bool {
@@ -335,12 +297,12 @@ impl Attempt {
     }
 
     pub fn stage(&self) -> Stage {
-        match self.unsaved {
-            _ if !self.is_exchanged() => Stage::Network,
-            _ if !self.closed => Stage::Workers,
-            (1.., _) => Stage::Disk,
-            (_, 1..) => Stage::Store,
-            _ => Stage::Leader,
+        if !self.is_exchanged() {
+            Stage::Network
+        } else if self.closed {
+            Stage::Leader
+        } else {
+            Stage::Workers
         }
     }
 }

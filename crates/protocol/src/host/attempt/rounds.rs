@@ -1,19 +1,19 @@
 //! An attempt's rounds: announced, started or declined, perhaps withdrawn, and finished shard by shard.
 
 use super::{Attempt, Running};
-use crate::host::action::{Action, Round, Source};
+use crate::host::action::{Action, Round};
 use crate::host::context::Context;
 use crate::local::ToWorker;
 use crate::mismatch::Posture;
-use crate::saved::{Commit, RoundPlan};
+use crate::saved::Extent;
 use crate::tensor::Key;
 
 impl Attempt {
     /// A round that doesn't follow the last means that messages were lost with a link. The leader voids the attempt
     /// for that, and until then nothing more of it is summed.
-    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, plan: RoundPlan) {
-        if index as usize == self.rounds.len() && self.seal.is_none() && self.announced.is_none() && !self.severed {
-            self.announced = Some((keys, plan));
+    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, extent: Extent) {
+        if index as usize == self.rounds.len() && !self.prepared && self.announced.is_none() && !self.severed {
+            self.announced = Some((keys, extent));
             self.report(cx);
         }
     }
@@ -31,7 +31,7 @@ impl Attempt {
         }
         (self.announced, self.declined) = (None, false);
         self.rounds.truncate(index as usize);
-        self.rounds.push(Running { plan: RoundPlan::default(), first_shard: self.shards(), unfinished: 0 });
+        self.rounds.push(Running { extent: Extent::default(), first_shard: self.shards(), unfinished: 0 });
         self.tally.unround(index);
         cx.out.push_back(Action::Withdraw(index));
         // The leader has not heard of waits for a round that was running.
@@ -43,7 +43,7 @@ impl Attempt {
     }
 
     fn shards(&self) -> u32 {
-        self.rounds.last().map_or(0, |last| last.first_shard + last.plan.keepers.len() as u32)
+        self.rounds.last().map_or(0, |last| last.first_shard + last.extent.shards)
     }
 
     /// Starts the announced round if its tensors are here, or declines it if they may never be.
@@ -58,9 +58,9 @@ impl Attempt {
             }
             return;
         };
-        let Some((_, plan)) = self.announced.take() else { return };
+        let Some((_, extent)) = self.announced.take() else { return };
         let payload: u64 = slots.iter().map(|slot| self.tally.slot(*slot).bytes).sum();
-        if payload != plan.payload || !plan.extent().is_sound() {
+        if payload != extent.payload || !extent.is_sound() {
             return;
         }
         let (mut signatures, mut places) =
@@ -71,21 +71,16 @@ impl Attempt {
             places.extend_from_slice(self.tally.places(slot));
         }
         let first_shard = self.shards();
-        self.rounds.push(Running { plan: plan.clone(), first_shard, unfinished: plan.keepers.len() });
-        cx.out.push_back(Action::Reduce(Round { index, first_shard, plan, signatures, places }));
+        self.rounds.push(Running { extent, first_shard, unfinished: extent.shards });
+        cx.out.push_back(Action::Reduce(Round { index, first_shard, extent, signatures, places }));
     }
 
-    pub fn handle_shard(&mut self, cx: &mut Context, round: u32, shard: u32, hash: u64) {
-        let buffer = self.buffer(round);
+    pub fn handle_shard(&mut self, cx: &mut Context, round: u32, hash: u64) {
         let Some(running) = self.rounds.get_mut(round as usize).filter(|running| running.unfinished > 0) else {
             return;
         };
         running.unfinished -= 1;
         self.digest = self.digest.wrapping_add(hash);
-        let keepers = &running.plan.keepers[shard as usize];
-        let sinks = (keepers.contains(&cx.id()), keepers.first() == Some(&cx.id()));
-        let key = Commit::shard_key(self.step, self.id, running.first_shard + shard);
-        self.save(cx, key, Source::Shard { round: buffer, shard }, sinks);
         self.hand_out(cx, round);
         self.vote(cx);
     }

@@ -1,0 +1,86 @@
+//! An operator's decision about the job's data, for as long as the operator's command is running.
+//!
+//! A decision is never a standing order. It is carried out once, or it lapses.
+
+use std::time::Duration;
+
+use super::{Coordinator, Role};
+use crate::Time;
+use crate::clock::ms;
+use crate::commit::store_name;
+use crate::message::{Answer, Decision, DecisionKind};
+
+/// The client repeats its command several times a second.
+const LAPSE: Duration = ms(3_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct Decisions {
+    /// With when it was last repeated.
+    current: Option<(Decision, Time)>,
+    /// The id of the last one that ended, and its answer.
+    concluded: Option<(u64, Answer)>,
+}
+
+impl Decisions {
+    pub fn current(&self) -> Option<&Decision> {
+        self.current.as_ref().map(|(decision, _)| decision)
+    }
+
+    pub fn conclude(&mut self, id: u64, answer: Answer) {
+        self.current.take_if(|(decision, _)| decision.id == id);
+        self.concluded = Some((id, answer));
+    }
+
+    pub fn handle_tick(&mut self, now: Time) {
+        self.current.take_if(|(_, repeated)| now.saturating_sub(*repeated) > LAPSE);
+    }
+}
+
+impl Coordinator {
+    pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
+        let cx = &mut self.cx;
+        if let Some((_, answer)) = cx.decisions.concluded.as_ref().filter(|(id, _)| *id == decision.id) {
+            return answer.clone();
+        }
+        let leader = match &self.role {
+            Role::Standby(_) | Role::Claiming => return Answer::NotLeader(self.leader_address()),
+            Role::Recovering(_) => None,
+            Role::Leading(leader) => Some(leader),
+        };
+        if cx.decisions.current().is_some_and(|other| other.id != decision.id) {
+            return Answer::Waiting("another operator's command, which is under way".into());
+        }
+        let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
+        let is_moving = leader.is_some_and(|leader| leader.durability.is_moving());
+        let answer = match (&decision.kind, cx.record.job, committed) {
+            (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
+                Some(Answer::Refused(format!("there is a job already, {job}")))
+            }
+            (DecisionKind::Init, Some(job), Some(_)) => Some(Answer::Done(format!("created job {job}"))),
+            (DecisionKind::Store(url), _, Some(committed)) if url.as_deref().map(store_name) == committed.store => {
+                let flag = committed.store.as_ref().map_or("without --store".into(), |it| format!("with --store {it}"));
+                let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
+                let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
+                (!is_moving).then_some(Answer::Done(done))
+            }
+            (DecisionKind::Recover, ..) if leader.is_some_and(|leader| leader.has_all_it_needs(cx)) => {
+                let step = cx.committed.step;
+                Some(Answer::Done(format!(
+                    "Nothing is lost: the job is at step {step}, and its members have the state."
+                )))
+            }
+            _ => None,
+        };
+        // The report of a decision that recovery has carried out is better than any of those.
+        let is_carried_out = leader.is_some_and(|leader| leader.durability.concludes(decision.id));
+        if let Some(answer) = answer.filter(|_| !is_carried_out) {
+            cx.decisions.conclude(decision.id, answer.clone());
+            return answer;
+        }
+        let is_new = cx.decisions.current.replace((decision.clone(), cx.now)).is_none();
+        if is_new && leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
+            self.step_down("an operator has asked what can be recovered".into());
+        }
+        Answer::Waiting(self.holdup().map_or("the leader".into(), |holdup| holdup.reason))
+    }
+}

@@ -1,0 +1,245 @@
+//! Writing commit records, one at a time.
+//!
+//! | | first | then | committed when |
+//! | --- | --- | --- | --- |
+//! | with a store | put-if-absent at its sequence number | the ledger | the ledger has it |
+//! | without one | the ledger | every witness syncs it | the last witness has answered |
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, Witnesses};
+use crate::coordinator::fleet::Peer;
+use crate::coordinator::recovery::quorum::is_majority;
+use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
+use crate::message::ToHost;
+use crate::{Epoch, HostId, Time};
+
+/// Epoch numbers are reserved in blocks of this size.
+const EPOCH_BLOCK: u64 = 100;
+/// A witness whose disk is this far behind the first to answer is left out, and stays out for a while.
+const LATE: Duration = ms(2_000);
+const SHUNNED: Duration = ms(30_000);
+/// A host whose workers have not started becomes a witness after this long. One in a crash loop never does.
+const SETTLED: Duration = ms(2_000);
+/// After this long without another record, one more tells the hosts' disks that the last is committed.
+const IDLE: Duration = ms(500);
+
+/// The limit to reserve when this is the next epoch: one or two blocks ahead.
+pub fn epoch_limit(next: Epoch) -> Epoch {
+    Epoch((next.0 / EPOCH_BLOCK).saturating_add(2).saturating_mul(EPOCH_BLOCK))
+}
+
+#[derive(Clone, Debug)]
+enum Flight {
+    /// The ledger's newest record is committed.
+    None,
+    Storing(Box<CommitUpdate>),
+    /// The ledger is next. The store has it already, if there is one.
+    Stored(Box<CommitUpdate>),
+    Appending,
+    Witnessing {
+        awaited: Witnesses,
+        first_answer: Option<Time>,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct RecordWriter {
+    flight: Flight,
+    /// The sets of witnesses that may be the last to have committed a record. A new set must overlap each.
+    last_sets: Vec<Witnesses>,
+    last_committed: Time,
+    /// This leader was out of touch for long enough to have been replaced, and has not begun a record since.
+    was_out_of_touch: bool,
+    /// The record in flight will show that it has not been replaced.
+    is_proving: bool,
+    /// The set whose hosts must come back before anything is committed.
+    pub missing: Option<Witnesses>,
+}
+
+impl RecordWriter {
+    /// The ledger's newest record is this term's fence. [`Self::handle_recorded`] must follow.
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            flight: Flight::Appending,
+            last_sets: cx.record.commit.quorums.all().cloned().collect(),
+            last_committed: cx.now,
+            was_out_of_touch: false,
+            is_proving: false,
+            missing: None,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        matches!(self.flight, Flight::None)
+    }
+
+    pub fn is_sure(&self) -> bool {
+        !self.was_out_of_touch && !self.is_proving
+    }
+
+    /// The witnesses that have yet to sync the newest record.
+    pub fn awaited(&self) -> Option<&Witnesses> {
+        if let Flight::Witnessing { awaited, .. } = &self.flight { Some(awaited) } else { None }
+    }
+
+    /// This process stood still, or could not reach its ledger, for so long.
+    pub fn handle_out_of_touch(&mut self, cx: &Context, gap: Duration) {
+        // With a store, a successor on the same ledger is stopped by that, and any other waits much longer.
+        self.was_out_of_touch |=
+            if cx.config.store.is_some() { gap >= cx.config.takeover_wait / 2 } else { !cx.config.embedded };
+    }
+
+    /// Whether another record may be begun. One that waits for a lost witness is overtaken by the next.
+    pub fn may_begin(&mut self, cx: &mut Context) -> bool {
+        let Flight::Witnessing { awaited, first_answer } = &self.flight else { return self.is_idle() };
+        if first_answer.is_some_and(|at| cx.since(at) >= LATE) {
+            let until = cx.now + SHUNNED;
+            cx.fleet
+                .iter_mut()
+                .filter(|it| awaited.contains(&it.info().id.disk))
+                .for_each(|it| it.shunned_until = until);
+        }
+        !awaited.is_subset(&self.witnesses(cx))
+    }
+
+    /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap.
+    fn witnesses(&self, cx: &Context) -> Witnesses {
+        let current = &cx.record.commit.quorums.witnesses;
+        let takes_part = |peer: &&Peer| {
+            let has_workers = peer.roster.as_ref().is_some_and(|roster| !roster.alive.is_empty());
+            let is_settled = cx.since(peer.connected) >= SETTLED && peer.goodbye.is_none();
+            has_workers || is_settled || current.contains(&peer.info().id.disk)
+        };
+        let able = || cx.fleet.heard(cx.now).filter(takes_part).filter(|peer| !peer.beat.disk_failing);
+        let quick: Witnesses = able().filter(|peer| peer.can_keep(cx.now)).map(|peer| peer.info().id.disk).collect();
+        if self.unmet(&quick).is_none() { quick } else { able().map(|peer| peer.info().id.disk).collect() }
+    }
+
+    fn unmet(&self, witnesses: &Witnesses) -> Option<&Witnesses> {
+        self.last_sets.iter().find(|set| !set.is_empty() && set.is_disjoint(witnesses))
+    }
+
+    /// Whether a record is due although there is nothing new to commit.
+    pub fn is_due(&self, cx: &Context) -> bool {
+        let commit = &cx.record.commit;
+        if !self.is_idle() || self.was_out_of_touch || commit.epoch_limit < epoch_limit(cx.record.next_epoch) {
+            return true;
+        }
+        if commit.store.is_some() {
+            // So that a leader on another ledger sees that this one is alive.
+            return cx.since(self.last_committed) >= cx.config.takeover_wait / 4;
+        }
+        let witnesses = self.witnesses(cx);
+        let is_unconfirmed = commit.confirmed < commit.state() && cx.since(self.last_committed) >= IDLE;
+        // Hosts that have left stay witnesses while nothing is committed, since they have everything.
+        !witnesses.is_subset(&commit.quorums.witnesses)
+            || !commit.quorums.earlier.is_empty()
+            || (is_unconfirmed && witnesses == commit.quorums.witnesses)
+    }
+
+    /// Completes an update that has its segments and snapshot, and starts it on its way. Returns whether it could.
+    pub fn begin(&mut self, cx: &mut Context, mut update: CommitUpdate) -> bool {
+        let commit = cx.record.commit.clone();
+        let witnesses = self.witnesses(cx);
+        update.epoch_limit = commit.epoch_limit.max(epoch_limit(cx.record.next_epoch));
+        if let Some(url) = cx.config.store.clone() {
+            let quorums = Quorums::after([], witnesses);
+            update.quorums = Some(quorums).filter(|it| !it.witnesses.is_empty() && *it != commit.quorums);
+            let has_state = commit.snapshot.is_some() || update.snapshot.is_some();
+            update.confirmed = has_state.then(|| update.segments.last().map_or(commit.step, |segment| segment.last));
+            let record = Arc::new(commit.updated(&update));
+            cx.call_store(&url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
+            self.flight = Flight::Storing(Box::new(update));
+            return true;
+        }
+
+        self.missing = self.unmet(&witnesses).cloned();
+        if self.missing.is_some() || witnesses.is_empty() {
+            return false;
+        }
+        self.is_proving |= std::mem::take(&mut self.was_out_of_touch);
+        if self.may_be_replaced(cx, &witnesses) {
+            return false;
+        }
+        update.quorums = Some(Quorums::after(&self.last_sets, witnesses)).filter(|it| *it != commit.quorums);
+        update.confirmed = commit.confirmed.max(cx.committed.state());
+        self.flight = Flight::Stored(Box::new(update));
+        true
+    }
+
+    /// A leader that was out of touch can't tell dead hosts from those that follow its successor. So it goes on only
+    /// with most of them, and otherwise starts again like any new leader.
+    fn may_be_replaced(&self, cx: &mut Context, witnesses: &Witnesses) -> bool {
+        let has_most = self.last_sets.iter().all(|set| set.is_empty() || is_majority(set, witnesses));
+        if !self.is_sure() && !has_most {
+            let why = "it was out of touch, and most hosts are gone: they may follow another leader".into();
+            cx.restart = Some(Restart { why, is_trusted: false });
+        }
+        cx.restart.is_some()
+    }
+
+    /// Without a store, the record that names the first witnesses has nothing else. See [`Quorums::is_provisional`].
+    pub fn may_have_data(&self, cx: &Context) -> bool {
+        cx.config.store.is_some() || !self.last_sets.iter().any(Witnesses::is_empty)
+    }
+
+    /// The update to append to the ledger, if one is ready.
+    pub fn take_entry(&mut self) -> Option<Box<CommitUpdate>> {
+        match std::mem::replace(&mut self.flight, Flight::Appending) {
+            Flight::Stored(update) => Some(update),
+            other => {
+                self.flight = other;
+                None
+            }
+        }
+    }
+
+    pub fn handle_store(&mut self, cx: &mut Context, answer: &StoreAnswer) {
+        let Flight::Storing(update) = std::mem::replace(&mut self.flight, Flight::Appending) else { return };
+        if *answer != StoreAnswer::Done {
+            cx.restart = Some(Restart { why: "another leader has fenced the store".into(), is_trusted: false });
+        } else if self.was_out_of_touch || cx.since(self.last_committed) >= cx.config.takeover_wait {
+            // The number may have been free only because the store has lost another leader's fence.
+            let why = "the store was out of reach for longer than a takeover takes".into();
+            cx.restart = Some(Restart { why, is_trusted: false });
+        } else {
+            self.flight = Flight::Stored(update);
+        }
+    }
+
+    /// The record in flight is in the ledger, and the hosts have been sent it. Returns whether it is committed.
+    pub fn handle_recorded(&mut self, cx: &mut Context) -> bool {
+        let awaited =
+            if cx.config.store.is_some() { Witnesses::new() } else { cx.record.commit.quorums.witnesses.clone() };
+        self.flight = Flight::Witnessing { awaited, first_answer: None };
+        self.commit_if_witnessed(cx)
+    }
+
+    /// Returns whether this commits the record.
+    pub fn handle_witnessed(&mut self, cx: &mut Context, host: HostId, id: RecordId) -> bool {
+        if let Flight::Witnessing { awaited, first_answer } = &mut self.flight
+            && id == cx.record.commit.id
+            && awaited.remove(&host.disk)
+        {
+            first_answer.get_or_insert(cx.now);
+            return self.commit_if_witnessed(cx);
+        }
+        false
+    }
+
+    fn commit_if_witnessed(&mut self, cx: &mut Context) -> bool {
+        let commit: Arc<CommitRecord> = cx.record.commit.clone();
+        let is_witnessed = self.awaited().is_some_and(Witnesses::is_empty);
+        if !is_witnessed || (cx.config.store.is_none() && self.may_be_replaced(cx, &commit.quorums.witnesses)) {
+            return false;
+        }
+        self.last_sets = vec![commit.quorums.witnesses.clone()];
+        (self.flight, self.last_committed, self.is_proving, self.missing) = (Flight::None, cx.now, false, None);
+        cx.send_to_all(ToHost::Committed(commit.id));
+        cx.committed = commit;
+        true
+    }
+}

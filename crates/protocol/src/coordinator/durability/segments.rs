@@ -1,0 +1,266 @@
+//! Saving the log: the leader groups steps into a segment, and has hosts write its parts from their memory.
+//!
+//! Every member host has all the results of a step, so a write that fails or stalls is simply given to another.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::fleet::{Peer, StoreAccess};
+use crate::coordinator::placement::Ring;
+use crate::message::{SaveOrder, Sink, ToHost};
+use crate::piece::Replicas;
+use crate::saved::{AgreedStep, MOST_PARTS, Segment};
+use crate::{HostId, Step, Time};
+
+/// Smaller parts would cost more requests than their parallel writing gains, and larger ones take too long to repeat.
+const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
+/// A write is late after this long, and a millisecond for every so many bytes.
+const LATE: (Duration, u64) = (ms(1_500), 20_000);
+/// How long a host whose write failed is left out of this segment, and one that was late out of all.
+const AFTER_FAILURE: Duration = ms(500);
+const SHUNNED: Duration = ms(30_000);
+
+/// A step that is in no commit record yet.
+#[derive(Clone, Debug)]
+struct Uncommitted {
+    step: Arc<AgreedStep>,
+    /// The hosts that have its results.
+    holders: BTreeSet<HostId>,
+}
+
+/// One host's write of one part.
+#[derive(Clone, Copy, Debug)]
+struct PartWrite {
+    host: HostId,
+    since: Time,
+    finished: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+struct Writing {
+    segment: Segment,
+    holders: BTreeSet<HostId>,
+    /// The writes that count, for each part that has shards: to the store if there is one, and otherwise to disks.
+    parts: BTreeMap<u32, Vec<PartWrite>>,
+    failed: BTreeMap<HostId, Time>,
+    late_after: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct SegmentWriter {
+    /// In order. The last may be of the open attempt, which is saved before it is agreed.
+    steps: VecDeque<Uncommitted>,
+    /// They have the first of those steps, and `writing` has the next.
+    saved: Vec<Arc<Segment>>,
+    writing: Option<Writing>,
+    pub last_error: Option<String>,
+}
+
+impl SegmentWriter {
+    /// Takes a step that these hosts have the results of, and returns whether it is new.
+    pub fn push(&mut self, step: &Arc<AgreedStep>, holders: impl Iterator<Item = HostId>) -> bool {
+        let is_new = self.steps.back().is_none_or(|last| last.step.step < step.step);
+        if is_new {
+            self.steps.push_back(Uncommitted { step: step.clone(), holders: holders.collect() });
+        }
+        is_new
+    }
+
+    /// Forgets the step of an attempt that has been aborted. Earlier steps of its segment are saved again.
+    pub fn forget_after(&mut self, agreed: Step) {
+        self.steps.retain(|uncommitted| uncommitted.step.step <= agreed);
+        self.saved.retain(|segment| segment.last <= agreed);
+        self.writing.take_if(|writing| writing.segment.last > agreed);
+    }
+
+    pub fn has_saved(&self, step: Step) -> bool {
+        self.saved.last().is_some_and(|segment| segment.last >= step)
+    }
+
+    /// The saved segments whose steps are all agreed.
+    pub fn ready(&self, cx: &Context) -> Vec<Arc<Segment>> {
+        self.saved.iter().take_while(|segment| segment.last <= cx.record.agreed).cloned().collect()
+    }
+
+    /// A commit record in the ledger has the steps up to this one.
+    pub fn handle_recorded(&mut self, step: Step) {
+        self.steps.retain(|uncommitted| uncommitted.step.step > step);
+        self.saved.retain(|segment| segment.last > step);
+    }
+
+    /// The first step that is not saved, with the hosts that could save it.
+    pub fn first_unsaved(&self) -> Option<(Step, &BTreeSet<HostId>)> {
+        self.unsaved().next().map(|first| (first.step.step, &first.holders))
+    }
+
+    fn unsaved(&self) -> impl Iterator<Item = &Uncommitted> {
+        self.steps.iter().skip_while(|uncommitted| self.has_saved(uncommitted.step.step))
+    }
+
+    /// The hosts whose writes are waited for.
+    pub fn awaited(&self) -> BTreeSet<HostId> {
+        let parts = self.writing.iter().flat_map(|writing| writing.parts.values());
+        parts.flatten().filter(|write| write.finished.is_none()).map(|write| write.host).collect()
+    }
+
+    /// An order or its answer may have been lost with the host's old link.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        for writes in self.writing.iter_mut().flat_map(|writing| writing.parts.values_mut()) {
+            writes.retain(|write| write.host != host || write.finished.is_some());
+        }
+    }
+
+    pub fn handle_saved(&mut self, cx: &mut Context, host: HostId, segment: u64, part: u32, error: Option<String>) {
+        let Some(writing) = self.writing.as_mut().filter(|writing| writing.segment.id == segment) else { return };
+        let Some(writes) = writing.parts.get_mut(&part) else { return };
+        let Some(error) = error else {
+            writes.iter_mut().filter(|write| write.host == host).for_each(|write| write.finished = Some(cx.now));
+            return;
+        };
+        writes.retain(|write| write.host != host);
+        writing.failed.insert(host, cx.now);
+        self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
+        let has_store = cx.sink() == Sink::Store;
+        match cx.fleet.get_mut(host) {
+            Some(peer) if has_store => peer.store = StoreAccess::Failed { at: cx.now, why: error },
+            Some(peer) => peer.beat.disk_failing = true,
+            None => {}
+        }
+    }
+
+    /// Starts, repairs and finishes segments.
+    pub fn advance(&mut self, cx: &mut Context) {
+        loop {
+            let is_new = self.writing.is_none();
+            if is_new {
+                self.writing = self.begin(cx);
+            }
+            let Some(writing) = &mut self.writing else { return };
+            if !writing.holders.iter().any(|host| cx.fleet.is_heard(cx.now, *host)) {
+                // Its first steps may have other holders.
+                self.writing = None;
+                return;
+            }
+            if !writing.assign(cx, is_new) {
+                return;
+            }
+            self.saved.extend(self.writing.take().map(|writing| Arc::new(writing.segment)));
+            self.last_error = None;
+        }
+    }
+
+    /// Takes as many of the unsaved steps as have most of their holders in common.
+    fn begin(&self, cx: &mut Context) -> Option<Writing> {
+        let mut unsaved = self.unsaved().peekable();
+        let mut holders = unsaved.peek()?.holders.clone();
+        holders.retain(|host| cx.fleet.is_heard(cx.now, *host));
+        let (enough, mut steps) = (holders.len().div_ceil(2).max(1), Vec::new());
+        while let Some(next) = unsaved.next_if(|next| next.holders.intersection(&holders).count() >= enough) {
+            holders.retain(|host| next.holders.contains(host));
+            steps.push(next.step.clone());
+        }
+        let last = steps.last()?.step;
+        let mut segment =
+            Segment { owner: cx.record.commit.owner(), id: cx.random(), steps, last, replicas: Vec::new() };
+        let bytes = segment.bytes();
+        let parts = (bytes / PART_BYTES.start()).min(holders.len() as u64).max(bytes.div_ceil(*PART_BYTES.end()));
+        segment.replicas = vec![Replicas::new(); parts.clamp(1, MOST_PARTS.into()) as usize];
+        let parts: BTreeMap<_, _> = segment.layout().map(|placed| (placed.part, Vec::new())).collect();
+        let copies = if cx.sink() == Sink::Disk { cx.config.copies.into() } else { 1 };
+        let per_host = bytes / parts.len().min(holders.len()).max(1) as u64 * copies;
+        Some(Writing { segment, holders, parts, failed: BTreeMap::new(), late_after: LATE.0 + ms(per_host / LATE.1) })
+    }
+}
+
+impl Writing {
+    /// The holders that pass `test`. Those that were late are used only if there are no others.
+    fn ring(&self, cx: &Context, test: impl Fn(&Peer) -> bool) -> Ring {
+        let has_failed = |host: &&HostId| self.failed.get(host).is_some_and(|at| cx.since(*at) < AFTER_FAILURE);
+        let usable = self.holders.iter().filter(|host| !has_failed(host) && cx.fleet.is_heard(cx.now, **host));
+        let mut peers: Vec<&Peer> = usable.filter_map(|host| cx.fleet.get(*host)).filter(|peer| test(peer)).collect();
+        if peers.iter().any(|peer| cx.now >= peer.shunned_until) {
+            peers.retain(|peer| cx.now >= peer.shunned_until);
+        }
+        Ring::new(peers.into_iter().map(Peer::info), self.segment.id)
+    }
+
+    /// Orders the writes that are missing, and returns whether the segment is saved.
+    fn assign(&mut self, cx: &mut Context, is_new: bool) -> bool {
+        let sink = cx.sink();
+        let mut orders: BTreeMap<HostId, Vec<(u32, Sink)>> = BTreeMap::new();
+        if is_new && sink == Sink::Store {
+            let mut caches = self.ring(cx, |peer| !peer.beat.disk_failing);
+            for &part in self.parts.keys() {
+                let replicas = caches.place(cx.config.copies);
+                replicas.iter().for_each(|host| orders.entry(*host).or_default().push((part, Sink::Disk)));
+                self.segment.replicas[part as usize] = replicas;
+            }
+        }
+        let (mut parts, mut ring) = (std::mem::take(&mut self.parts), None);
+        for (&part, writes) in &mut parts {
+            let wanted = match sink {
+                Sink::Store => self.review_puts(cx, writes),
+                Sink::Disk => self.review_copies(cx, writes),
+            };
+            if writes.len() < wanted {
+                let ring = ring.get_or_insert_with(|| self.ring(cx, |peer| peer.can_write(sink)));
+                for host in ring.place_beside(writes.iter().map(|write| write.host).collect(), wanted) {
+                    orders.entry(host).or_default().push((part, sink));
+                    writes.push(PartWrite { host, since: cx.now, finished: None });
+                }
+            }
+            if sink == Sink::Disk {
+                self.segment.replicas[part as usize] = writes.iter().map(|write| write.host).collect();
+            }
+        }
+        self.parts = parts;
+        let segment = (!orders.is_empty()).then(|| Arc::new(self.segment.clone()));
+        for ((host, writes), segment) in orders.into_iter().zip(segment.iter().cycle()) {
+            cx.send(host, ToHost::Save(SaveOrder { segment: segment.clone(), writes }));
+        }
+        let is_finished = |write: &PartWrite| write.finished.is_some();
+        self.parts.values().all(|writes| !writes.is_empty() && writes.iter().all(is_finished))
+    }
+
+    /// One put of a part is enough. Another host is added whenever all so far are late. Returns how many are wanted.
+    fn review_puts(&self, cx: &mut Context, writes: &mut Vec<PartWrite>) -> usize {
+        if let Some(winner) = writes.iter().find(|write| write.finished.is_some()).copied() {
+            // Only a later put that finishes first shows that it was the host, and not the store.
+            let is_overtaken = |write: &&PartWrite| write.finished.is_none() && write.since < winner.since;
+            let was_quick = winner.finished.is_some_and(|at| at.saturating_sub(winner.since) < self.late_after / 2);
+            writes.iter().filter(is_overtaken).filter(|_| was_quick).for_each(|write| shun(cx, write.host));
+            *writes = vec![winner];
+            return 1;
+        }
+        writes.retain(|write| cx.fleet.is_heard(cx.now, write.host));
+        // Each further host waits longer, so that a store which is slow from load is not given ever more.
+        let patience = self.late_after * writes.len() as u32;
+        writes.len() + usize::from(writes.iter().all(|write| cx.since(write.since) >= patience))
+    }
+
+    /// Copies on hosts that are lost, failing, or far behind the others are replaced. Returns how many are wanted.
+    fn review_copies(&self, cx: &mut Context, writes: &mut Vec<PartWrite>) -> usize {
+        let first_finished = writes.iter().filter_map(|write| write.finished).min();
+        let is_late = |write: &mut PartWrite| {
+            let behind = first_finished.map(|first| cx.since(first.max(write.since)));
+            write.finished.is_none() && behind.is_some_and(|behind| behind >= self.late_after)
+        };
+        for write in writes.extract_if(.., is_late).collect::<Vec<_>>() {
+            shun(cx, write.host);
+        }
+        writes.retain(|write| {
+            let is_failing = cx.fleet.get(write.host).is_none_or(|peer| peer.beat.disk_failing);
+            cx.fleet.is_heard(cx.now, write.host) && (write.finished.is_some() || !is_failing)
+        });
+        cx.config.copies.max(1) as usize
+    }
+}
+
+fn shun(cx: &mut Context, host: HostId) {
+    if let Some(peer) = cx.fleet.get_mut(host) {
+        peer.shunned_until = cx.now + SHUNNED;
+    }
+}

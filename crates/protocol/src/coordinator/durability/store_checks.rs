@@ -1,0 +1,65 @@
+//! Making sure that a host's store is the leader's. One URL can name two places, as when a share is not mounted.
+//!
+//! A host's writes count only once it has read this term's fence, and the leader has read back a probe that it wrote.
+
+use std::time::Duration;
+
+use crate::HostId;
+use crate::clock::ms;
+use crate::commit::RecordId;
+use crate::coordinator::fleet::{Peer, StoreAccess};
+use crate::coordinator::{Context, StoreRequest};
+use crate::message::ToHost;
+use crate::piece::{ObjectName, PieceKey};
+
+const RETRY_AFTER: Duration = ms(500);
+/// Longer than a host waits for one request to the store.
+const UNANSWERED: Duration = ms(15_000);
+
+/// Starts the checks that are due. `fence` is `None` while the job moves to a store that has none yet.
+pub fn start_due(cx: &mut Context, fence: Option<RecordId>) {
+    let Some(url) = cx.data_store.clone() else { return };
+    let is_due = |peer: &&Peer| match peer.store {
+        StoreAccess::Unchecked => true,
+        StoreAccess::Checking { since, .. } => cx.since(since) > UNANSWERED,
+        StoreAccess::Failed { at, .. } => cx.since(at) > RETRY_AFTER,
+        StoreAccess::Verified => false,
+    };
+    for host in cx.fleet.heard(cx.now).filter(is_due).map(|peer| peer.info().id).collect::<Vec<_>>() {
+        let probe = ObjectName { owner: cx.record.commit.owner(), step: cx.record.agreed, id: cx.random(), index: 0 };
+        let Some(peer) = cx.fleet.get_mut(host) else { continue };
+        let last_failure = peer.store.failure().map(String::from);
+        peer.store = StoreAccess::Checking { probe, since: cx.now, last_failure };
+        cx.send(host, ToHost::CheckStore { url: url.clone(), fence, probe });
+    }
+}
+
+pub fn handle_checked(cx: &mut Context, host: HostId, probe: ObjectName, error: Option<String>) {
+    let Some(url) = cx.data_store.clone() else { return };
+    match error {
+        _ if cx.fleet.get(host).is_none_or(|peer| !peer.store.is_checking(probe)) => {}
+        Some(why) => fail(cx, host, why),
+        None => cx.call_store(&url, StoreRequest::ReadObject(probe)),
+    }
+}
+
+/// Returns whether the object that has been read is a probe.
+pub fn handle_read(cx: &mut Context, probe: ObjectName, found: &[PieceKey]) -> bool {
+    let Some(peer) = cx.fleet.iter_mut().find(|peer| peer.store.is_checking(probe)) else { return false };
+    if found.contains(&probe.probe_key()) {
+        peer.store = StoreAccess::Verified;
+    } else {
+        let host = peer.info().id;
+        fail(cx, host, "what it writes doesn't appear in the leader's store".into());
+    }
+    true
+}
+
+fn fail(cx: &mut Context, host: HostId, why: String) {
+    if cx.fleet.get(host).is_some_and(|peer| peer.store.failure().is_none()) {
+        cx.note(format!("warning: {} can't use the store: {why}", cx.fleet.name(host)));
+    }
+    if let Some(peer) = cx.fleet.get_mut(host) {
+        peer.store = StoreAccess::Failed { at: cx.now, why };
+    }
+}

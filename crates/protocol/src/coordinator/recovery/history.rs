@@ -1,0 +1,114 @@
+//! Choosing the commit record to go on from, among those of the store, the ledger and the hosts.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use crate::commit::{CommitRecord, RecordId};
+use crate::{JobId, Step};
+
+/// A commit record that somebody has.
+#[derive(Clone, Debug)]
+pub struct Sighting {
+    pub record: Arc<CommitRecord>,
+    /// The newest step of its history that anyone knows to be committed.
+    pub committed: Option<Step>,
+    /// Who had it first, for messages.
+    pub source: String,
+}
+
+impl fmt::Display for Sighting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let CommitRecord { id, step, .. } = &*self.record;
+        write!(f, "{} has step {step} from term {} (record {}, {:016x})", self.source, id.term, id.sequence, id.hash)
+    }
+}
+
+/// Two records that each have committed steps which the other contradicts.
+#[derive(Clone, Debug)]
+pub struct Fork(pub Sighting, pub Sighting);
+
+#[derive(Clone, Debug, Default)]
+pub struct Sightings(BTreeMap<(JobId, RecordId), Sighting>);
+
+impl Sightings {
+    pub fn add(&mut self, record: &Arc<CommitRecord>, committed: Option<Step>, source: &str) {
+        let new = || Sighting { record: record.clone(), committed: record.confirmed, source: source.into() };
+        let sighting = self.0.entry((record.job, record.id)).or_insert_with(new);
+        sighting.committed = sighting.committed.max(committed);
+    }
+
+    /// The job's records, newest first.
+    pub fn of(&self, job: JobId) -> impl Iterator<Item = &Sighting> {
+        self.0.values().rev().filter(move |sighting| sighting.record.job == job)
+    }
+
+    /// The record that has every committed step of the newest generation. `None` if the job has no record.
+    ///
+    /// | an older record has | then |
+    /// | --- | --- |
+    /// | no committed step that the newest lacks | the newest is chosen |
+    /// | all the steps of the newest, and more that are committed | the older one is chosen: the newest is the fence of a leader that didn't hear of it |
+    /// | a committed step that the newest lacks, and lacks one of the newest's | there are two histories |
+    pub fn choose(&self, job: JobId) -> Option<Result<&Sighting, Box<Fork>>> {
+        let mut all = self.of(job);
+        let mut chosen = all.next()?;
+        let generation = chosen.record.id.generation;
+        for other in all.take_while(|other| other.record.id.generation == generation) {
+            if chosen.record.contains(&other.record, other.committed) {
+                continue;
+            }
+            if !other.record.contains(&chosen.record, chosen.record.state()) {
+                return Some(Err(Box::new(Fork(chosen.clone(), other.clone()))));
+            }
+            chosen = other;
+        }
+        Some(Ok(chosen))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lineage::{Ballot, Fence};
+    use crate::{Generation, Term};
+
+    /// A record of a new term, which keeps the steps of `parent` and goes on to `step`.
+    fn next_term(parent: &CommitRecord, generation: u32, term: u64, step: u64) -> Arc<CommitRecord> {
+        let fence = Fence { ballot: Ballot { term: Term(term), nonce: term }, sequence: term, kept: parent.state() };
+        let (step, snapshot) = (Step(step), Some(Arc::default()));
+        Arc::new(CommitRecord { step, confirmed: Some(step), snapshot, ..parent.fenced(Generation(generation), fence) })
+    }
+
+    fn later(record: &CommitRecord, step: u64, confirmed: u64) -> Arc<CommitRecord> {
+        let id = RecordId { sequence: record.id.sequence + step, ..record.id };
+        Arc::new(CommitRecord { id, step: Step(step), confirmed: Some(Step(confirmed)), ..record.clone() })
+    }
+
+    /// The step of the chosen record, or `None` for two histories.
+    fn choice(records: &[&Arc<CommitRecord>]) -> Option<u64> {
+        let mut sightings = Sightings::default();
+        records.iter().for_each(|record| sightings.add(record, None, ""));
+        sightings.choose(JobId(0)).unwrap().ok().map(|chosen| chosen.record.step.0)
+    }
+
+    #[test]
+    fn each_row_of_the_table() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 20);
+        assert_eq!(choice(&[&first, &next_term(&first, 1, 2, 30)]), Some(30));
+        assert_eq!(choice(&[&later(&first, 100, 100), &next_term(&first, 1, 2, 20)]), Some(100));
+        assert_eq!(choice(&[&later(&first, 100, 100), &next_term(&first, 1, 2, 21)]), None);
+    }
+
+    #[test]
+    fn a_record_that_was_never_committed_is_no_second_history() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 20);
+        assert_eq!(choice(&[&later(&first, 21, 20), &next_term(&first, 1, 2, 30)]), Some(30));
+    }
+
+    #[test]
+    fn steps_of_an_earlier_generation_never_come_back() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 20);
+        assert_eq!(choice(&[&later(&first, 400, 400), &next_term(&first, 2, 2, 25)]), Some(25));
+    }
+}

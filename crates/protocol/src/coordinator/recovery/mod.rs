@@ -1,0 +1,240 @@
+//! Recovery: how every leader starts. It finds the newest commit record, and fences off all leaders before it.
+//!
+//! The ledger may be old or empty and can't know it. So the leader asks the store and the hosts, and `plan` decides
+//! from their answers whether it may go on. With a store, the fence is then put there. In either case it goes into the
+//! ledger, in a checkpoint that begins the term.
+
+mod history;
+mod plan;
+pub mod quorum;
+mod resume;
+mod salvage;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use self::history::Sightings;
+use self::plan::Plan;
+use self::salvage::Salvage;
+use super::store_calls::Answered;
+use super::store_scan::StoreScan;
+use super::{Context, StoreAnswer, StoreRequest};
+use crate::clock::ms;
+use crate::lineage::Ballot;
+use crate::message::{Holdup, Inquiry, Inventory, ToHost};
+use crate::piece::PieceKey;
+use crate::record::Record;
+use crate::{AttemptId, HostId, Time};
+
+/// How often the answers are judged, and how often hosts that have not promised are asked again.
+const JUDGE_EVERY: Duration = ms(10);
+const ASK_EVERY: Duration = ms(500);
+
+/// How a term begins.
+#[derive(Clone, Debug, Default)]
+pub struct Start {
+    /// Its commit record is the fence.
+    pub state: Record,
+    /// The URL of the job's store, with its options.
+    pub store: Option<String>,
+    /// The hosts that hold the results of each pending step.
+    pub holders: Vec<Vec<HostId>>,
+    /// The id of the operator's decision that this carries out, and what to tell the operator.
+    pub outcome: Option<(u64, String)>,
+}
+
+#[derive(Clone, Debug)]
+enum Phase {
+    Gathering,
+    /// The fence is being put in the store.
+    Fencing(Box<Start>),
+    /// The store is listed again. A number that was free may only have been deleted, by a leader that is far ahead.
+    Confirming(Box<Start>),
+    /// The checkpoint is due, or on its way to the ledger.
+    Ready(Box<Start>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Recovery {
+    ballot: Ballot,
+    pub began: Time,
+    /// When the hosts were first asked with this ballot, and when last.
+    asked: Time,
+    last_asked: Time,
+    last_judged: Time,
+    /// This process committed the ledger's newest record itself a moment ago, so it needs no quorum to believe it.
+    is_trusted: bool,
+    /// It has since been out of touch for long enough to have been replaced.
+    pub was_out_of_touch: bool,
+    sightings: Sightings,
+    /// What the hosts, and this process before its ledger was rolled back, had agreed. By open attempt.
+    states: BTreeMap<AttemptId, Record>,
+    answers: BTreeMap<HostId, Inventory>,
+    scan: Option<StoreScan>,
+    /// The scan has created the store's folders and tested it.
+    is_prepared: bool,
+    salvage: Option<Salvage>,
+    phase: Phase,
+    pub holdup: Holdup,
+    /// This coordinator was started with another store than the job's, so a standby should take over.
+    pub is_misconfigured: bool,
+}
+
+impl Recovery {
+    /// Our claim is the ledger's last entry. `remembered` is what the ledger held before it was rolled back.
+    pub fn begin(cx: &mut Context, remembered: Option<Record>, is_trusted: bool) -> Self {
+        let mut recovery = Self {
+            ballot: Ballot { term: cx.record.term, nonce: cx.record.claims.back().copied().unwrap_or_default() },
+            began: cx.now,
+            asked: cx.now,
+            last_asked: cx.now,
+            last_judged: Time::ZERO,
+            is_trusted,
+            was_out_of_touch: false,
+            sightings: Sightings::default(),
+            states: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
+            is_prepared: false,
+            salvage: None,
+            phase: Phase::Gathering,
+            holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
+            is_misconfigured: false,
+        };
+        if cx.record.job.is_some() {
+            recovery.sightings.add(&cx.record.commit, None, "the ledger");
+        }
+        if let Some(state) = remembered.filter(|state| state.job.is_some()) {
+            recovery.sightings.add(&state.commit, None, "this coordinator's memory");
+            recovery.states.insert(state.attempt, state);
+        }
+        recovery.ask(cx, cx.fleet.ids().collect());
+        recovery
+    }
+
+    pub fn ask(&self, cx: &mut Context, hosts: Vec<HostId>) {
+        let record = &cx.record;
+        let deposed = record.claims.iter().copied().chain(record.job.map(|_| record.commit.ballot().nonce)).collect();
+        let (newest, attempt) = (record.commit.id, record.attempt);
+        let inquiry = Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt };
+        cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
+    }
+
+    pub fn handle_inventory(&mut self, cx: &Context, host: HostId, mut inventory: Inventory) {
+        if inventory.asked != self.ballot.term {
+            return;
+        }
+        match inventory.record.take() {
+            Some(record) => self.sightings.add(&record, inventory.committed, &format!("host {}", cx.fleet.name(host))),
+            None if inventory.newest.is_some() => {
+                self.sightings.add(&cx.record.commit, inventory.committed, "the ledger")
+            }
+            None => {}
+        }
+        if let Some(state) = inventory.state.take() {
+            self.states.insert(state.attempt, *state);
+        }
+        self.answers.insert(host, inventory);
+    }
+
+    fn is_promised(&self, answer: &Inventory) -> bool {
+        answer.promised == self.ballot && answer.is_binding
+    }
+
+    pub fn handle_out_of_touch(&mut self) {
+        (self.is_trusted, self.was_out_of_touch) = (false, true);
+    }
+
+    pub fn handle_pieces(&mut self, host: HostId, pieces: Vec<PieceKey>) {
+        if let Some(salvage) = &mut self.salvage {
+            salvage.handle_host(host, pieces);
+        }
+    }
+
+    pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        let phase = std::mem::replace(&mut self.phase, Phase::Gathering);
+        match (phase, &answered.request, &answered.answer) {
+            (Phase::Fencing(start), StoreRequest::CreateRecord { .. }, StoreAnswer::Done) => {
+                cx.call_store(&answered.url, StoreRequest::ListRecords);
+                self.phase = Phase::Confirming(start);
+            }
+            (Phase::Confirming(start), StoreRequest::ListRecords, StoreAnswer::Records(numbers))
+                if numbers.last() == Some(&start.state.commit.id.sequence) =>
+            {
+                self.phase = Phase::Ready(start);
+            }
+            (Phase::Fencing(_), StoreRequest::CreateRecord { .. }, _) => self.scan_again(cx, &answered.url, false),
+            (Phase::Confirming(start), StoreRequest::ListRecords, _) => {
+                // Our fence is in the store, so its term is used up.
+                self.raise_term(cx, start.state.term);
+                self.scan_again(cx, &answered.url, false);
+            }
+            (phase, StoreRequest::ReadObject(object), StoreAnswer::Pieces(pieces)) => {
+                self.phase = phase;
+                self.salvage.iter_mut().for_each(|salvage| salvage.handle_object(*object, pieces.clone()));
+            }
+            (Phase::Gathering, ..) => {
+                if let Some(scan) = &mut self.scan {
+                    scan.handle(cx, answered);
+                }
+            }
+            (phase, ..) => self.phase = phase,
+        }
+    }
+
+    fn scan_again(&mut self, cx: &mut Context, url: &str, prepare: bool) {
+        cx.store_calls.abandon();
+        (self.scan, self.salvage) = (Some(StoreScan::begin(cx, url, prepare)), None);
+    }
+
+    fn raise_term(&mut self, cx: &mut Context, seen: crate::Term) {
+        self.ballot.term = self.ballot.term.max(seen.next());
+        (self.asked, self.last_asked) = (cx.now, cx.now);
+        self.ask(cx, cx.fleet.ids().collect());
+    }
+
+    /// Returns the checkpoint to append, if one is due.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Record> {
+        if let Phase::Ready(start) = &self.phase {
+            return Some(start.state.clone());
+        }
+        if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {
+            return None;
+        }
+        self.last_judged = cx.now;
+        self.answers.retain(|host, _| cx.fleet.get(*host).is_some());
+        if cx.since(self.last_asked) >= ASK_EVERY {
+            self.last_asked = cx.now;
+            let has_promised = |host: &HostId| self.answers.get(host).is_some_and(|it| self.is_promised(it));
+            self.ask(cx, cx.fleet.ids().filter(|host| !has_promised(host)).collect());
+        }
+        match self.plan(cx) {
+            Err(holdup) => {
+                self.holdup = holdup;
+                self.scan.iter_mut().for_each(|scan| scan.watch(cx));
+                None
+            }
+            Ok(Plan::Remember(state)) => Some(*state),
+            Ok(Plan::Begin(start)) => {
+                cx.store_calls.abandon();
+                let Some(url) = &start.store else {
+                    self.phase = Phase::Ready(start);
+                    return self.advance(cx);
+                };
+                let record = start.state.commit.clone();
+                cx.call_store(url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
+                self.holdup = Holdup { reason: "the store, to take the fence".into(), data_lost: false };
+                self.phase = Phase::Fencing(start);
+                None
+            }
+        }
+    }
+
+    /// Our checkpoint is in the ledger. Returns how the term begins, if it was the one that begins it.
+    pub fn finish(&mut self) -> Option<Box<Start>> {
+        match std::mem::replace(&mut self.phase, Phase::Gathering) {
+            Phase::Ready(start) => Some(start),
+            _ => None,
+        }
+    }
+}

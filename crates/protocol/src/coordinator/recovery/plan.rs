@@ -1,0 +1,487 @@
+//! Whether a starting leader may go on, and from where. Each check either passes or says what the job waits for.
+//!
+//! | check | the leader waits while |
+//! | --- | --- |
+//! | which job | there is none, or the ledger, the store and the hosts don't point to one |
+//! | which record | committed steps are on two histories |
+//! | which store | the coordinator's store is not the job's, or has lost records that nobody else has |
+//! | the last leader | it is on another ledger, and its records in the store are still moving |
+//! | the quorum | there is no store, or it was rolled back, and too few witnesses have answered |
+//! | agreed steps | hosts that may hold them have not had the time to answer |
+//!
+//! Only the last is decided by a timer, and it can cost only steps that were never committed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::history::Fork;
+use super::quorum::{self, Heard};
+use super::salvage::Salvage;
+use super::{Recovery, Start, resume};
+use crate::clock::ms;
+use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
+use crate::coordinator::Context;
+use crate::coordinator::durability::epoch_limit;
+use crate::coordinator::store_scan::Listing;
+use crate::lineage::Fence;
+use crate::message::{Answer, Decision, DecisionKind, Holdup, Inventory};
+use crate::record::Record;
+use crate::{AttemptId, Epoch, HostId, JobId, Step, Term};
+
+/// How long a coordinator that has just started gives running hosts to connect. They redial several times a second.
+const ARRIVAL: Duration = ms(700);
+/// How long a connected host that is alive gets to answer.
+const ANSWER: Duration = ms(250);
+/// How long hosts get to answer before agreed steps that none of the others holds are given up.
+const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
+const IF_GONE: &str = "If they are gone for good, run `instep recover`";
+
+pub enum Plan {
+    Begin(Box<Start>),
+    /// The job has left our store. The ledger is told, so that a coordinator with the right store can go on.
+    Remember(Box<Record>),
+}
+
+fn wait<T>(reason: impl Into<String>) -> Result<T, Holdup> {
+    Err(Holdup { reason: reason.into(), data_lost: false })
+}
+
+fn describe_store(store: Option<&str>) -> String {
+    store.map_or("no store".into(), |name| format!("the store {name}"))
+}
+
+impl Recovery {
+    pub(super) fn plan(&mut self, cx: &mut Context) -> Result<Plan, Holdup> {
+        self.is_misconfigured = false;
+        let decision = cx.decisions.current().cloned();
+        // An operator who gives the job's store up names the one to go on with.
+        let (store, abandons_store) = match &decision {
+            Some(Decision { kind: DecisionKind::Store(url), accept_data_loss: true, .. }) => (url.clone(), true),
+            _ => (cx.config.store.clone(), false),
+        };
+        let listing = self.list_store(cx, store.as_deref(), abandons_store)?;
+        let Some(job) = self.find_job(cx, listing.as_ref())? else { return self.create(cx, decision, listing) };
+        if let Some(Decision { kind: DecisionKind::Init, id, .. }) = decision.as_ref().filter(|it| it.id != job.0) {
+            cx.decisions.conclude(*id, Answer::Refused(format!("there is a job already, {job}")));
+        }
+        let recovering = decision.filter(|it| it.kind == DecisionKind::Recover || abandons_store);
+
+        let mut doubts = Vec::new();
+        let mut overrule = |check: Result<(), Holdup>| match check {
+            Err(holdup) if recovering.is_some() => {
+                doubts.push(holdup.reason);
+                Ok(())
+            }
+            check => check,
+        };
+        let commit = match self.sightings.choose(job) {
+            None => return wait("a host, to send its commit record"),
+            Some(Ok(chosen)) => chosen.record.clone(),
+            Some(Err(fork)) => {
+                overrule(wait(describe_fork(&fork)))?;
+                fork.0.record
+            }
+        };
+        if !abandons_store && let Err(holdup) = self.check_store(&commit, store.as_deref(), listing.as_ref()) {
+            if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {
+                let known = resume::newest_state([&cx.record].into_iter(), &commit).cloned();
+                return Ok(Plan::Remember(Box::new(resume::resume(&cx.record, known.as_ref(), commit, Vec::new()))));
+            }
+            return Err(holdup);
+        }
+        if cx.record.job == Some(job) || listing.as_ref().is_some_and(|listing| listing.record.is_some()) {
+            cx.turn_away_strangers(job, |host| self.answers.get(&host).and_then(|answer| answer.job));
+        }
+        if let Some(listing) = &listing {
+            self.check_last_leader(cx, &commit, listing)?;
+            overrule(check_newest_readable(&commit, listing))?;
+        }
+        self.outbid(cx, job)?;
+        let is_stored = listing.as_ref().is_some_and(|listing| !is_rolled_back(&commit, listing));
+        if commit.quorums.is_provisional() && !is_stored && cx.record.commit.id != commit.id {
+            overrule(wait(format!(
+                "hosts that have taken part in the job: those that are here saw only its start. {IF_GONE}"
+            )))?;
+        }
+        if !is_stored && !self.is_trusted {
+            overrule(self.check_quorum(cx, &commit))?;
+        }
+        self.check_hosts_had_time(cx, &commit)?;
+
+        let mut commit = Arc::unwrap_or_clone(commit);
+        let mut outcome = None;
+        let mut is_new_generation = abandons_store;
+        if let Some(decision) = recovering {
+            let kept = self.salvage(cx, &commit, store.as_deref())?;
+            let report = describe_loss(commit.state(), kept, &doubts, decision.accept_data_loss);
+            if !decision.accept_data_loss {
+                cx.decisions.conclude(decision.id, Answer::Done(report));
+                self.salvage = None;
+                return Err(self.holdup.clone());
+            }
+            is_new_generation |= kept < commit.state() || !doubts.is_empty();
+            if kept < commit.state() {
+                self.states.clear();
+                commit.truncate(kept);
+            }
+            outcome = Some((decision.id, report));
+        }
+        let start = self.start(cx, commit, store, listing.as_ref(), is_new_generation);
+        Ok(Plan::Begin(Box::new(Start { outcome, ..start })))
+    }
+
+    /// The listing of the store, if there is one.
+    fn list_store(&mut self, cx: &mut Context, url: Option<&str>, prepare: bool) -> Result<Option<Listing>, Holdup> {
+        let Some(url) = url else { return Ok(None) };
+        if self.scan.as_ref().is_none_or(|scan| scan.url != url) || (prepare && !self.is_prepared) {
+            self.is_prepared = prepare;
+            self.scan_again(cx, url, prepare);
+        }
+        if let Some(why) = self.scan.as_ref().and_then(|scan| scan.why_unsuitable()).map(String::from) {
+            if let Some(id) = cx.decisions.current().map(|decision| decision.id) {
+                cx.decisions.conclude(id, Answer::Refused(why.clone()));
+                (self.scan, self.is_prepared) = (None, false);
+            }
+            return wait(format!("a store that can be used: {why}"));
+        }
+        let Some(listing) = self.scan.as_ref().and_then(|scan| scan.result()).cloned() else {
+            return wait(format!("the store {}, to say what it holds", store_name(url)));
+        };
+        if let Some(record) = &listing.record {
+            self.sightings.add(record, None, "the store");
+        }
+        Ok(Some(listing))
+    }
+
+    /// The ledger's job, or else the store's, or else the hosts'. `None` if nobody has one.
+    fn find_job(&mut self, cx: &Context, listing: Option<&Listing>) -> Result<Option<JobId>, Holdup> {
+        let stored = listing.and_then(|listing| listing.record.as_ref()).map(|record| record.job);
+        if let Some((ours, theirs)) = cx.record.job.zip(stored).filter(|(ours, theirs)| ours != theirs) {
+            self.is_misconfigured = true;
+            return wait(format!(
+                "the right store or ledger: the ledger has job {ours}, and the store has job {theirs}. Start the \
+                 coordinator with that job's --store, or with an empty ledger to go on with this store's"
+            ));
+        }
+        if let Some(job) = cx.record.job.or(stored) {
+            return Ok(Some(job));
+        }
+        if !cx.config.embedded && cx.now < ARRIVAL || self.is_any_answer_due(cx) {
+            return wait("the hosts, to say whether they hold a job");
+        }
+        let remembered = self.states.values().filter_map(|state| state.job);
+        let jobs: BTreeSet<JobId> = self.answers.values().filter_map(|answer| answer.job).chain(remembered).collect();
+        if jobs.len() <= 1 {
+            return Ok(jobs.first().copied());
+        }
+        let holder = |job: &JobId| {
+            let host = self.answers.iter().find(|(_, answer)| answer.job == Some(*job));
+            format!("job {job} on {}", host.map_or("a host that has left".into(), |(host, _)| cx.fleet.name(*host)))
+        };
+        let jobs: Vec<String> = jobs.iter().take(4).map(holder).collect();
+        wait(format!("the hosts of one job: the ledger is empty, and there are {}. Stop the others", jobs.join(", ")))
+    }
+
+    /// Creates the job if that was asked for, and nothing suggests that there has been one.
+    fn create(
+        &mut self,
+        cx: &mut Context,
+        decision: Option<Decision>,
+        listing: Option<Listing>,
+    ) -> Result<Plan, Holdup> {
+        let unknown = cx.fleet.iter().find(|peer| peer.hello.has_unknown_data || peer.hello.job.is_some());
+        let remains = match unknown {
+            Some(peer) => Some(format!("host {} holds data", peer.info().name)),
+            None => listing.as_ref().and_then(|listing| listing.highest).map(|_| "the store holds records".into()),
+        };
+        let remains = remains.map(|what| format!("{what} of a job, and no commit record of it can be read"));
+        let job = match (decision, remains) {
+            (Some(Decision { id, .. }), Some(why)) => {
+                cx.decisions.conclude(id, Answer::Refused(why.clone()));
+                return wait(why);
+            }
+            (None, Some(why)) => return wait(format!("a host that has the job's commit record: {why}")),
+            (Some(Decision { kind: DecisionKind::Init, id, .. }), None) => JobId(id),
+            (Some(Decision { id, .. }), None) => {
+                cx.decisions.conclude(id, Answer::Refused("the ledger, the store and the hosts hold no job".into()));
+                return Err(self.holdup.clone());
+            }
+            (None, None) if cx.config.embedded && !self.answers.is_empty() => JobId(self.ballot.nonce),
+            (None, None) if cx.config.embedded => return wait("this machine's host"),
+            (None, None) => {
+                return wait(
+                    "a job: the ledger, the store and the connected hosts hold none. If there is one, start its hosts \
+                     or give its --store. To create a new one, run `instep init`",
+                );
+            }
+        };
+        let store = cx.config.store.clone();
+        let listing = self.list_store(cx, store.as_deref(), true)?;
+        if listing.as_ref().is_some_and(|listing| listing.highest.is_some()) {
+            return wait("the store, which has been given a job meanwhile");
+        }
+        self.outbid(cx, job)?;
+        let commit = CommitRecord { job, epoch_limit: Epoch(1), ..CommitRecord::default() };
+        Ok(Plan::Begin(Box::new(self.start(cx, commit, store, None, true))))
+    }
+
+    /// A coordinator goes on only with the job's own store.
+    fn check_store(
+        &mut self,
+        commit: &CommitRecord,
+        url: Option<&str>,
+        listing: Option<&Listing>,
+    ) -> Result<(), Holdup> {
+        let ours = url.map(store_name);
+        let stored = listing.and_then(|listing| listing.record.as_ref());
+        // A store that was mounted or copied elsewhere may be adopted, if nobody else knows it by its old name.
+        let is_adopted = stored.is_some_and(|stored| !stored.is_closing && stored.id == commit.id)
+            && self.sightings.of(commit.job).all(|sighting| sighting.source == "the store");
+        if ours != commit.store && !is_adopted {
+            self.is_misconfigured = true;
+            let flag = commit.store.as_ref().map_or("without --store".into(), |name| format!("with --store {name}"));
+            return wait(format!(
+                "a coordinator with the job's store: the job has {}, and this coordinator was started with {}. Start it \
+                 {flag}; `instep store` then changes the store",
+                describe_store(commit.store.as_deref()),
+                describe_store(ours.as_deref()),
+            ));
+        }
+        match (listing, ours) {
+            (Some(Listing { highest: None, .. }), Some(name)) if !commit.is_closing => wait(format!(
+                "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
+                 `instep store {name} --accept-data-loss`"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// A leader that our ledger knows is deposed already. Any other may be alive, and a stray run must not end its job.
+    fn check_last_leader(&self, cx: &Context, commit: &CommitRecord, listing: &Listing) -> Result<(), Holdup> {
+        let Some(stored) = listing.record.as_ref().filter(|stored| stored.id.generation >= commit.id.generation) else {
+            return Ok(());
+        };
+        let nonce = stored.ballot().nonce;
+        let fenced = cx.record.commit.lineage.fences().map(|fence| fence.ballot.nonce);
+        let is_deposed = cx.record.claims.iter().copied().chain(fenced).any(|known| known == nonce);
+        if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
+            return Ok(());
+        }
+        wait(format!(
+            "another leader to stop: the store is in use by a run with another ledger (at step {}). This one takes \
+             over once the store has stood still for {:.0?}",
+            stored.step, cx.config.takeover_wait
+        ))
+    }
+
+    /// Our term must be above every one that anybody has heard of.
+    fn outbid(&mut self, cx: &mut Context, job: JobId) -> Result<(), Holdup> {
+        let rivals = self.answers.values().filter(|it| it.promised != self.ballot && it.job.is_none_or(|it| it == job));
+        let fenced = self.sightings.of(job).map(|sighting| sighting.record.id.term);
+        let highest = rivals.map(|answer| answer.promised.term).chain(fenced).max().unwrap_or(Term(0));
+        if highest < self.ballot.term {
+            return Ok(());
+        }
+        self.raise_term(cx, highest);
+        wait("the hosts, to answer a new term")
+    }
+
+    fn promises(&self, job: JobId) -> impl Iterator<Item = (HostId, &Inventory)> {
+        let ours = move |answer: &Inventory| self.is_promised(answer) && answer.job.is_none_or(|it| it == job);
+        self.answers.iter().filter(move |(_, answer)| ours(answer)).map(|(host, answer)| (*host, answer))
+    }
+
+    fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+        let is_ledger_newest = cx.record.commit.id == commit.id
+            && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
+        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed && is_ledger_newest);
+        let heard = Heard {
+            promised: self.promises(commit.job).map(|(host, _)| host.disk).collect(),
+            uninterrupted: uninterrupted.map(|(host, _)| host.disk).collect(),
+        };
+        for set in commit.quorums.sets() {
+            let needed = quorum::shortfall(set, cx.config.copies, &heard);
+            if needed == 0 {
+                continue;
+            }
+            let present = set.intersection(&heard.promised).count();
+            let why = if commit.store.is_some() { "the store lacks the newest commit record, and " } else { "" };
+            let reason = format!(
+                "{needed} more of the last {} hosts, with their disks: {why}they may have steps after {}. {IF_GONE}",
+                set.len(),
+                commit.step,
+            );
+            let are_all_lost = present == 0 && !self.answers.is_empty() && commit.snapshot.is_some();
+            return Err(Holdup { reason, data_lost: are_all_lost });
+        }
+        Ok(())
+    }
+
+    /// Whether a host that is alive has been asked only a moment ago, and has yet to answer.
+    fn is_any_answer_due(&self, cx: &Context) -> bool {
+        let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot.term);
+        let mut alive = cx.fleet.iter().filter(|peer| cx.since(peer.heard) < ms(600));
+        cx.since(self.asked) < ANSWER && alive.any(|peer| !has_answered(peer.info().id))
+    }
+
+    fn known_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> Option<&'a Record> {
+        // The ledger's comes last, and so wins a tie.
+        resume::newest_state(self.states.values().chain([&cx.record]), commit)
+    }
+
+    fn holders(&self, attempt: AttemptId) -> Vec<HostId> {
+        self.answers.iter().filter(|(_, answer)| answer.held.contains(&attempt)).map(|(host, _)| *host).collect()
+    }
+
+    /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but
+    /// would make the workers that have applied them reload.
+    fn check_hosts_had_time(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+        let known = self.known_state(cx, commit);
+        let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
+        let crews = known.map_or(&[][..], |known| &known.membership.crews);
+        let are_all_back = !crews.is_empty() && crews.iter().all(|crew| is_back(crew.host.id.disk));
+        let is_early = if cx.config.embedded { self.answers.is_empty() } else { cx.now < ARRIVAL && !are_all_back };
+        if is_early || self.is_any_answer_due(cx) {
+            return wait("the hosts, to say what they hold");
+        }
+        let is_held = |attempt| !self.holders(attempt).is_empty();
+        let unheld = known.filter(|known| {
+            let kept = resume::savable_steps(known, commit, is_held).len() as u64;
+            commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !are_all_back
+        });
+        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP;
+        match unheld.filter(|_| is_patient) {
+            Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
+            None => Ok(()),
+        }
+    }
+
+    /// The newest state of `commit` that a worker has, or that can be rebuilt.
+    fn salvage(
+        &mut self,
+        cx: &mut Context,
+        commit: &CommitRecord,
+        store: Option<&str>,
+    ) -> Result<Option<Step>, Holdup> {
+        let has_state = |answer: &Inventory| answer.newest == Some(commit.id) && answer.applied >= commit.state();
+        if self.answers.values().any(has_state) {
+            return Ok(commit.state());
+        }
+        if store.is_none() && self.answers.is_empty() {
+            return wait("a host: with none, there is nothing to go on from");
+        }
+        self.salvage.take_if(|salvage| salvage.record != commit.id);
+        let salvage = self.salvage.get_or_insert_with(|| Salvage::begin(cx, commit, store));
+        if salvage.is_complete(cx) {
+            Ok(salvage.newest_state(commit))
+        } else {
+            wait("the hosts and the store, to check every piece that they hold")
+        }
+    }
+
+    /// Makes the fence, and the state that goes with it.
+    fn start(
+        &self,
+        cx: &Context,
+        mut commit: CommitRecord,
+        store: Option<String>,
+        listing: Option<&Listing>,
+        is_new_generation: bool,
+    ) -> Start {
+        // A state that is ahead of a record which an operator has cut short doesn't continue it.
+        let is_cut = self.sightings.of(commit.job).any(|it| it.record.id == commit.id && *it.record != commit);
+        let known = self.known_state(cx, &commit).filter(|_| !is_cut);
+        let is_held = |attempt| !self.holders(attempt).is_empty();
+        let steps = known.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
+        let holders = steps.iter().map(|step| self.holders(step.attempt)).collect();
+
+        let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
+        let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
+        let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
+        let generation = if is_new_generation { generation.next() } else { generation };
+        let listed = listing.and_then(|listing| listing.highest);
+        let sequence = seen().map(|record| record.id.sequence).chain(listed).max().unwrap_or(0).saturating_add(1);
+        let kept = steps.last().map(|last| last.step).or(commit.state());
+
+        let present: Witnesses = self.answers.keys().map(|host| host.disk).collect();
+        let remaining: Witnesses =
+            commit.quorums.sets().flatten().copied().filter(|disk| present.contains(disk)).collect();
+        commit.quorums = match &store {
+            _ if is_new_generation && commit.id != RecordId::default() => Quorums::after([], present),
+            Some(_) => Quorums::after([], commit.quorums.witnesses.clone()),
+            None if remaining.is_empty() => commit.quorums.clone(),
+            None => Quorums::after(commit.quorums.all(), remaining),
+        };
+        if store.is_some() {
+            commit.confirmed = commit.state();
+        }
+        commit.store = store.as_deref().map(store_name);
+        commit.epoch_limit = epoch_limit(next_epoch);
+        let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
+
+        let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
+        if state.membership.crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none()) {
+            resume::disband(&mut state);
+        }
+        // Attempts are ordered by their indices, so each term has a range of its own.
+        state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
+        (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
+        state.open(None, None);
+        Start { state, store, holders, outcome: None }
+    }
+}
+
+/// Whether the store lacks a record that a witness has. One that is only damaged still fills its number.
+fn is_rolled_back(commit: &CommitRecord, listing: &Listing) -> bool {
+    let stored = listing.record.as_ref().map(|record| record.id);
+    let is_damaged = listing.highest == Some(commit.id.sequence) && stored.map(|id| id.sequence) < listing.highest;
+    stored != Some(commit.id) && !is_damaged
+}
+
+fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result<(), Holdup> {
+    let readable = listing.record.as_ref().map(|record| record.id.sequence);
+    match listing.highest.filter(|highest| Some(*highest) > readable && *highest > commit.id.sequence) {
+        None => Ok(()),
+        Some(highest) => Err(Holdup {
+            reason: format!(
+                "a host or a ledger that has commit record {highest}: it is damaged in the store, and may have steps \
+                 after {}. {IF_GONE}",
+                commit.step
+            ),
+            data_lost: true,
+        }),
+    }
+}
+
+fn describe_fork(Fork(newer, older): &Fork) -> String {
+    format!(
+        "an operator: the job has two histories, and both have committed steps. The first: {newer}. The second: {older}. \
+         `instep recover` keeps the first. To keep the second, start a coordinator with an empty ledger and only that \
+         history's hosts or store"
+    )
+}
+
+fn describe_loss(had: Option<Step>, kept: Option<Step>, doubts: &[String], is_accepted: bool) -> String {
+    let (goes_on, given_up) = if is_accepted { ("goes on", "are given up") } else { ("would go on", "would be lost") };
+    let mut report = match (had, kept) {
+        (None, _) => format!("The job has no state yet, and {goes_on} from the beginning."),
+        (Some(had), None) => format!(
+            "No whole snapshot is left. The job {goes_on} from the beginning, and all {had} committed steps {given_up}."
+        ),
+        (Some(had), Some(kept)) if kept < had => {
+            format!("The job {goes_on} after step {kept}. Committed steps {} to {had} {given_up}.", kept.next())
+        }
+        (Some(had), Some(_)) => {
+            format!("The job {goes_on} after step {had}, the newest that is known to be committed.")
+        }
+    };
+    for doubt in doubts {
+        let doubt = doubt.trim_end_matches(IF_GONE).trim_end();
+        report.push_str(&format!("\nIt was waiting for {doubt} Any such steps {given_up}."));
+    }
+    if !is_accepted && (kept < had || !doubts.is_empty()) {
+        report.push_str("\nNothing has been changed. To go on, run the command again with --accept-data-loss.");
+    }
+    report
+}

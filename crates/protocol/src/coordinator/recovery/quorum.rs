@@ -1,0 +1,69 @@
+//! The quorum rule: which hosts a starting leader must hear when no store can say where the job stands.
+//!
+//! A ledger that was rolled back looks exactly like a sound one whose later members have died. But every commit record
+//! is synced by all of its witnesses, and every new set of witnesses overlaps the last. So a leader that hears enough of
+//! a set hears of the next record, if there is one. `crates/model` checks this rule, and journal/quorum-rule.md has the
+//! alternatives.
+
+use std::collections::BTreeSet;
+
+use crate::DiskId;
+use crate::commit::Witnesses;
+
+/// The disks whose hosts have promised to refuse earlier leaders.
+#[derive(Clone, Debug, Default)]
+pub struct Heard {
+    pub promised: BTreeSet<DiskId>,
+    /// Those of them whose processes have followed the job without a restart. It is empty if any host knows something
+    /// that the ledger lacks.
+    pub uninterrupted: BTreeSet<DiskId>,
+}
+
+/// How many more hosts of `set` must answer. Zero means that there is a quorum.
+pub fn shortfall(set: &Witnesses, copies: u32, heard: &Heard) -> usize {
+    if is_majority(set, &heard.uninterrupted) {
+        return 0;
+    }
+    let k = (copies as usize).min(set.len().div_ceil(2)).max(1);
+    let away = set.difference(&heard.promised).count();
+    away.saturating_sub(k - 1)
+}
+
+pub fn is_majority(set: &Witnesses, disks: &BTreeSet<DiskId>) -> bool {
+    2 * set.intersection(disks).count() > set.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_row_of_the_rule() {
+        // The size of the set, how many answer after a restart, how many never stopped, and how many more are needed.
+        let rows = [
+            [1, 0, 0, 1],
+            [1, 1, 0, 0],
+            [2, 1, 0, 1],
+            [2, 0, 1, 1],
+            [3, 1, 0, 1],
+            [3, 2, 0, 0],
+            [4, 2, 0, 1],
+            [4, 3, 0, 0],
+            [32, 29, 0, 1],
+            [32, 30, 0, 0],
+            [32, 0, 16, 14],
+            [32, 0, 17, 0],
+        ];
+        for [size, restarted, uninterrupted, needed] in rows {
+            let heard = Heard {
+                promised: (0..restarted + uninterrupted).collect(),
+                uninterrupted: (0..uninterrupted).collect(),
+            };
+            assert_eq!(
+                shortfall(&(0..size).collect(), 3, &heard),
+                needed as usize,
+                "{size} {restarted} {uninterrupted}"
+            );
+        }
+    }
+}

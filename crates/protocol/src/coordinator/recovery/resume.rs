@@ -1,0 +1,76 @@
+//! The job's state at the start of a term: the chosen commit record, and as many agreed steps as can still be saved.
+
+use std::sync::Arc;
+
+use crate::commit::CommitRecord;
+use crate::membership::Membership;
+use crate::record::Record;
+use crate::saved::AgreedStep;
+use crate::{AttemptId, Step};
+
+/// The newest of the `states` that continues `commit`. They come from the ledger and from the hosts' memory.
+pub fn newest_state<'a>(states: impl Iterator<Item = &'a Record>, commit: &CommitRecord) -> Option<&'a Record> {
+    let continues = |state: &&Record| {
+        let shared = state.commit.lineage.shared_with(&commit.lineage);
+        state.job == Some(commit.job) && state.agreed >= commit.step && shared.includes(Some(state.agreed))
+    };
+    states.filter(continues).max_by_key(|state| state.attempt.index)
+}
+
+/// The agreed steps of `state` after `commit`, up to the first whose results no host holds.
+pub fn savable_steps(
+    state: &Record,
+    commit: &CommitRecord,
+    is_held: impl Fn(AttemptId) -> bool,
+) -> Vec<Arc<AgreedStep>> {
+    let steps = (commit.step.0..state.agreed.0).map_while(|before| state.step(Step(before + 1)));
+    steps.take_while(|step| is_held(step.attempt)).cloned().collect()
+}
+
+/// Builds the state to go on with. `ledger` has the operator's settings, and `known` is the [`newest_state`].
+pub fn resume(
+    ledger: &Record,
+    known: Option<&Record>,
+    commit: Arc<CommitRecord>,
+    steps: Vec<Arc<AgreedStep>>,
+) -> Record {
+    let mut state = known.unwrap_or(ledger).clone();
+    let position = commit.position();
+    let agreed = steps.last().map_or(position.step, |last| last.step);
+    if known.is_none_or(|known| known.agreed != agreed) {
+        // The membership is of another step, and so is what the state remembers of removed hosts.
+        disband(&mut state);
+        state.farewells.clear();
+        state.finished = false;
+        state.agreed = agreed;
+        state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
+        state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());
+        state.pace = commit.snapshot.as_ref().map_or(state.pace, |snapshot| snapshot.pace);
+    }
+    if state.configured != ledger.configured {
+        (state.configured, state.limits) = (ledger.configured, ledger.limits);
+    }
+    state.listeners.clear();
+    Record {
+        job: Some(commit.job),
+        head: ledger.head,
+        term: ledger.term,
+        leader: ledger.leader.clone(),
+        claims: ledger.claims.clone(),
+        recovering: true,
+        pending: steps.into(),
+        commit,
+        ..state
+    }
+}
+
+/// Removes every member. Those that are alive come back as learners, and keep their states where those are still right.
+pub fn disband(state: &mut Record) {
+    let last = state.last_agreed;
+    state.farewells.extend(state.membership.crews.iter().map(|crew| (crew.host.id, last)));
+    state.membership = Arc::new(Membership { epoch: state.epoch(), crews: Vec::new() });
+    state.newcomers.clear();
+    state.deal.hands.clear();
+    // A job that was stopped and is started again goes on.
+    state.stopped = false;
+}

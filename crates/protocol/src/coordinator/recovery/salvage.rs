@@ -1,0 +1,76 @@
+//! Working out what can still be rebuilt, for `instep recover`. Every piece that counts is read and checked.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::commit::{CommitRecord, RecordId};
+use crate::coordinator::{Context, StoreRequest};
+use crate::message::ToHost;
+use crate::piece::{ObjectName, PieceKey, PieceKind};
+use crate::{HostId, Step, Time};
+
+/// Hosts that are still starting get this long to connect before anything is given up.
+const ARRIVAL: Duration = ms(3_000);
+/// A disk gets this long, and a millisecond for every so many bytes, before it is taken for hung.
+const READING: (Duration, u64) = (ms(15_000), 20_000);
+
+#[derive(Clone, Debug)]
+pub struct Salvage {
+    /// The record whose pieces are sought.
+    pub record: RecordId,
+    began: Time,
+    deadline: Time,
+    asked: BTreeSet<HostId>,
+    unanswered: BTreeSet<HostId>,
+    unread: BTreeSet<ObjectName>,
+    found: BTreeSet<PieceKey>,
+}
+
+impl Salvage {
+    pub fn begin(cx: &mut Context, record: &CommitRecord, store: Option<&str>) -> Self {
+        let bytes = record.needed().map(|location| location.len).fold(0, u64::saturating_add);
+        let mut unread = BTreeSet::new();
+        if let Some(url) = store {
+            unread.extend(record.needed().map(|location| location.object));
+            unread.iter().for_each(|object| cx.call_store(url, StoreRequest::ReadObject(*object)));
+        }
+        let deadline = cx.now + READING.0 + ms(bytes / READING.1);
+        let (asked, unanswered, found) = Default::default();
+        Self { record: record.id, began: cx.now, deadline, asked, unanswered, unread, found }
+    }
+
+    pub fn handle_host(&mut self, host: HostId, pieces: Vec<PieceKey>) {
+        self.unanswered.remove(&host);
+        self.found.extend(pieces);
+    }
+
+    pub fn handle_object(&mut self, object: ObjectName, pieces: Vec<PieceKey>) {
+        self.unread.remove(&object);
+        self.found.extend(pieces);
+    }
+
+    /// Asks the hosts that have arrived, and returns whether all that can be known is known.
+    pub fn is_complete(&mut self, cx: &mut Context) -> bool {
+        // Later arrivals are not asked, so that hosts in a crash loop can't prolong this.
+        let arriving = cx.since(self.began) < ARRIVAL;
+        if arriving {
+            for host in cx.fleet.ids().filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
+                self.unanswered.insert(host);
+                cx.send(host, ToHost::ListPieces);
+            }
+        }
+        self.unanswered.retain(|host| cx.fleet.get(*host).is_some() && cx.now < self.deadline);
+        let has_waited = !arriving || (cx.config.embedded && !self.asked.is_empty());
+        has_waited && self.unanswered.is_empty() && self.unread.is_empty()
+    }
+
+    /// The newest state that the pieces give. `None` if the snapshot is not whole.
+    pub fn newest_state(&self, record: &CommitRecord) -> Option<Step> {
+        match record.needed().find(|location| !self.found.contains(&location.key)) {
+            None => record.state(),
+            Some(missing) if missing.key.kind == PieceKind::Slice => None,
+            Some(missing) => Some(Step(missing.key.step.0.saturating_sub(1))),
+        }
+    }
+}

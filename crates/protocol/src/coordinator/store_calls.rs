@@ -1,0 +1,81 @@
+//! The coordinator's requests to a store. Each is repeated until it has a definite answer, or the role changes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::action::{Action, StoreAnswer, StoreRequest};
+use crate::Time;
+use crate::clock::ms;
+use crate::commit::store_name;
+
+const RETRY_AFTER: Duration = ms(100);
+/// A request that has had no answer for this long is worth telling an operator about.
+const SLOW: Duration = ms(1_000);
+
+#[derive(Clone, Debug)]
+struct Call {
+    url: String,
+    request: StoreRequest,
+    since: Time,
+    /// Its last error, and when it is sent again. `None` there means that it has been.
+    failure: Option<(String, Option<Time>)>,
+}
+
+/// A request that has been answered.
+pub struct Answered {
+    pub url: String,
+    pub request: StoreRequest,
+    pub answer: StoreAnswer,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct StoreCalls {
+    /// Oldest first.
+    calls: BTreeMap<u64, Call>,
+    next_id: u64,
+}
+
+impl StoreCalls {
+    pub fn start(&mut self, now: Time, url: &str, request: StoreRequest) -> Action {
+        self.next_id += 1;
+        self.calls.insert(self.next_id, Call { url: url.into(), request: request.clone(), since: now, failure: None });
+        Action::Store { id: self.next_id, url: url.into(), request }
+    }
+
+    pub fn handle(&mut self, now: Time, id: u64, answer: StoreAnswer) -> Option<Answered> {
+        if let StoreAnswer::Failed(error) = answer {
+            self.calls.get_mut(&id)?.failure = Some((error, Some(now + RETRY_AFTER)));
+            return None;
+        }
+        let Call { url, request, .. } = self.calls.remove(&id)?;
+        Some(Answered { url, request, answer })
+    }
+
+    pub fn retry(&mut self, now: Time, out: &mut VecDeque<Action>) {
+        for (&id, call) in &mut self.calls {
+            if let Some((_, due)) = &mut call.failure
+                && due.take_if(|due| *due <= now).is_some()
+            {
+                out.push_back(Action::Store { id, url: call.url.clone(), request: call.request.clone() });
+            }
+        }
+    }
+
+    /// Forgets every request. One that is under way may still take effect, which the protocol allows for.
+    pub fn abandon(&mut self) {
+        self.calls.clear();
+    }
+
+    pub fn is_pending(&self, test: impl Fn(&StoreRequest) -> bool) -> bool {
+        self.calls.values().any(|call| test(&call.request))
+    }
+
+    /// What is wrong with the store, if a request has been failing or hanging for a while.
+    pub fn trouble(&self, now: Time) -> Option<String> {
+        // A large object may rightly take long to read.
+        let is_slow = |call: &&Call| call.failure.is_some() || !matches!(call.request, StoreRequest::ReadObject(_));
+        let call = self.calls.values().find(is_slow).filter(|call| now.saturating_sub(call.since) > SLOW)?;
+        let why = call.failure.as_ref().map_or("it doesn't answer", |(error, _)| error);
+        Some(format!("the store {}: {why}", store_name(&call.url)))
+    }
+}

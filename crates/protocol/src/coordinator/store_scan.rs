@@ -1,0 +1,125 @@
+//! Finding the newest commit record in a store, and watching whether its leader is still writing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::store_calls::Answered;
+use super::{Context, StoreAnswer, StoreRequest};
+use crate::Time;
+use crate::clock::ms;
+use crate::commit::CommitRecord;
+
+const REPEAT_EVERY: Duration = ms(500);
+
+/// What one listing of a store found.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// The highest sequence number that is filled.
+    pub highest: Option<u64>,
+    /// The newest record that can be read. It is an older one if that at `highest` is damaged.
+    pub record: Option<Arc<CommitRecord>>,
+    /// For how long the listings have shown the same highest number.
+    pub unchanged_for: Duration,
+}
+
+#[derive(Clone, Debug)]
+enum Progress {
+    Preparing,
+    Listing,
+    /// The numbers that are left to try, highest last.
+    Reading(Vec<u64>),
+    Idle(Time),
+    Unsuitable(String),
+}
+
+#[derive(Clone, Debug)]
+pub struct StoreScan {
+    pub url: String,
+    progress: Progress,
+    /// When the listing in progress was asked for.
+    asked: Time,
+    highest: Option<u64>,
+    /// When that number was first seen.
+    highest_since: Option<Time>,
+    result: Option<Listing>,
+}
+
+impl StoreScan {
+    /// `prepare`: the store is about to be given a job, so its folders are created and its conditional put is tested.
+    pub fn begin(cx: &mut Context, url: &str, prepare: bool) -> Self {
+        let mut scan = Self {
+            url: url.into(),
+            progress: Progress::Preparing,
+            asked: cx.now,
+            highest: None,
+            highest_since: None,
+            result: None,
+        };
+        if prepare {
+            cx.call_store(url, StoreRequest::Prepare);
+        } else {
+            scan.list(cx);
+        }
+        scan
+    }
+
+    /// The last complete listing.
+    pub fn result(&self) -> Option<&Listing> {
+        self.result.as_ref()
+    }
+
+    pub fn why_unsuitable(&self) -> Option<&str> {
+        if let Progress::Unsuitable(why) = &self.progress { Some(why) } else { None }
+    }
+
+    /// Lists again, if it is time to.
+    pub fn watch(&mut self, cx: &mut Context) {
+        if matches!(self.progress, Progress::Idle(since) if cx.since(since) >= REPEAT_EVERY) {
+            self.list(cx);
+        }
+    }
+
+    fn list(&mut self, cx: &mut Context) {
+        (self.progress, self.asked) = (Progress::Listing, cx.now);
+        cx.call_store(&self.url, StoreRequest::ListRecords);
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, answered: Answered) {
+        match (&mut self.progress, answered.request, answered.answer) {
+            _ if answered.url != self.url => {}
+            (Progress::Preparing, StoreRequest::Prepare, StoreAnswer::Unsuitable(why)) => {
+                self.progress = Progress::Unsuitable(why);
+            }
+            (Progress::Preparing, StoreRequest::Prepare, _) => self.list(cx),
+            (Progress::Listing, StoreRequest::ListRecords, answer) => {
+                let numbers = if let StoreAnswer::Records(numbers) = answer { numbers } else { Vec::new() };
+                if self.highest != numbers.last().copied() || self.highest_since.is_none() {
+                    (self.highest, self.highest_since) = (numbers.last().copied(), Some(cx.now));
+                }
+                self.read_next(cx, numbers);
+            }
+            (Progress::Reading(left), StoreRequest::GetRecord(sequence), answer) => match answer {
+                StoreAnswer::Record(record) if record.id.sequence == sequence => self.finish(cx, Some(record)),
+                // Its leader has deleted it, so there are newer ones.
+                StoreAnswer::Absent => self.list(cx),
+                _ => {
+                    let left = std::mem::take(left);
+                    self.read_next(cx, left);
+                }
+            },
+            _ => {}
+        }
+    }
+
+    fn read_next(&mut self, cx: &mut Context, mut numbers: Vec<u64>) {
+        let Some(sequence) = numbers.pop() else { return self.finish(cx, None) };
+        self.progress = Progress::Reading(numbers);
+        cx.call_store(&self.url, StoreRequest::GetRecord(sequence));
+    }
+
+    fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>) {
+        let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));
+        self.result = Some(Listing { highest: self.highest, record, unchanged_for });
+        self.progress = Progress::Idle(cx.now);
+    }
+}

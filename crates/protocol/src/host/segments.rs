@@ -1,0 +1,42 @@
+//! A host's part in saving the log: it writes the parts of a segment that the leader gives it, from its memory.
+
+use std::collections::BTreeMap;
+
+use super::{Context, Source, Write, WriteId};
+use crate::message::{SaveOrder, Sink, ToLeader};
+
+pub fn save(cx: &mut Context, order: &SaveOrder) {
+    let SaveOrder { segment, writes } = order;
+    let mut parts: BTreeMap<u32, (Write, u64)> = BTreeMap::new();
+    for &(part, sink) in writes {
+        let id = WriteId::Part { segment: segment.id, part };
+        let blank = Write { id, pieces: Vec::new(), to_disk: false, to_store: None };
+        let (write, _) = parts.entry(part).or_insert((blank, 0));
+        match sink {
+            Sink::Store => write.to_store = Some(segment.object(part)),
+            Sink::Disk if cx.record.commit.store.is_some() => write.to_disk = cx.disk.can_cache(cx.now),
+            Sink::Disk if cx.disk.is_hung(cx.now) => {
+                let error = Some("its disk doesn't answer".into());
+                cx.send(ToLeader::PartSaved { segment: segment.id, part, sink, error });
+            }
+            Sink::Disk => write.to_disk = true,
+        }
+    }
+    for placed in segment.layout() {
+        if let Some((write, bytes)) = parts.get_mut(&placed.part) {
+            let source = Source::Shard { round: placed.shard.buffer, shard: placed.shard.number };
+            write.pieces.push((placed.shard.key, source));
+            *bytes = bytes.saturating_add(placed.shard.len);
+        }
+    }
+    for (write, bytes) in parts.into_values() {
+        cx.write(write, bytes);
+    }
+}
+
+pub fn handle_written(cx: &mut Context, segment: u64, part: u32, sink: Sink, error: Option<String>) {
+    // Nobody waits for a cache.
+    if sink == Sink::Store || cx.record.commit.store.is_none() {
+        cx.send(ToLeader::PartSaved { segment, part, sink, error });
+    }
+}

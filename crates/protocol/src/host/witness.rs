@@ -1,0 +1,141 @@
+//! The host as a witness: it keeps the newest commit record that it was told of, and refuses leaders that lack it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Action, Context, DiskContents};
+use crate::clock::ms;
+use crate::commit::{CommitRecord, RecordId};
+use crate::lineage::Ballot;
+use crate::message::{Inquiry, Inventory, ToLeader};
+use crate::{JobId, Step, Time};
+
+/// A disk that has not taken a promise by then doesn't hold up a starting leader. It then counts as an old disk would.
+const PROMISE_WAIT: Duration = ms(3_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct Witness {
+    newest: Option<Arc<CommitRecord>>,
+    /// The newest step of that record's history that is known to be committed.
+    committed: Option<Step>,
+    promised: Ballot,
+    /// The promise that the disk has, or could not take; and since when one is being written.
+    settled_promise: Ballot,
+    promising_since: Option<Time>,
+    /// The record that is on the disk.
+    synced: Option<RecordId>,
+    is_saving: bool,
+}
+
+impl Witness {
+    pub fn new(disk: DiskContents) -> Self {
+        let followed = disk.record.as_ref().map(|record| record.ballot());
+        let promised = disk.promised.into_iter().chain(followed).max_by_key(|ballot| ballot.term).unwrap_or_default();
+        Self {
+            committed: disk.record.as_ref().and_then(|record| record.confirmed),
+            promised,
+            settled_promise: promised,
+            synced: disk.record.as_ref().map(|record| record.id),
+            newest: disk.record,
+            ..Self::default()
+        }
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        self.newest.as_ref().map(|newest| newest.job)
+    }
+
+    /// Whether the host may follow a leader whose newest commit record is `offered`.
+    pub fn accepts(&self, offered: &CommitRecord) -> bool {
+        let is_successor = |newest: &Arc<CommitRecord>| {
+            let has_our_steps =
+                offered.id.generation > newest.id.generation || offered.contains(newest, self.committed);
+            offered.job == newest.job && offered.id >= newest.id && has_our_steps
+        };
+        self.promised.admits(offered.ballot()) && self.newest.as_ref().is_none_or(is_successor)
+    }
+
+    /// Takes the leader's newest record, and syncs it.
+    pub fn follow(&mut self, cx: &mut Context) {
+        let record = cx.record.commit.clone();
+        let still_committed = self.newest.as_ref().is_some_and(|old| record.contains(old, self.committed));
+        self.committed = record.confirmed.max(self.committed.filter(|_| still_committed));
+        self.promised = record.ballot();
+        self.newest = Some(record);
+        self.save(cx);
+    }
+
+    /// The leader has said that the newest record is committed.
+    pub fn handle_committed(&mut self) {
+        self.committed = self.newest.as_ref().and_then(|newest| newest.state());
+    }
+
+    /// Syncs the newest record, or tells the leader that this is done.
+    pub fn save(&mut self, cx: &mut Context) {
+        let Some(newest) = &self.newest else { return };
+        if self.synced != Some(newest.id) {
+            if !std::mem::replace(&mut self.is_saving, true) {
+                cx.disk.record_started(cx.now);
+                cx.out.push_back(Action::SaveRecord(newest.clone()));
+            }
+        } else if (newest.store.is_none() || newest.is_closing) && newest.quorums.witnesses.contains(&cx.id().disk) {
+            cx.send(ToLeader::Witnessed(newest.id));
+        }
+    }
+
+    /// A record that failed is saved again with the next one, or once the disk works.
+    pub fn handle_saved(&mut self, cx: &mut Context, id: RecordId, saved: bool) {
+        self.is_saving = false;
+        cx.disk.record_ended(saved);
+        if saved {
+            self.synced = Some(id);
+            self.save(cx);
+        }
+    }
+
+    /// Gives the promise, if it may. Returns whether the host must now stop following its leader.
+    ///
+    /// A leader that is `alive` is left only for a successor on its own ledger. Otherwise a stray coordinator with a
+    /// ledger of its own could keep deposing it.
+    pub fn promise(&mut self, cx: &mut Context, inquiry: &Inquiry, alive: bool) -> bool {
+        let is_ours = inquiry.job.is_none() || self.job().is_none() || inquiry.job == self.job();
+        let is_deposed = self.newest.as_ref().is_none_or(|newest| inquiry.deposed.contains(&newest.ballot().nonce));
+        let promises = is_ours && inquiry.ballot.term > self.promised.term && (!alive || is_deposed);
+        if promises {
+            self.promised = inquiry.ballot;
+        }
+        self.save_promise(cx);
+        promises
+    }
+
+    fn save_promise(&mut self, cx: &mut Context) {
+        if self.settled_promise != self.promised && self.promising_since.is_none() {
+            self.promising_since = Some(cx.now);
+            cx.out.push_back(Action::SavePromise(self.promised));
+        }
+    }
+
+    pub fn handle_promise_saved(&mut self, cx: &mut Context, ballot: Ballot) {
+        (self.settled_promise, self.promising_since) = (ballot, None);
+        self.save_promise(cx);
+    }
+
+    /// The witness's part of the answer to an inquiry.
+    pub fn inventory(&self, cx: &Context, inquiry: &Inquiry) -> Inventory {
+        let is_known = |record: &Arc<CommitRecord>| {
+            let same_term = record.id.term == inquiry.newest.term && inquiry.deposed.contains(&record.ballot().nonce);
+            same_term && record.id <= inquiry.newest
+        };
+        Inventory {
+            promised: self.promised,
+            is_binding: self.settled_promise == self.promised
+                || self.promising_since.is_some_and(|since| cx.since(since) >= PROMISE_WAIT),
+            asked: inquiry.ballot.term,
+            job: self.job(),
+            newest: self.newest.as_ref().map(|newest| newest.id),
+            record: self.newest.clone().filter(|record| !is_known(record)),
+            committed: self.committed,
+            ..Inventory::default()
+        }
+    }
+}
