@@ -22,6 +22,8 @@ TOKEN = "correct horse battery staple"
 def undisturbed_job(cluster):
     """Yields its coordinator and one agent. It must go on with the same members, and run no step twice."""
     cluster.env["INSTEP_TOKEN"] = TOKEN
+    # Python's TLS can't export the session's key, which a handshake by hand would need.
+    cluster.connection_flags = ["--no-tls"]
     coordinator = cluster.coordinator(min_workers=2, patience=30)
     addresses = [cluster.free_address() for _ in range(2)]
     agent, _ = (cluster.host(exact_sums.train, listen=address) for address in addresses)

@@ -154,14 +154,14 @@ def test_a_finished_job_goes_on_when_it_is_run_again_with_a_later_end(cluster):
 
 
 def test_a_whole_job_runs_over_tls_and_a_plain_host_is_turned_away(cluster):
-    cluster.env["INSTEP_TOKEN"] = "a secret"
+    cluster.env["INSTEP_TOKEN"] = "correct horse battery staple"
     cluster.coordinator(tls=True)
     for _ in range(2):
         cluster.host(train, 1, tls=True)
     step_on(cluster, members=2)
-    plain = cluster.host(train)
+    plain = cluster.host(train, no_tls=True)
     assert plain.wait() == 1 and "TLS" in plain.output()
-    cluster.host(train, tls=True)
+    cluster.host(train)
     step_on(cluster, members=3)
     assert (
         cluster.command("export", "--out", cluster.dir / "out", "--join", cluster.addresses(), "--tls").returncode == 0

@@ -32,6 +32,8 @@ class Cluster:
         self.env = {name: value for name, value in os.environ.items() if not name.startswith("INSTEP_")}
         self.env |= {"HARNESS_DIR": str(directory), "INSTEP_LOG": os.environ.get("INSTEP_LOG", "info")}
         self.env |= {"PYTHONUNBUFFERED": "1", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        self.connection_flags: list[str] = []
+        """For coordinators, hosts and `status`, such as `--no-tls`."""
         self._processes: list[Process] = []
         self._events: list[SimpleNamespace] = []
         self._events_read = 0
@@ -96,7 +98,8 @@ class Cluster:
         """`min_workers=4` becomes `--min-workers 4`. Start every coordinator before the first host."""
         name = f"coordinator-{len(self.coordinators)}"
         options = {"listen": self.free_address(), "dir": self.dir / name} | options
-        self.coordinators.append(self.spawn(name, [INSTEP, "coordinator", *_flags(**options)], env, options["listen"]))
+        command = [INSTEP, "coordinator", *self.connection_flags, *_flags(**options)]
+        self.coordinators.append(self.spawn(name, command, env, options["listen"]))
         return self.coordinators[-1]
 
     def host(
@@ -107,7 +110,7 @@ class Cluster:
         defaults = {"workers": workers, "dir": self.dir / name, "name": name, "restarts": 0}
         if self.coordinators:
             defaults |= {"join": self.addresses(), "listen": f"{self._subnet}.{len(self.hosts) % 250 + 2}"}
-        command = [INSTEP, "run", *_flags(**defaults | options), "--", *command_for(program, args)]
+        command = [INSTEP, "run", *self.connection_flags, *_flags(**defaults | options), "--", *command_for(program, args)]
         self.hosts.append(self.spawn(name, command, env))
         return self.hosts[-1]
 
@@ -137,7 +140,7 @@ class Cluster:
 
     def status(self) -> dict:
         """`instep status --json`, or an empty dict while no coordinator answers."""
-        result = self.command("status", "--join", self.addresses(), "--json")
+        result = self.command("status", "--join", self.addresses(), "--json", *self.connection_flags)
         return json.loads(result.stdout) if result.returncode == 0 else {}
 
     def wait_status(self, condition: Callable[[dict], object], what: str, timeout: float = 60) -> dict:

@@ -11,6 +11,7 @@ from .tap import split
 
 VERSION = 1
 _GREETING_BYTES = 42
+_PROOF_BYTES = 32
 
 
 def connect(address: str) -> socket.socket:
@@ -36,3 +37,24 @@ def last_words(connection: socket.socket) -> bytes:
         while data := connection.recv(65536):
             said += data
     return said
+
+
+def first_request(server: socket.socket) -> bytes:
+    """Poses as a coordinator with no token, and returns what the next dialler asks of it."""
+    with server.accept()[0] as connection:
+        connection.sendall(connection.recv(_GREETING_BYTES, socket.MSG_WAITALL))
+        return connection.recv(65536)
+
+
+def hijack(server: socket.socket, target: str, request: bytes) -> None:
+    """Passes the next dialler's greeting and proof on to `target`, and then sends `request` in the dialler's place."""
+    with server.accept()[0] as victim, connect(target) as relayed, contextlib.suppress(OSError):
+        victim.settimeout(1)
+        relayed.settimeout(1)
+        relayed.sendall(victim.recv(_GREETING_BYTES))
+        victim.sendall(relayed.recv(_GREETING_BYTES))
+        relayed.sendall(victim.recv(_PROOF_BYTES))
+        with contextlib.suppress(TimeoutError):
+            relayed.recv(_PROOF_BYTES)
+        relayed.sendall(request)
+        relayed.recv(65536)

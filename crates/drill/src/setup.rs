@@ -36,7 +36,7 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let layout = Arc::new(lay_out(args, &workload)?);
     let mut commands = commands(args, &workload, &layout)?;
-    let security = Security::new(Some(&commands.token), args.security.tls).map_err(|error| error.to_string())?;
+    let security = Security::new(Some(&commands.token), !args.security.no_tls).map_err(|error| error.to_string())?;
 
     let identity = start_at.map(|start_at| format!("started at {start_at}\n"));
     let text = workload.to_toml().map_err(|error| error.to_string())?;
@@ -127,8 +127,8 @@ fn commands(args: &Args, workload: &Workload, layout: &Layout) -> Result<Command
         }
     };
     let words = |flags: &[String]| {
-        let tls = args.security.tls.then(|| "--tls".to_owned());
-        flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(tls).collect()
+        let no_tls = args.security.no_tls.then(|| "--no-tls".to_owned());
+        flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(no_tls).collect()
     };
     Ok(Commands {
         python: (args.stand_in == StandIn::Python)

@@ -22,7 +22,7 @@ use crate::edit::Edit;
 /// Whatever a stranger says, it is hung up on. The listener uses TLS if the stranger's greeting does.
 pub fn handshake(input: &[u8]) {
     let uses_tls = input.get(9).is_some_and(|flag| *flag != 0);
-    let security = Security::new(Some("secret"), uses_tls).expect("a token");
+    let security = Security::new(Some("the job's own secret"), uses_tls).expect("a token");
     block_on(async {
         let mut listener = Listener::bind("127.0.0.1:0", &security).await.expect("a port");
         let mut stranger = TcpStream::connect(listener.local_addr()).await.expect("a connection");

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use crate::security::MIN_TOKEN_CHARS;
+
 /// A failure to set up or use a connection. After any of them the connection is of no further use.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -22,7 +24,7 @@ pub enum Error {
     Slow,
     #[error("the other end speaks protocol version {theirs} and this one {ours}; run the same release everywhere")]
     Version { ours: u16, theirs: u16 },
-    #[error("{} uses TLS; give --tls on every machine or on none", only(*.here))]
+    #[error("{} uses TLS; give --no-tls to every command or to none", only(*.here))]
     TlsOnOneSide { here: bool },
     #[error("{} has a token; give every machine the same INSTEP_TOKEN or --token-file", only(*.here))]
     TokenOnOneSide { here: bool },
@@ -36,6 +38,11 @@ pub enum Error {
     TokenFile { path: PathBuf, cause: io::Error },
     #[error("the token is empty or is not UTF-8")]
     BadToken,
+    #[error(
+        "the token is too short: it needs at least {MIN_TOKEN_CHARS} characters\n\
+         hint: make one with `head -c 32 /dev/urandom | base64`"
+    )]
+    ShortToken,
     #[error("TLS failed: {0}")]
     Tls(String),
 }

@@ -8,7 +8,8 @@
 //! listener -> proof         or zeros, to say that the dialler's was wrong
 //! ```
 //! The nonces defeat a replay and the side a reflection. The dialler goes first, so a stranger who connects is given
-//! nothing to test guesses against.
+//! nothing to test guesses against. Only the binding defeats a relay: without TLS, a stranger who is dialled by mistake
+//! can pass the handshake on to the real listener and then use the connection. That is why a token turns TLS on.
 
 use std::io;
 use std::net::SocketAddr;
@@ -176,7 +177,7 @@ mod tests {
 
     #[tokio::test]
     async fn someone_in_the_middle_of_tls_cannot_pass_the_proofs_on() {
-        let security = Security::new(Some("secret"), true).unwrap();
+        let security = Security::new(Some("the job's own secret"), true).unwrap();
         let ((dialler, left), (right, listener)) = (pair().await, pair().await);
         tokio::spawn(intercept(left, right));
         let (dialled, accepted) =

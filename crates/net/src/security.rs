@@ -13,15 +13,21 @@ use crate::tls::Tls;
 /// Where the token is found when there is no `--token-file`. It is never an argument, which any user could read.
 pub const TOKEN_ENV: &str = "INSTEP_TOKEN";
 
+/// The fewest characters in a token. Whoever is dialled by mistake gets a proof, and can test guesses against it offline.
+pub const MIN_TOKEN_CHARS: usize = 16;
+
 // The flags of every command that opens a connection. A doc comment here would replace that command's own help.
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct SecurityArgs {
     /// A file with the job's token [default: $INSTEP_TOKEN; with no token, only loopback is served]
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
-    /// Encrypt traffic between machines; needs a token, and no certificates
+    /// Fail unless there is a token. With a token, TLS is on even without this flag
     #[arg(long)]
     pub tls: bool,
+    /// Turn TLS off although there is a token. Anyone on the network can then read traffic and take over connections
+    #[arg(long, conflicts_with = "tls")]
+    pub no_tls: bool,
 }
 
 impl SecurityArgs {
@@ -37,7 +43,8 @@ impl SecurityArgs {
                 Err(VarError::NotUnicode(_)) => return Err(Error::BadToken),
             },
         };
-        Security::new(token.as_deref(), self.tls)
+        let tls = self.tls || (token.is_some() && !self.no_tls);
+        Security::new(token.as_deref(), tls)
     }
 }
 
@@ -53,6 +60,7 @@ impl Security {
     pub fn new(token: Option<&str>, tls: bool) -> Result<Self, Error> {
         match token.map(str::trim) {
             Some("") => Err(Error::BadToken),
+            Some(token) if token.chars().count() < MIN_TOKEN_CHARS => Err(Error::ShortToken),
             None if tls => Err(Error::TlsWithoutToken),
             token => Ok(Self { key: token.map(key_of), tls: tls.then(Tls::new).transpose()? }),
         }

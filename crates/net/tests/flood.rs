@@ -14,7 +14,7 @@ fn limit_descriptors(to: u64) {
 
 #[tokio::test]
 async fn a_real_host_gets_in_behind_a_thousand_idle_connections_and_after_descriptors_ran_out() {
-    let security = Security::new(Some("secret"), false).unwrap();
+    let security = Security::new(Some("the job's own secret"), false).unwrap();
     // The listener sizes itself by a common limit; the idle ends, which live in this process too, need more.
     limit_descriptors(1024);
     let mut listener = Listener::bind("127.0.0.1:0", &security).await.unwrap();

@@ -87,7 +87,7 @@ async fn ends_that_agree_exchange_frames() {
 
 #[tokio::test]
 async fn ends_that_differ_are_told_how() {
-    let other = |tls| Security::new(Some("another job"), tls).unwrap();
+    let other = |tls| Security::new(Some("another job's secret"), tls).unwrap();
     for (listener, dialler, words) in [
         (token(false), other(false), "different tokens"),
         (token(true), other(true), "different tokens"),
@@ -166,13 +166,32 @@ async fn without_a_token_only_loopback_is_used() {
 #[test]
 fn a_token_file_loses_its_newline_and_may_not_be_empty() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    let args = SecurityArgs { token_file: Some(file.path().into()), tls: false };
+    let args = SecurityArgs { token_file: Some(file.path().into()), ..SecurityArgs::default() };
     assert!(matches!(args.load(), Err(Error::BadToken)));
-    std::fs::write(file.path(), "secret\n").unwrap();
+    std::fs::write(file.path(), format!("{TOKEN}\n")).unwrap();
     let security = args.load().unwrap();
     let key = security.viewer_key().unwrap();
     assert!(security.admits_viewer(&key));
-    assert_eq!(Security::new(Some("secret"), false).unwrap().viewer_key().unwrap(), key);
-    assert_ne!(Security::new(Some("secret\0"), false).unwrap().viewer_key().unwrap(), key);
-    assert!(["secret", "", &key[1..], &format!("{key}\0")].iter().all(|wrong| !security.admits_viewer(wrong)));
+    assert_eq!(Security::new(Some(TOKEN), false).unwrap().viewer_key().unwrap(), key);
+    assert_ne!(Security::new(Some(&format!("{TOKEN}\0")), false).unwrap().viewer_key().unwrap(), key);
+    assert!([TOKEN, "", &key[1..], &format!("{key}\0")].iter().all(|wrong| !security.admits_viewer(wrong)));
+}
+
+#[tokio::test]
+async fn a_token_turns_tls_on_unless_it_is_turned_off() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(file.path(), TOKEN).unwrap();
+    for (tls, no_tls, encrypted) in [(false, false, true), (true, false, true), (false, true, false)] {
+        let security = SecurityArgs { token_file: Some(file.path().into()), tls, no_tls }.load().unwrap();
+        let heard = overhear(&serve(token(encrypted)).await.0, &security).await;
+        assert_eq!(contains(&heard, "a private head"), !encrypted);
+    }
+}
+
+#[test]
+fn a_short_token_is_refused_and_white_space_adds_nothing() {
+    for tls in [false, true] {
+        assert!(matches!(Security::new(Some("  123456789012345\n"), tls), Err(Error::ShortToken)));
+        assert!(Security::new(Some("1234567890123456"), tls).is_ok());
+    }
 }
