@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use instep_net::{Frame, Listener, Outbox, Security};
 use instep_protocol::host::{Action, Host, Keep, Link, Round, Source, Team, Wanted};
-use instep_protocol::local::ToAgent;
+use instep_protocol::local::{ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Greeting, Hello, Holdings, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey};
@@ -23,6 +23,7 @@ use crate::gate::Gate;
 use crate::inbox::{Inbox, Input};
 use crate::launcher::Tiding;
 use crate::locals::Local;
+use crate::restarts::{Health, HealthCheck, RestartPolicy};
 use crate::saver::{Piece, Saver};
 use crate::shelf::Shelf;
 use crate::{Error, Options, Task, coordinators, door, failed_to, peers};
@@ -35,6 +36,11 @@ pub struct Control {
     tidings: mpsc::UnboundedSender<Tiding>,
     links: Vec<Option<Outbox>>,
     locals: BTreeMap<Serial, Local>,
+    /// `None` if others start the workers.
+    restart_policy: Option<RestartPolicy>,
+    /// The launched workers that have yet to prove healthy, each with the number of its launch.
+    unproven: BTreeMap<Serial, (u32, HealthCheck)>,
+    job_ended: bool,
     scratch: Vec<u8>,
     /// The attempt that this host has a part in.
     open: Option<(AttemptId, Step)>,
@@ -77,6 +83,12 @@ impl Control {
             fetcher: Fetcher::new(security.clone(), Some(disk.clone())).behind(gate),
             links: vec![None; options.coordinators.len()],
             locals: BTreeMap::new(),
+            restart_policy: match options.source {
+                crate::Source::Launch { policy, .. } => Some(policy),
+                crate::Source::Attach { .. } => None,
+            },
+            unproven: BTreeMap::new(),
+            job_ended: false,
             scratch: Vec::new(),
             open: None,
             plane: inbox,
@@ -131,6 +143,24 @@ impl Control {
             }
         }
         self.machine.handle_tick(now - self.origin);
+        let job_ended = self.machine.record().finished || self.machine.record().is_over();
+        if job_ended && !self.job_ended {
+            self.tidings.send(Tiding::JobEnded).ok();
+        }
+        self.job_ended = job_ended;
+    }
+
+    /// Tells the launcher when a worker has proved healthy.
+    fn check_health(&mut self, serial: Serial, message: &ToWorker<Buffer>) {
+        let Some((launch, check)) = self.unproven.get_mut(&serial) else { return };
+        if let ToWorker::Open(opening) = message {
+            check.handle_offered(opening.attempt);
+        } else if let ToWorker::Apply { attempt, .. } = message
+            && check.handle_applied(self.origin.elapsed(), *attempt) == Health::Proven
+        {
+            self.tidings.send(Tiding::Healthy(*launch)).ok();
+            self.unproven.remove(&serial);
+        }
     }
 
     fn read_queue(&mut self, serial: Serial, said: Option<&ToAgent>) {
@@ -144,6 +174,7 @@ impl Control {
 
     fn forget(&mut self, serial: Serial) {
         if self.locals.remove(&serial).is_some() {
+            self.unproven.remove(&serial);
             self.machine.handle_gone(serial);
             self.tidings.send(Tiding::Detached).ok();
         }
@@ -171,6 +202,9 @@ impl Control {
             Event::Rejected(link, why) => tracing::warn!("coordinator {link} turns this host away: {why}"),
             Event::Attached(serial, introduction, local) => {
                 self.locals.insert(serial, local);
+                if let (Some(launch), Some(policy)) = (introduction.launch, self.restart_policy) {
+                    self.unproven.insert(serial, (launch, HealthCheck::new(policy)));
+                }
                 self.machine.handle_attached(now, serial, introduction);
                 self.tidings.send(Tiding::Attached(introduction.launch)).ok();
             }
@@ -209,6 +243,7 @@ impl Control {
         match action {
             Action::Send(link, message) => self.say(link, Frame::of(&message)),
             Action::Tell(serial, message) => {
+                self.check_health(serial, &message);
                 self.locals.get_mut(&serial).into_iter().for_each(|local| local.tell(&self.shelf, message.clone()))
             }
             Action::Begin(attempt, team) => self.begin(attempt, team),

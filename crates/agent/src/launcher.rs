@@ -12,7 +12,7 @@ use tokio::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::desk::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
@@ -29,14 +29,26 @@ pub enum Outcome {
 pub enum Tiding {
     Attached(Option<u32>),
     Detached,
+    /// The worker of this launch has taken part in committed steps for long enough.
+    Healthy(u32),
+    /// The job has finished or was stopped.
+    JobEnded,
     Exit(Option<String>),
 }
 
 struct Child {
     pid: Option<Pid>,
     slot: u32,
+    /// Restarts of its slot since a worker there was last healthy.
     restarts: u32,
     attached: bool,
+}
+
+/// A restart that is waiting out its delay.
+struct PendingRestart {
+    due: Instant,
+    slot: u32,
+    restarts: u32,
 }
 
 struct Brood<'a> {
@@ -46,6 +58,7 @@ struct Brood<'a> {
     children: BTreeMap<u32, Child>,
     exits: JoinSet<(u32, std::io::Result<ExitStatus>)>,
     launches: u32,
+    pending: Vec<PendingRestart>,
 }
 
 impl Brood<'_> {
@@ -62,6 +75,13 @@ impl Brood<'_> {
         self.children.insert(launch, Child { pid, slot, restarts, attached: false });
         self.exits.spawn(async move { (launch, child.wait().await) });
         Ok(())
+    }
+
+    fn launch_due(&mut self) -> Result<(), Error> {
+        let Source::Launch { command, .. } = &self.options.source else { return Ok(()) };
+        let now = Instant::now();
+        let due: Vec<_> = self.pending.extract_if(.., |restart| restart.due <= now).collect();
+        due.into_iter().try_for_each(|restart| self.launch(command, restart.slot, restart.restarts))
     }
 
     /// Ctrl-C at a terminal has reached the workers too, so they get a moment before we pass it on.
@@ -88,7 +108,8 @@ pub async fn supervise(
 ) -> Result<Outcome, Error> {
     let listen = |kind| signal(kind).map_err(failed_to("listen for signals"));
     let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
-    let mut brood = Brood { options, socket, children: BTreeMap::new(), exits: JoinSet::new(), launches: 0 };
+    let mut brood =
+        Brood { options, socket, children: BTreeMap::new(), exits: JoinSet::new(), launches: 0, pending: Vec::new() };
     desk.post(Event::Starting(options.workers));
     if let Source::Launch { command, .. } = &options.source {
         (0..options.workers).try_for_each(|slot| brood.launch(command, slot, 0))?;
@@ -97,6 +118,7 @@ pub async fn supervise(
     tokio::pin!(orphaned);
     let (mut outcome, mut noticed, mut attached, mut ever_attached) = (Outcome::Succeeded, false, 0u32, 0);
     loop {
+        let next_restart = brood.pending.iter().map(|restart| restart.due).min();
         tokio::select! {
             tiding = tidings.recv() => match tiding {
                 Some(Tiding::Attached(launch)) => {
@@ -104,27 +126,41 @@ pub async fn supervise(
                     launch.and_then(|launch| brood.children.get_mut(&launch)).into_iter().for_each(|child| child.attached = true);
                 }
                 Some(Tiding::Detached) => attached -= 1,
+                Some(Tiding::Healthy(launch)) => {
+                    if let Some(child) = brood.children.get_mut(&launch) {
+                        child.restarts = 0;
+                    }
+                }
+                // The other hosts are about to leave, and take along the state that a restarted worker would load.
+                Some(Tiding::JobEnded) => brood.pending.iter_mut().for_each(|restart| restart.due = Instant::now()),
                 Some(Tiding::Exit(None)) => return Ok(outcome),
                 Some(Tiding::Exit(Some(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),
             },
             Some(Ok((launch, status))) = brood.exits.join_next() => {
-                let (Some(child), Source::Launch { command, restarts }) = (brood.children.remove(&launch), &options.source) else { continue };
+                let (Some(child), Source::Launch { policy, .. }) = (brood.children.remove(&launch), &options.source) else { continue };
                 let status = status.map_err(failed_to("wait for a worker"))?;
                 let (pid, slot) = (Pid::as_raw(child.pid), child.slot);
                 if status.success() {
                     tracing::debug!("worker {slot} (pid {pid}) is done");
-                } else if child.restarts < *restarts && !noticed {
-                    tracing::warn!("worker {slot} (pid {pid}) failed with {status}; restart {} of {restarts}", child.restarts + 1);
-                    brood.launch(command, slot, child.restarts + 1)?;
+                } else if let Some(delay) = policy.delay(child.restarts).filter(|_| !noticed) {
+                    let (restarts, most) = (child.restarts + 1, policy.max_restarts);
+                    let when = if delay.is_zero() { String::new() } else { format!(" in {} s", delay.as_secs()) };
+                    tracing::warn!("worker {slot} (pid {pid}) failed with {status}; restart {restarts} of {most}{when}");
+                    brood.pending.push(PendingRestart { due: Instant::now() + delay, slot, restarts });
                 } else {
                     tracing::error!("worker {slot} (pid {pid}) failed with {status}");
                     outcome = Outcome::Failed;
                 }
             }
+            () = sleep_until(next_restart.unwrap_or_else(Instant::now)), if next_restart.is_some() => {}
             _ = terminate.recv() => {
                 tracing::info!("got notice; leaving at the next step boundary");
                 noticed = true;
+                if !brood.pending.is_empty() {
+                    brood.pending.clear();
+                    outcome = Outcome::Failed;
+                }
                 desk.post(Event::Notice);
             }
             _ = interrupt.recv() => {
@@ -133,9 +169,11 @@ pub async fn supervise(
             }
             () = &mut orphaned => return Ok(outcome),
         }
+        brood.launch_due()?;
         let (starting, done) = match options.source {
             Source::Launch { .. } => {
-                (brood.children.values().filter(|child| !child.attached).count() as u32, brood.children.is_empty())
+                let starting = brood.children.values().filter(|child| !child.attached).count();
+                (starting as u32, brood.children.is_empty() && brood.pending.is_empty())
             }
             Source::Attach { .. } => (options.workers.saturating_sub(ever_attached), noticed && attached == 0),
         };

@@ -18,6 +18,7 @@ mod lines;
 mod locals;
 mod message;
 mod peers;
+mod restarts;
 mod saver;
 mod shelf;
 
@@ -37,6 +38,7 @@ use tokio::sync::mpsc;
 use self::control::Control;
 pub use self::launcher::Outcome;
 pub use self::message::{Errand, Purpose, ToPeer};
+pub use self::restarts::RestartPolicy;
 
 pub struct Options {
     pub coordinators: Vec<String>,
@@ -53,8 +55,8 @@ pub struct Options {
 
 /// Where workers come from.
 pub enum Source {
-    /// The agent starts them, and restarts each that fails up to this many times.
-    Launch { command: Vec<OsString>, restarts: u32 },
+    /// The agent starts them, and restarts those that fail.
+    Launch { command: Vec<OsString>, policy: RestartPolicy },
     /// Others start them, pointed at this socket. `ephemeral`: the agent ends with its standard input.
     Attach { socket: String, ephemeral: bool },
 }

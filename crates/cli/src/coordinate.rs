@@ -63,7 +63,7 @@ pub struct JobArgs {
     http: Option<String>,
 }
 
-fn seconds(text: &str) -> anyhow::Result<Duration> {
+pub fn seconds(text: &str) -> anyhow::Result<Duration> {
     let seconds: f64 = text.parse()?;
     ensure!((0.0..=1e6).contains(&seconds), "must be from 0 to 1000000");
     Ok(Duration::from_secs_f64(seconds))

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use instep_agent::{Options, Outcome, Source};
+use instep_agent::{Options, Outcome, RestartPolicy, Source};
 use instep_net::SecurityArgs;
 
 use crate::address::host_and_port;
@@ -32,9 +32,12 @@ pub struct Args {
     /// What this host is called in messages.
     #[arg(long)]
     name: Option<String>,
-    /// How often a worker that fails is started again.
+    /// How many times in a row a worker that fails is started again: at once, then after 1 s, 2 s and so on up to 30 s.
     #[arg(long, value_name = "N", default_value_t = 3)]
     restarts: u32,
+    /// A worker's count of restarts is reset once it has taken part in committed steps for this long, and in 10 at least.
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = coordinate::seconds)]
+    restarts_reset_after: Duration,
     /// Start no workers, and serve those that others start with INSTEP_AGENT set to this socket, until SIGTERM.
     #[arg(long, value_name = "SOCKET", conflicts_with = "command")]
     attach: Option<String>,
@@ -74,7 +77,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
     let source = match args.attach {
         Some(socket) => Source::Attach { socket, ephemeral: args.ephemeral },
-        None => Source::Launch { command: args.command, restarts: args.restarts },
+        None => {
+            let policy = RestartPolicy { max_restarts: args.restarts, reset_after: args.restarts_reset_after };
+            Source::Launch { command: args.command, policy }
+        }
     };
     let (workers, name) = (args.workers, args.name);
     let outcome = instep_agent::run(Options {
