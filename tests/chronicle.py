@@ -10,6 +10,7 @@ import os
 import random
 import time
 from collections import defaultdict
+from types import SimpleNamespace
 
 import numpy as np
 
@@ -51,13 +52,16 @@ def digest(state: dict, whole: bool = False) -> str:
     return hasher.hexdigest()[:16]
 
 
-def train(until=None, size=1000, ballast=0, compute_s=0.01, **options):
-    """`size` numbers change in each step, and `ballast` bytes never do. Options are those of `instep.join`."""
+def train(until=None, size=1000, ballast=0, compute_s=0.01, on_step=None, rate=1, **options):
+    """`size` numbers change in each step, and `ballast` bytes never do. Options are those of `instep.join`.
+
+    `on_step` is called with each step before anything is submitted. Any `rate` but 1 makes `apply` wrong.
+    """
     state = initial(random.SystemRandom().getrandbits(31), size, ballast)
     secret, ramp = random.SystemRandom().getrandbits(31), np.arange(1, size + 1)
 
     def apply(update):
-        advance(state, update["w"])
+        advance(state, update["w"] if rate == 1 else update["w"] * rate)
         facts = {"tally": update["tally"].tolist(), "digest": digest(state), "seed": state["seed"], "size": size}
         log("applied", step=update.step, replayed=update.replayed, **facts)
 
@@ -67,6 +71,8 @@ def train(until=None, size=1000, ballast=0, compute_s=0.01, **options):
             log("joined", worker=job.worker, step=job.applied)
             for step in job.steps(until=until):
                 log("offered", worker=job.worker, step=step.number, digest=digest(state))
+                if on_step:
+                    on_step(step)
                 time.sleep(0 if flagged("hurry") else compute_s)
                 tally = np.array([len(step.samples), marks(list(step.samples)).sum(), secret])
                 step.submit("w", ramp * tally.sum(), op="sum")
@@ -157,11 +163,23 @@ def check(cluster) -> dict:
     # A worker that was told to leave before it had the job's state still has its own.
     for step, ballast, found in {(event.step, event.ballast, event.digest) for event in ended if event.step > 0}:
         assert found == digest(state_after(cluster, step, ballast), whole=True), f"a wrong state after step {step}"
+    _check_steps(cluster, states)
+    return state_after(cluster, last, ended[-1].ballast)
+
+
+def check_so_far(cluster) -> None:
+    """Checks the record of a job that may still be running."""
+    # Effects are read before their causes, so that none is seen without its cause.
+    events = {kind: cluster.events(kind) for kind in ("receipt", "offered", "applied", "started")}
+    if events["receipt"]:
+        _check_steps(SimpleNamespace(events=events.get), replay(events["applied"]))
+
+
+def _check_steps(cluster, states: dict[int, str]) -> None:
     for event in cluster.events("offered"):
         assert event.digest == states[event.step - 1], f"a worker began a step from a wrong state: {event}"
     _check_resumption(cluster)
     _check_cursor(cluster)
-    return state_after(cluster, last, ended[-1].ballast)
 
 
 def results(applied) -> list[list[int]]:

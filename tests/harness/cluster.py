@@ -8,6 +8,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
@@ -56,8 +57,15 @@ class Cluster:
                     return f"{self._subnet}.1:{port}"
         raise AssertionError("no free port")
 
-    def spawn(self, name: str, command: list[str], env: dict[str, str] | None = None, address: str = "") -> Process:
-        process = Process(name, command, self.env | {"HARNESS_HOST": name} | (env or {}), self.dir, address)
+    def spawn(
+        self,
+        name: str,
+        command: list[str],
+        env: dict[str, str] | None = None,
+        address: str = "",
+        cwd: Path | None = None,
+    ) -> Process:
+        process = Process(name, command, self.env | {"HARNESS_HOST": name} | (env or {}), self.dir, address, cwd)
         self._processes.append(process)
         return process
 
@@ -94,24 +102,37 @@ class Cluster:
         self.env |= {"AWS_ENDPOINT": f"http://{address}", "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
         return "s3://bucket/job"
 
-    def coordinator(self, env: dict[str, str] | None = None, **options) -> Process:
+    def coordinator(self, env: dict[str, str] | None = None, cwd: Path | None = None, **options) -> Process:
         """`min_workers=4` becomes `--min-workers 4`. Start every coordinator before the first host."""
         name = f"coordinator-{len(self.coordinators)}"
         options = {"listen": self.free_address(), "dir": self.dir / name} | options
         command = [INSTEP, "coordinator", *self.connection_flags, *_flags(**options)]
-        self.coordinators.append(self.spawn(name, command, env, options["listen"]))
+        self.coordinators.append(self.spawn(name, command, env, options["listen"], cwd))
         return self.coordinators[-1]
 
     def host(
-        self, program: Program, workers: int = 1, args: dict | None = None, env: dict[str, str] | None = None, **options
+        self,
+        program: Program,
+        workers: int = 1,
+        args: dict | None = None,
+        env: dict[str, str] | None = None,
+        cwd: Path | None = None,
+        **options,
     ) -> Process:
         """`instep run`: a host with an address of its own, or a whole embedded job if there is no coordinator."""
         name = f"host-{len(self.hosts)}"
         defaults = {"workers": workers, "dir": self.dir / name, "name": name, "restarts": 0}
         if self.coordinators:
             defaults |= {"join": self.addresses(), "listen": f"{self._subnet}.{len(self.hosts) % 250 + 2}"}
-        command = [INSTEP, "run", *self.connection_flags, *_flags(**defaults | options), "--", *command_for(program, args)]
-        self.hosts.append(self.spawn(name, command, env))
+        command = [
+            INSTEP,
+            "run",
+            *self.connection_flags,
+            *_flags(**defaults | options),
+            "--",
+            *command_for(program, args),
+        ]
+        self.hosts.append(self.spawn(name, command, env, cwd=cwd))
         return self.hosts[-1]
 
     def run(self, program: Program, hosts: int = 2, workers: int = 2, args: dict | None = None, **options) -> None:
@@ -131,12 +152,19 @@ class Cluster:
         wait_until(all_ended, "the hosts to exit", timeout)
 
     def addresses(self) -> str:
-        return ",".join(coordinator.address for coordinator in self.coordinators)
+        return ",".join(dict.fromkeys(coordinator.address for coordinator in self.coordinators))
 
     def command(self, *arguments, env: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
         """Runs `instep` with these arguments to its end."""
         command = [INSTEP, *map(str, arguments)]
         return subprocess.run(command, env=self.env | (env or {}), capture_output=True, text=True, timeout=120)
+
+    def operate(self, *arguments, timeout: float = 60) -> None:
+        """Repeats an operator's command until it is accepted, since no coordinator may lead yet."""
+        deadline = time.monotonic() + timeout
+        while (result := self.command(*arguments, "--join", self.addresses(), *self.connection_flags)).returncode:
+            assert time.monotonic() < deadline, f"`instep {arguments[0]}` failed for {timeout} s: {result.stderr}"
+            time.sleep(0.05)
 
     def status(self) -> dict:
         """`instep status --json`, or an empty dict while no coordinator answers."""

@@ -19,20 +19,37 @@ def wait_until(condition: Callable, what: str, timeout: float = 60):
 
 
 class Process:
-    def __init__(self, name: str, command: list[str], env: dict[str, str], directory: Path, address: str = ""):
+    def __init__(
+        self,
+        name: str,
+        command: list[str],
+        env: dict[str, str],
+        directory: Path,
+        address: str = "",
+        cwd: Path | None = None,
+    ):
         self.name = name
         self.command = command
         self.env = env
         self.dir = directory / name
         self.address = address
+        self.cwd = cwd
         self._log = directory / f"{name}.log"
         self.start()
 
     def start(self) -> None:
         """Also starts it again, on the same disk and address, after it has ended."""
+        self.started_at = time.monotonic()
         with self._log.open("ab") as log:
+            self._log_start = log.tell()
             self._popen = subprocess.Popen(
-                self.command, env=self.env, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                self.command,
+                cwd=self.cwd,
+                env=self.env,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
             )
 
     @property
@@ -45,6 +62,9 @@ class Process:
 
     def output(self) -> str:
         return self._log.read_text(errors="replace")
+
+    def output_since_start(self) -> str:
+        return self._log.read_bytes()[self._log_start :].decode(errors="replace")
 
     def children(self) -> list[int]:
         """For a host, its workers."""
