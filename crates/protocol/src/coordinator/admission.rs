@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Context;
+use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::demand::{Change, Demand};
@@ -31,6 +32,8 @@ pub struct Admission {
     last_join: Option<Time>,
     /// Since when members with notice have been held by the saving of this step, over all its attempts.
     detained: Option<(Step, Time)>,
+    /// How many members have been swapped for spares since the last commit.
+    swaps: u32,
 }
 
 impl Admission {
@@ -88,6 +91,7 @@ impl Admission {
         mut proposal: Proposal,
         ending: bool,
     ) -> Option<Proposal> {
+        self.swaps = 0;
         self.add_operators(cx, &mut proposal);
         let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
         if due && !ending {
@@ -111,7 +115,33 @@ impl Admission {
         if !cx.record.can_step() && has_gathered(cx) {
             self.add_joins(cx, liveness, &mut proposal, |_| true);
         }
-        (!proposal.is_empty()).then_some(proposal)
+        if proposal.is_empty() {
+            return self.relieve_stall(cx, liveness);
+        }
+        Some(proposal)
+    }
+
+    /// Lets learners try a first step that no member finishes. See [`super::first_step`].
+    fn relieve_stall(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+        let stall = liveness.first_step_stall(cx)?;
+        let membership = &cx.record.membership;
+        let is_full = membership.len() >= cx.record.limits.max_workers as usize;
+        let wait = if is_full { SWAP_AFTER } else { ADMIT_AFTER };
+        if stall.lasted < wait.max(Liveness::lateness(cx)) * (1 << self.swaps.min(8)) {
+            return None;
+        }
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        proposal.because(format!("no member finished its first step in {} s", stall.lasted.as_secs()));
+        if is_full {
+            proposal.because(format!("{} made room", membership.whereabouts(stall.slowest)));
+            proposal.leave.insert(stall.slowest);
+        }
+        self.add_joins(cx, liveness, &mut proposal, |_| true);
+        if proposal.join.is_empty() {
+            return None;
+        }
+        self.swaps += u32::from(is_full);
+        Some(proposal)
     }
 
     /// Members with notice leave at a boundary, and with every disk full or the store away none is coming.
@@ -221,4 +251,58 @@ fn find(cx: &Context, whom: &str) -> BTreeSet<WorkerId> {
         workers.into_iter().filter(move |worker| whole || worker.to_string() == whom)
     });
     named.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::liveness::Census;
+    use super::super::{Config, Coordinator};
+    use super::*;
+    use crate::Serial;
+    use crate::membership::Member;
+    use crate::message::{Heartbeat, Hello, Roster};
+    use crate::record::Body;
+
+    /// Runs a host of workers that offer to join and then compute for ever, but for those in `healthy`.
+    /// Returns the second at which each epoch began, with its members.
+    fn epochs(limits: Limits, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
+        let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
+        cx.record.limits = limits;
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, sealed: None });
+        let (mut admission, mut liveness) = (Admission::default(), Liveness::default());
+        let (mut epochs, mut admitted) = (Vec::new(), BTreeSet::new());
+        for tick in 10..seconds * 10 {
+            cx.now = ms(100 * tick);
+            let members: Vec<Serial> = cx.record.membership.workers().map(|worker| worker.serial).collect();
+            admitted.extend(members.iter().copied());
+            let ready = (1..=workers).filter(|serial| !admitted.contains(serial));
+            let candidates = ready.map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+            let busy = members.into_iter().filter(|serial| !healthy.contains(serial)).collect();
+            let peer = cx.fleet.get_mut(host.id).unwrap();
+            peer.take_roster(cx.now, Roster { alive: (1..=workers).collect(), candidates, ..Roster::default() });
+            peer.beat = Heartbeat { attempt: cx.record.attempt, busy, ..Heartbeat::default() };
+            peer.heard = cx.now;
+
+            let losses = liveness.losses(&cx, Census::default());
+            if let Some(proposal) = losses.or_else(|| admission.between_commits(&cx, &liveness)) {
+                cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
+                liveness.next_attempt(cx.now);
+                epochs.push((tick / 10, cx.record.membership.workers().map(|worker| worker.serial).collect()));
+            }
+        }
+        epochs
+    }
+
+    #[test]
+    fn a_full_job_swaps_spares_in_ever_more_rarely_while_nobody_finishes_a_first_step() {
+        let found = epochs(Limits { min_workers: 1, max_workers: 1 }, 4, &[], 1_000);
+        assert_eq!(found, [(1, vec![1]), (61, vec![2]), (181, vec![3]), (421, vec![4])]);
+    }
+
+    #[test]
+    fn a_stuck_member_is_removed_only_if_the_job_can_go_on_without_it() {
+        let limits = Limits { min_workers: 2, max_workers: 2 };
+        assert_eq!(epochs(limits, 2, &[1], 600), [(1, vec![1, 2])]);
+        assert_eq!(epochs(limits, 3, &[1, 3], 600), [(1, vec![1, 2]), (6, vec![1]), (6, vec![1, 3])]);
+    }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Context;
+use super::first_step::{Activity, FirstStep, Stall};
 use super::fleet::Peer;
 use super::laggards::{LEAST_LAG, Laggards, Runner};
 use super::patience::{PATIENCE, Patience};
@@ -72,6 +73,7 @@ pub struct Liveness {
     reputations: BTreeMap<WorkerId, Reputation>,
     patience: Patience,
     laggards: Laggards,
+    first_step: FirstStep,
     /// When the open attempt began.
     opened: Time,
     most_silent_since: Option<Time>,
@@ -167,6 +169,7 @@ impl Liveness {
         let wavering = self.add_silent(cx, census, &mut proposal, &mut blamed);
         let silent = blamed.len();
         self.add_late(cx, census, &mut proposal, &mut blamed);
+        self.add_stuck(cx, &mut proposal, &mut blamed);
         add_resting(cx, census, &mut proposal);
 
         let count = proposal.leave.len();
@@ -295,6 +298,60 @@ impl Liveness {
             }
         }
     }
+
+    /// Members whose first step takes far longer than the others took. See [`super::first_step`].
+    fn add_stuck(&mut self, cx: &Context, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
+        let record = &cx.record;
+        let pace_is_known = record.typical_ms > 0;
+        if !record.can_step() || (pace_is_known && record.newcomers.is_empty()) {
+            self.first_step = FirstStep::default();
+            return;
+        }
+        let members = record.membership.crews.iter().flat_map(|crew| activities(cx, crew));
+        self.first_step.update(cx.now, record.committed, members);
+
+        let mut stuck = self.first_step.stragglers();
+        stuck.retain(|straggler| {
+            let strikes = self.reputations.get(&straggler.worker).map_or(0, |reputation| reputation.strikes);
+            let grace = straggler.grace.max(Self::lateness(cx)) * (1 << strikes.min(8));
+            let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
+            is_first_step && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
+        });
+        // If the job can't go on without them, removing them gains nothing, and `status` would no longer name them.
+        let staying = record.membership.len().saturating_sub(proposal.leave.len() + stuck.len());
+        if stuck.is_empty() || staying + self.ready_learners(cx) < record.limits.min_workers as usize {
+            return;
+        }
+        for straggler in stuck {
+            let (whereabouts, excess) = (record.membership.whereabouts(straggler.worker), straggler.excess.as_millis());
+            proposal.because(format!("{whereabouts} was still in its first step {excess} ms after the others"));
+            proposal.leave.insert(straggler.worker);
+            blamed.push(straggler.worker);
+        }
+    }
+
+    fn ready_learners(&self, cx: &Context) -> usize {
+        let candidates = cx.fleet.awake(cx.now).flat_map(|(peer, roster)| {
+            roster.candidates.iter().map(|member| WorkerId { host: peer.info().id, serial: member.serial })
+        });
+        candidates.filter(|worker| !self.is_barred(cx.now, *worker)).count()
+    }
+
+    /// `Some` while every member is a newcomer, and none has finished computing.
+    pub fn first_step_stall(&self, cx: &Context) -> Option<Stall> {
+        let all_new = cx.record.newcomers.len() == cx.record.membership.len();
+        self.first_step.stall(cx.record.committed).filter(|_| all_new)
+    }
+}
+
+/// What each member of a crew was doing, by the last heartbeat.
+fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
+    crew.workers().map(move |worker| match beat {
+        Some(beat) if beat.busy.contains(&worker.serial) => (worker, Activity::Computing),
+        Some(_) => (worker, Activity::Waiting),
+        None => (worker, Activity::Unknown),
+    })
 }
 
 /// The members of a crew that were at their own work, by the last heartbeat.

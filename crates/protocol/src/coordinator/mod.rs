@@ -9,6 +9,7 @@ mod context;
 mod doubt;
 mod evidence;
 mod explain;
+mod first_step;
 mod fleet;
 mod foresight;
 mod inquest;
