@@ -13,6 +13,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -101,12 +102,18 @@ def restore(*directories: Path) -> None:
         directory.with_suffix(".backup").rename(directory)
 
 
-def files_in(directory: Path) -> dict[Path, os.stat_result]:
+class FileVersion(NamedTuple):
+    size: int
+    changed_ns: int
+
+
+def files_in(directory: Path) -> dict[Path, FileVersion]:
     found = {}
     for path in directory.rglob("*"):
         with contextlib.suppress(FileNotFoundError):
             if path.is_file():
-                found[path] = path.stat()
+                stat = path.stat()
+                found[path] = FileVersion(stat.st_size, stat.st_mtime_ns)
     return found
 
 
