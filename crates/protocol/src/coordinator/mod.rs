@@ -9,6 +9,7 @@ mod context;
 mod decisions;
 mod durability;
 mod explain;
+mod first_step;
 mod fleet;
 mod foresight;
 mod inquest;
