@@ -1,7 +1,7 @@
 # A host's disk: what a synced write costs
 
 ## The problem
-No step commits until every host has synced its seal and its shards, so each step waits for the slowest of 32 to 512
+Without a store, no step commits until hosts have synced its shards and then its commit record, so each step waits for the slowest of 32 to 512
 small synced writes. In a drill they all share one ext4. The budget is about 2 ms.
 
 ## How it was measured
@@ -33,7 +33,7 @@ Appending with O_DIRECT was no better than appending (1.57 and 2.91 ms in the se
 - Bytes are copied to an aligned buffer. Where O_DIRECT is refused, writes go through the cache. The price is that the
   first read of a piece goes to the device.
 - The log and snapshots have separate segments, locks and buffers. They still share the device; how much a big slice
-  delays a seal has not been measured.
+  delays the log has not been measured.
 
 The finished `Disk`, with checksums, the copy, and a trim every 30 rounds (so its first 30 rounds or more grow files),
 in a later run:
@@ -49,7 +49,7 @@ in a later run:
 | 256 x 4 KiB | yes | 15.42 | 9.19 | 13.52 |
 | 1 x 4 MiB | yes | 13.29 | 6.25 | 9.17 |
 
-So the budget holds for seals from 32 hosts without a journal, and is missed with shards, or with 256 hosts on one
+So the budget holds for small writes from 32 hosts without a journal, and is missed with shards, or with 256 hosts on one
 device. There no way of writing helps much; only fewer writers for each step would.
 
 ## Wrong guesses
@@ -60,12 +60,30 @@ device. There no way of writing helps much; only fewer writers for each step wou
 - The segment last written was never let go, lest a write be under way. On a really full tmpfs, that pinned the very
   segment whose write had failed, and trimming didn't make room. A failed segment is now released.
 
+## The commit record
+A host keeps only its newest commit record. It must be saved on a full disk, since a witness that can't save holds the job
+up, and an older one must never pass for it.
+
+| option | verdict |
+| --- | --- |
+| a piece in the log's segments | it waits behind shards, and needs new blocks |
+| a new file, renamed over the old | two syncs, and new blocks |
+| two slot files, overwritten in turn | chosen: one sync, and no new block |
+
+With one copy in a slot, a flipped bit looks like a torn write, and the host would silently go back one record. So a slot
+holds the record twice, and any sound copy counts. The copy with the highest write count wins, since a record's id can go
+back. A slot that can't be read at the start may hold a higher count, so nothing is saved until it has been read. Slots
+start at 64 KiB and are kept at least twice as large as their contents; a record that outgrows that on a full disk fails.
+
 ## Bad disks
 - A segment has no header or index to lose. `open` reads and verifies everything, and steps over damage a sector at a
   time, so `keys` promises only what can be read. It syncs what it finds, since a killed process leaves unsynced pages.
 - Batches fill whole pages, so a torn write can't harm a confirmed one. A batch that was never confirmed may be found
-  in part after a crash: a seal doesn't prove that the shards beside it are there.
+  in part after a crash.
 - After a failed write or sync the segment is cut back and never written again. A second sync could succeed without
   saving anything.
 - `probe` allocates new blocks. An overwrite would succeed on a full disk, and call the host healthy.
 - The lock is on the directory, and the id is an empty file's name, so a host starts on a disk with no free block.
+- A call to a hung disk can't be cancelled. So changes run on four threads of their own, and reads on at most 32 of the
+  blocking pool's. A lane that is 10 s behind fails new writes at once: with a store no step waits for them, and each would
+  hold a step's memory. A pipe in the place of a file is an error, where a plain `open` waited for ever.

@@ -18,11 +18,27 @@ A compaction has the same weakness, and at first only a position beyond the end 
 went back to just before a checkpoint, and then that checkpoint's compaction arrived and dropped every entry that was left.
 The next leader rebuilt the job from a disk, and used an epoch's number again that the ledger had never been meant to
 forget. Now a compaction names the hash of the checkpoint that it keeps. `end` can't be compared for this, since the next
-append races with it, so etcd is asked for the slot and the deletion compares its value: two more transfers of one
-checkpoint in 512 entries, which no commit waits for.
+append races with it, so etcd is asked for the slot and the deletion compares its value, which no commit waits for.
 
 `compact` compacts etcd's history too, as does every 4,096th pulse, since an idle job still pulses. History belongs to the
 whole etcd, so `--etcd-keep-history` is there for one that has other users.
+
+## Entries of any size
+etcd refuses a request of more than 1.5 MiB, and a leader retried such a checkpoint for ever. Checkpoints are now far
+smaller, but they still grow with the fleet and the log, so the ledger takes any size.
+
+| option | verdict |
+| --- | --- |
+| raise `--max-request-bytes` | it moves the limit, on an etcd that may not be ours |
+| spread an entry over several slots | a deposed leader could leave half of one, and positions would mean two things |
+| write chunks first, then append a reference to them | chosen |
+
+An entry of more than 64 KiB is cut into chunks of 512 KiB, whose keys name its position and its hash. Rivals for a slot
+never touch each other's chunks, and the transaction that compacts the slots deletes the chunks of winners and losers.
+Each chunk is written only if the one before it exists, and the append only if the last does, so an etcd that is restored
+halfway can't get a reference to nothing. One answer to a read has at most 256 slots (16 MiB) or 8 chunks (4 MiB). A reader
+that finds a chunk missing was overtaken by compaction, and reads the slots again. A small entry still takes one round
+trip. The figures for 1 MiB below are from before this, when it took one request and not three.
 
 ## Getting past a silent member
 | option | verdict |

@@ -1,7 +1,20 @@
-# The store: a put on every step's path
+# The store: its layout, conditional puts, and listings
 
 ## The problem
-With `--store`, each step waits for the slowest of its puts, and an outage must delay commits and never fake one.
+With `--store`, each step waits for the slowest of its puts, and an outage must delay commits and never fake one. The
+store is also the authority for what is committed, so it must fence a deposed leader, and show a new one the newest record.
+
+## Layout
+| name | holds |
+| --- | --- |
+| `records/SEQUENCE` | one commit record, behind a format version, its sequence number and a checksum |
+| `data/HASH-JOB-gGENERATION-tTERM-sSTEP-ID-INDEX` | pieces end to end, each behind a 56-byte header |
+| `conditional-put-check` | a file on which a second conditional put must fail |
+| `last-deletion` | in a directory only: a random mark that changes before any record is deleted |
+
+The four digits of hash spread S3's limit on requests for each prefix. A piece is read by range, and its header is salted
+with its offset, so damage costs only the pieces that it touches. A record with a sound checksum and another version is an
+error and not damage, since a leader would overwrite a damaged one.
 
 ## A directory
 Measured as in [disk.md](disk.md): the median, in ms, of the slowest writer in each round.
@@ -21,50 +34,51 @@ logged. That was not tried.
 
 Ours stays for another reason. object_store's local backend makes missing directories on a put, and reports a missing
 one as "not found". An unmounted share would then confirm puts to the local disk, and look like a store that has lost
-the job. Here a missing directory is an outage, for as long as the process runs. `trim` also removes the drafts of
-writers that died. All pieces are in one folder, since a folder for each step would be one more sync.
+the job. Here a missing directory is an outage, and only creating a job makes one. All objects are in one folder, since a
+folder for each step would be one more sync. A listing deletes drafts that nobody has written to for ten minutes; at worst
+that fails the write of a writer that was paused.
+
+Put-if-absent is a `link` of a synced draft. The directory is synced before any answer, also when the name was found
+filled, and before a listing or a record is returned, because the writer may have died between its link and its sync.
+
+## A listing that can't miss the newest record
+A directory is read in no order, and only names that exist throughout are sure to be seen. While a reader is paused, a
+leader can delete the newest record from the part that is yet to be read, and put its successors in the part that was.
+
+| option | verdict |
+| --- | --- |
+| read the directory in one system call | a signal cuts that call short, and NFS makes many requests of it |
+| check that the highest number's successor is absent | the highest may be an old fence, whose successor was deleted long ago |
+| list until two listings agree | both can miss in the same way |
+| a file with the highest deleted number | a deleter that was paused can put a lower number back |
+| a random mark, changed before each deletion and read before and after the listing | chosen |
+
+The newest record can be deleted only by a request that began after it had a successor, and so after the first read of the
+mark. With the comparison removed, both tests of this fail. The cost is one small synced file for each deletion, which no
+step waits for. On NFS, the share must be mounted so that a listing and a lookup ask the server (`noac` or
+`actimeo=0,lookupcache=none`); no NFS server was available to test that.
+
+S3 needs no mark. It lists in ascending order, and a new record sorts last.
 
 ## S3
 Through object_store, with ring. For the same reason, only `NoSuchKey` means that a piece is absent, not any 404.
 Tested against s3s-fs, which checks signatures but never syncs; not against Amazon's.
+
+A record is put with `If-None-Match: *`. A refusal proves little: the client retries by itself, so it may have met its own
+put, and object_store reports a lasting 409 ConditionalRequestConflict, after which the key may be empty, in the same way
+as a 412. So a refusal is always followed by a read. Our own bytes mean success, others mean a rival, and none mean that
+the outcome is unknown.
+
+s3s-fs tests the header without a lock, and of six racing creators more than one won. So the tests' server holds a lock for
+each key. It takes that only once it has the whole body, or a paused leader would block its successor's fence.
 
 ## Slow puts
 A put that is later than usual for its size (mean plus four deviations, at least 25 ms) is sent once more, and the first
 to finish counts. One copy at most, because a store that is slow from load gets slower with more. The rule is tested
 with a connection that goes silent; what it gains on a real store's tail has not been measured.
 
-Puts are early already: a shard's put starts when the shard is summed, beside its disk write, and the seal's beside the
-last round's. So a step pays one latency and not one for each round, as the figures in [trade-offs.md](trade-offs.md) show.
+A commit record is hedged in the same way. The second copy has the same bytes, so it is no different from a retry.
 
-## A store that trails
-Not waiting is one line. The rest is knowing what the store has, and what may be concluded from it.
-
-**What it has.** The leader could list the store, but that is a request for each look, on the very thing that is slow.
-Hosts could acknowledge each piece, but those messages are lost with a link. Instead a heartbeat names the step up to
-which its host owes nothing, and the leader counts a step once all the hosts of its attempt have said so. A host's word
-is only good for steps of this term, since an earlier leader may have had no store or another. So a new leader takes
-the unconfirmed log for a hole, at the price of one snapshot.
-
-**Holes.** Another keeper could put what a lost host did not, from its disk. But a lost host usually calls for a snapshot
-anyway, to restore the copies, and snapshots still wait for the store. So they are the only repair.
-
-**The bound** is the leader's: 128 steps or 256 MiB. A bound on each host's queue would limit memory too, but not the
-loss, because the steps behind a hole are in nobody's queue.
-
-**A cold leader** took any store that knew the job as proof of where the job ends. With a trailing store and no ledger
-it would have gone back without a word. The command line can't be trusted to say so, since the flag may have been dropped
-at the restart. So the manifest says that commits trail, and none does until such a manifest is in the store. The price
-is that after losing the ledger and every host the operator is asked even if nothing was lost.
-
-**The first step waits.** When an independent review put this option in the simulator, 7 of 60,000 seeds waited for an
-operator although no step had been committed and no ledger had gone back. The first snapshot's manifest is in the store
-before its entry is in the ledger. If the leader died in between and the founder's disk was lost, the next leader saw
-just what a lost ledger and 128 trailing steps would leave. Now step 1 waits for the store, so a store with no seal
-proves that the job never began.
-
-`tests/test_trailing_store.py` runs the option with real processes.
-
-## A store that was emptied
-It takes puts as before, so `survives` went on counting on it until the next snapshot, up to a minute later. The leader
-now gets the newest manifest every 2 s, and orders a snapshot if the store answers that it has none. That catches a wiped
-prefix. A single lost object would take a listing of the whole log each time, and is still not noticed.
+A host tries a put three times if it fails at once, and then reports the error, so that the leader can ask another host.
+It puts 16 parts of the log and 4 slices at a time. A failure also fails the puts that were waiting behind it, which bounds
+the queue during an outage.

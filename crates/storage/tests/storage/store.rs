@@ -250,10 +250,10 @@ async fn of_racing_creators_exactly_one_wins() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_listing_has_the_newest_record_while_a_leader_replaces_it() {
-    for Fixture { store, root, _dir } in both().await {
+    for (Fixture { store, root, _dir }, others) in both().await.into_iter().zip([30_000, 500]) {
         assert_eq!(store.answer(create(0, 0)).await, Done);
-        // These make a listing take many system calls.
-        (0..1500).for_each(|n| std::fs::write(root.join(format!("records/{n:060}")), "").unwrap());
+        // These make a listing take longer than a replacement.
+        (0..others).for_each(|n| std::fs::write(root.join(format!("records/{n:060}")), "").unwrap());
         let newest = Arc::new(AtomicU64::new(0));
         let (leader, published) = (store.clone(), newest.clone());
         let leader = tokio::spawn(async move {
