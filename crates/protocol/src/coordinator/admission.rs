@@ -131,7 +131,8 @@ impl Admission {
             return None;
         }
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
-        proposal.because(format!("no member finished its first step in {} s", stall.lasted.as_secs()));
+        let step = if cx.record.newcomers.len() == membership.len() { "its first step" } else { "the step" };
+        proposal.because(format!("no member finished {step} in {} s", stall.lasted.as_secs()));
         if is_full {
             proposal.because(format!("{} made room", membership.whereabouts(stall.slowest)));
             proposal.leave.insert(stall.slowest);
@@ -261,13 +262,17 @@ mod tests {
     use crate::Serial;
     use crate::membership::Member;
     use crate::message::{Heartbeat, Hello, Roster};
-    use crate::record::Body;
+    use crate::record::{Body, Record};
 
     /// Runs a host of workers that offer to join and then compute for ever, but for those in `healthy`.
     /// Returns the second at which each epoch began, with its members.
     fn epochs(limits: Limits, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
+        epochs_after(Record { limits, ..Record::default() }, workers, healthy, seconds)
+    }
+
+    fn epochs_after(record: Record, workers: Serial, healthy: &[Serial], seconds: u64) -> Vec<(u64, Vec<Serial>)> {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
-        cx.record.limits = limits;
+        cx.record = record;
         cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
         let (mut admission, mut liveness) = (Admission::default(), Liveness::default());
         let (mut epochs, mut admitted) = (Vec::new(), BTreeSet::new());
@@ -297,6 +302,15 @@ mod tests {
     fn a_full_job_swaps_spares_in_ever_more_rarely_while_nobody_finishes_a_first_step() {
         let found = epochs(Limits { min_workers: 1, max_workers: 1 }, 4, &[], 1_000);
         assert_eq!(found, [(1, vec![1]), (61, vec![2]), (181, vec![3]), (421, vec![4])]);
+    }
+
+    #[test]
+    fn learners_take_over_from_a_sole_veteran_that_hangs() {
+        let mut record = Record { typical_ms: 300, ..Record::default() };
+        let crew = Crew { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] };
+        record.open(Some(&Proposal { join: vec![crew], ..Proposal::default() }), None);
+        record.newcomers.clear();
+        assert_eq!(epochs_after(record, 3, &[2, 3], 50), [(35, vec![1, 2, 3]), (35, vec![2, 3])]);
     }
 
     #[test]

@@ -11,6 +11,9 @@
 //! | nobody, and only spares are ready | swaps a spare in after 60 s, and waits twice as long before each further swap |
 //! | nobody, and nobody else is ready | waits |
 //!
+//! The same rules apply to any later step once it is overdue, since the usual limit for stragglers needs half of the
+//! members to be waiting. Otherwise a sole member that hangs would hold up any number of learners.
+//!
 //! Time is added up over all attempts at the step, or a fleet that loses a host every few seconds would never reach a limit.
 
 use std::collections::BTreeMap;
@@ -28,6 +31,9 @@ const GRACE_OF_MINORITY: Duration = ms(30_000);
 pub const ADMIT_AFTER: Duration = ms(5_000);
 /// How long it waits before it first removes a member, who may well be healthy, to make room for a spare.
 pub const SWAP_AFTER: Duration = ms(60_000);
+
+/// A later step is overdue after this many typical steps, and at least this long.
+pub const OVERDUE: (u32, Duration) = (20, ms(30_000));
 
 /// What a member was doing at its host's last heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Context;
-use super::first_step::{Activity, FirstStep, Stall};
+use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
 use super::fleet::Peer;
 use super::laggards::{LEAST_LAG, Laggards, Runner};
 use super::patience::{PATIENCE, Patience};
@@ -12,7 +12,7 @@ use crate::clock::ms;
 use crate::cursor::Samples;
 use crate::membership::{Crew, Proposal};
 use crate::message::{Heartbeat, Rest, Roster};
-use crate::{HostId, Time, WorkerId};
+use crate::{HostId, Step, Time, WorkerId};
 
 /// The longest silence of a healthy machine. A host that is removed for less gets more patience next time; waiting
 /// out anything longer costs more than removing it again.
@@ -74,6 +74,8 @@ pub struct Liveness {
     patience: Patience,
     laggards: Laggards,
     first_step: FirstStep,
+    /// The last agreed step, and since when the members could have been computing the next.
+    step_began: (Step, Time),
     /// When the open attempt began.
     opened: Time,
     most_silent_since: Option<Time>,
@@ -86,7 +88,7 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn new(took_office: Time, now: Time) -> Self {
-        Self { took_office, opened: now, ..Self::default() }
+        Self { took_office, opened: now, step_began: (Step(0), now), ..Self::default() }
     }
 
     pub fn handle_heard(&mut self, now: Time, host: HostId, silence: Duration) {
@@ -303,7 +305,12 @@ impl Liveness {
     fn add_stuck(&mut self, cx: &Context, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
         let record = &cx.record;
         let pace_is_known = record.typical_ms > 0;
-        if !record.can_step() || (pace_is_known && record.newcomers.is_empty()) {
+        // Members that wait for a commit look as if they were computing.
+        if !record.can_step() || self.step_began.0 != record.agreed || cx.committed.step < record.agreed {
+            self.step_began = (record.agreed, cx.now);
+        }
+        let is_overdue = self.is_overdue(cx);
+        if !record.can_step() || (pace_is_known && record.newcomers.is_empty() && !is_overdue) {
             self.first_step = FirstStep::default();
             return;
         }
@@ -315,7 +322,7 @@ impl Liveness {
             let strikes = self.reputations.get(&straggler.worker).map_or(0, |reputation| reputation.strikes);
             let grace = straggler.grace.max(Self::lateness(cx)) * (1 << strikes.min(8));
             let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
-            is_first_step && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
+            (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
         });
         // If the job can't go on without them, removing them gains nothing, and `status` would no longer name them.
         let staying = record.membership.len().saturating_sub(proposal.leave.len() + stuck.len());
@@ -324,10 +331,17 @@ impl Liveness {
         }
         for straggler in stuck {
             let (whereabouts, excess) = (record.membership.whereabouts(straggler.worker), straggler.excess.as_millis());
-            proposal.because(format!("{whereabouts} was still in its first step {excess} ms after the others"));
+            let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
+            let step = if is_first_step { "its first step" } else { "its step" };
+            proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
             proposal.leave.insert(straggler.worker);
             blamed.push(straggler.worker);
         }
+    }
+
+    fn is_overdue(&self, cx: &Context) -> bool {
+        let limit = (ms(cx.record.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(Self::lateness(cx));
+        self.step_began.0 == cx.record.agreed && cx.since(self.step_began.1) >= limit
     }
 
     fn ready_learners(&self, cx: &Context) -> usize {
@@ -337,10 +351,10 @@ impl Liveness {
         candidates.filter(|worker| !self.is_barred(cx.now, *worker)).count()
     }
 
-    /// `Some` while every member is a newcomer, and none has finished computing.
+    /// `Some` while no member has finished computing, and all are newcomers or the step is overdue.
     pub fn first_step_stall(&self, cx: &Context) -> Option<Stall> {
         let all_new = cx.record.newcomers.len() == cx.record.membership.len();
-        self.first_step.stall(cx.record.agreed).filter(|_| all_new)
+        self.first_step.stall(cx.record.agreed).filter(|_| all_new || self.is_overdue(cx))
     }
 }
 

@@ -31,6 +31,12 @@ pub fn epoch_limit(next: Epoch) -> Epoch {
     Epoch((next.0 / EPOCH_BLOCK).saturating_add(2).saturating_mul(EPOCH_BLOCK))
 }
 
+/// How long a leader on another ledger waits before it fences this one. A shorter setting would only make this one
+/// write records, and doubt them, all the time.
+fn takeover_wait(cx: &Context) -> Duration {
+    cx.config.takeover_wait.max(ms(1_000))
+}
+
 #[derive(Clone, Debug)]
 enum Flight {
     /// The ledger's newest record is committed.
@@ -89,7 +95,7 @@ impl RecordWriter {
     pub fn handle_out_of_touch(&mut self, cx: &Context, gap: Duration) {
         // With a store, a successor on the same ledger is stopped by that, and any other waits much longer.
         self.was_out_of_touch |=
-            if cx.config.store.is_some() { gap >= cx.config.takeover_wait / 2 } else { !cx.config.embedded };
+            if cx.config.store.is_some() { gap >= takeover_wait(cx) / 2 } else { !cx.config.embedded };
     }
 
     /// Whether another record may be begun. One that waits for a lost witness is overtaken by the next.
@@ -130,7 +136,7 @@ impl RecordWriter {
         }
         if commit.store.is_some() {
             // So that a leader on another ledger sees that this one is alive.
-            return cx.since(self.last_committed) >= cx.config.takeover_wait / 4;
+            return cx.since(self.last_committed) >= takeover_wait(cx) / 4;
         }
         let witnesses = self.witnesses(cx);
         let is_unconfirmed = commit.confirmed < commit.state() && cx.since(self.last_committed) >= IDLE;
@@ -201,7 +207,7 @@ impl RecordWriter {
         let Flight::Storing(update) = std::mem::replace(&mut self.flight, Flight::Appending) else { return };
         if *answer != StoreAnswer::Done {
             cx.restart = Some(Restart { why: "another leader has fenced the store".into(), is_trusted: false });
-        } else if self.was_out_of_touch || cx.since(self.last_committed) >= cx.config.takeover_wait {
+        } else if self.was_out_of_touch || cx.since(self.last_committed) >= takeover_wait(cx) {
             // The number may have been free only because the store has lost another leader's fence.
             let why = "the store was out of reach for longer than a takeover takes".into();
             cx.restart = Some(Restart { why, is_trusted: false });

@@ -83,7 +83,7 @@ impl Recovery {
                 fork.0.record
             }
         };
-        if !abandons_store && let Err(holdup) = self.check_store(&commit, store.as_deref(), listing.as_ref()) {
+        if !abandons_store && let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
             if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {
                 let known = resume::newest_state([&cx.record].into_iter(), &commit).cloned();
                 return Ok(Plan::Remember(Box::new(resume::resume(&cx.record, known.as_ref(), commit, Vec::new()))));
@@ -229,6 +229,7 @@ impl Recovery {
     /// A coordinator goes on only with the job's own store.
     fn check_store(
         &mut self,
+        cx: &Context,
         commit: &CommitRecord,
         url: Option<&str>,
         listing: Option<&Listing>,
@@ -236,8 +237,9 @@ impl Recovery {
         let ours = url.map(store_name);
         let stored = listing.and_then(|listing| listing.record.as_ref());
         // A store that was mounted or copied elsewhere may be adopted, if nobody else knows it by its old name.
-        let is_adopted = stored.is_some_and(|stored| !stored.is_closing && stored.id == commit.id)
-            && self.sightings.of(commit.job).all(|sighting| sighting.source == "the store");
+        let is_known_elsewhere = cx.record.job.is_some() || self.answers.values().any(|it| it.job == Some(commit.job));
+        let is_adopted =
+            stored.is_some_and(|stored| !stored.is_closing && stored.id == commit.id) && !is_known_elsewhere;
         if ours != commit.store && !is_adopted {
             self.is_misconfigured = true;
             let flag = commit.store.as_ref().map_or("without --store".into(), |name| format!("with --store {name}"));
