@@ -1,14 +1,16 @@
 //! The processes of one run: starting them, handing them their events, and ending them.
 
 use instep_protocol::WorkerId;
+use instep_protocol::message::DecisionKind;
 
 use crate::agent::{self, Agent};
 use crate::control::{Control, Packet};
+use crate::ledger::LedgerId;
 use crate::nemesis::Nemesis;
 use crate::oracle::broken;
 use crate::progress::Progress;
 use crate::worker::{self, Arena, SOCKET_DELAY, Worker};
-use crate::world::{Event, Node, Pid, World, ms, trace};
+use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, Tally, Verbosity, Violation};
 
 /// Every other limit is in virtual time, which a storm of messages can keep from passing.
@@ -28,20 +30,23 @@ impl Cluster {
     pub fn new(seed: u64, verbosity: Verbosity) -> Self {
         let mut world = World::new(seed, verbosity);
         trace!(world, Story, "{:?}", world.scenario);
-        (0..world.seats.len()).for_each(|seat| world.within(ms(100), Event::Seat(seat)));
-        for machine in 0..world.machines.len() {
+        world.fleet_seats().for_each(|seat| world.within(ms(100), Event::Seat(seat)));
+        for machine in world.fleet() {
             let latest = if world.one_in(5) { world.scenario.storm } else { ms(100) };
             world.within(latest, Event::Boot(machine));
         }
         world.within(ms(1_500), Event::Nemesis { recurring: true });
         world.after(ms(100), Event::Inspect);
+        if !world.scenario.embedded {
+            world.decide(DecisionKind::Init, false);
+        }
         let (agents, workers, controls, nemesis, progress) = Default::default();
         Self { world, agents, workers, controls, nemesis, progress }
     }
 
     pub fn run(mut self) -> Result<Tally, Violation> {
         let mut events = 0;
-        while self.world.violation.is_none() && !self.progress.is_done {
+        while self.world.violation.is_none() && !self.progress.is_done && self.world.oracle.fork.is_none() {
             let event = self.world.next_event().expect("inspections never end");
             self.dispatch(event);
             events += 1;
@@ -53,15 +58,20 @@ impl Cluster {
             self.controls
                 .iter()
                 .flatten()
-                .for_each(|it| trace!(self.world, Story, "c{}: {:?}", it.seat, it.machine.status().hosts));
+                .for_each(|it| trace!(self.world, Story, "c{}: {:?}", it.seat, it.machine.status()));
             self.agents.iter().flatten().for_each(|it| trace!(self.world, Messages, "{:?}", it.host));
         }
         let World { mut tally, violation, oracle, now, .. } = self.world;
         tally.add("events", events);
         tally.add("runs with over a tenth of the most events", u64::from(events > MOST_EVENTS / 10));
+        tally.add("steps given up by an operator", oracle.steps_given_up);
+        if let Some(excuse) = oracle.fork {
+            tally.add(excuse, 1);
+        }
         tally.add("steps", oracle.applied().0);
         tally.add("virtual seconds", now.as_secs());
-        violation.map_or(Ok(tally), Err)
+        let faults = tally.of("faults");
+        violation.map_or(Ok(tally), |it| Err(Violation { what: format!("{} (after {faults} faults)", it.what), ..it }))
     }
 
     fn dispatch(&mut self, event: Event) {
@@ -75,7 +85,8 @@ impl Cluster {
                 }
                 agent.handle(world, input);
                 if agent.exited {
-                    self.see_off(machine);
+                    let why = agent.turned_away.take();
+                    self.see_off(machine, why);
                 }
             }
             Event::Worker(pid, input) => {
@@ -99,6 +110,9 @@ impl Cluster {
                 control.handle(world, input);
             }
             Event::Ledger(call) => world.serve_ledger(call),
+            Event::Store(call) => world.serve_store(*call),
+            Event::LatePut(put) => drop(world.land_put(&put)),
+            Event::Sequel(sequel) => self.play_sequel(sequel),
             Event::Boot(machine) => self.boot(machine),
             Event::Seat(seat) if !world.scenario.embedded => self.seat(seat),
             Event::Seat(_) => {}
@@ -108,25 +122,32 @@ impl Cluster {
         }
     }
 
-    fn boot(&mut self, machine: usize) {
+    pub fn boot(&mut self, machine: usize) {
         let (world, pid) = (&mut self.world, self.agents.len());
         if world.machines[machine].process.is_some() {
             return;
         }
-        trace!(world, Story, "m{machine} starts a{pid}");
-        world.machines[machine].process = Some(pid);
+        let hung_until = world.storage.disks[machine].hung_until;
+        if world.now < hung_until {
+            return world.at(hung_until + ms(1), Event::Boot(machine));
+        }
+        trace!(world, Story, "m{machine} starts a{pid} on disk {}", world.storage.disks[machine].id);
+        let node = &mut world.machines[machine];
+        node.process = Some(pid);
+        node.troubled_until = node.troubled_until.max(world.now);
         world.homes.push(machine);
         self.agents.push(Some(Agent::start(world, pid, machine)));
-        if world.scenario.embedded {
-            self.seat(0);
+        if let Some(seat) = world.embedded_seat(machine) {
+            self.seat(seat);
         }
     }
 
-    fn seat(&mut self, seat: usize) {
+    pub fn seat(&mut self, seat: usize) {
         let (world, pid) = (&mut self.world, self.controls.len());
         if world.seats[seat].process.is_none() {
             trace!(world, Story, "c{seat} starts");
             world.seats[seat].process = Some(pid);
+            world.unsettled_until = world.unsettled_until.max(world.now);
             self.controls.push(Some(Control::start(world, pid, seat)));
         }
     }
@@ -147,29 +168,34 @@ impl Cluster {
     }
 
     /// An agent has exited of its own accord. Its machine is started again, as a scheduler would.
-    fn see_off(&mut self, machine: usize) {
-        trace!(self.world, Story, "m{machine} exits");
-        self.progress.has_exited(machine, &self.world);
+    fn see_off(&mut self, machine: usize, turned_away: Option<String>) {
+        trace!(self.world, Story, "m{machine} exits: {turned_away:?}");
         self.kill_machine(machine, false);
-        let latest = if self.nemesis.shields(machine, &self.world) { ms(10) } else { ms(1_000) };
-        self.world.within(latest, Event::Boot(machine));
+        if machine == self.world.stray_machine() {
+            return;
+        }
+        match turned_away {
+            Some(why) => self.tend_rejected_disk(machine, &why),
+            None => self.progress.has_exited(machine, &self.world),
+        }
+        self.world.within(ms(1_000), Event::Boot(machine));
     }
 
     /// A machine that dies `silently` closes no connection.
     pub fn kill_machine(&mut self, machine: usize, silently: bool) {
         let world = &mut self.world;
-        let Node { process: Some(pid), .. } = std::mem::take(&mut world.machines[machine]) else { return };
+        let Some(pid) = world.machines[machine].end() else { return };
         let Some(agent) = self.agents[pid].take() else { return };
         agent.settle_writes(world);
         agent.connections().filter(|_| !silently).for_each(|connection| world.send_up(connection, Packet::Closed));
         self.workers.iter_mut().for_each(|worker| drop(worker.take_if(|worker| worker.agent() == pid)));
-        if world.scenario.embedded {
-            self.kill_control(0, false);
+        if let Some(seat) = world.embedded_seat(machine) {
+            self.kill_control(seat, false);
         }
     }
 
     pub fn kill_control(&mut self, seat: usize, silently: bool) {
-        let Node { process: Some(pid), .. } = std::mem::take(&mut self.world.seats[seat]) else { return };
+        let Some(pid) = self.world.seats[seat].end() else { return };
         self.controls[pid] = None;
         if !silently {
             self.close_orphaned_links();
@@ -184,9 +210,14 @@ impl Cluster {
         }
     }
 
-    /// The coordinator in the newest term, among those that think they lead.
+    /// The coordinator that thinks it leads, and whose claim is the last in the fleet's ledger if several do.
     pub fn leader(&self) -> Option<&Control> {
-        let leaders = self.controls.iter().flatten().filter(|control| control.machine.is_leader());
-        leaders.max_by_key(|control| control.machine.record().term)
+        let claim = self.world.ledgers[LedgerId::FLEET.0].state.claims.back();
+        let leaders = self.fleet_controls().filter(|control| control.machine.is_leader());
+        leaders.max_by_key(|control| (control.machine.record().claims.back() == claim, control.machine.record().term))
+    }
+
+    pub fn fleet_controls(&self) -> impl Iterator<Item = &Control> {
+        self.world.fleet_seats().filter_map(|seat| self.controls[self.world.seats[seat].process?].as_ref())
     }
 }

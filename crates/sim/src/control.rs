@@ -1,25 +1,24 @@
 //! A coordinator process: the real machine in a model of its shell.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
-use instep_protocol::message::{Command, Hello, Query, ToLeader};
-use instep_protocol::saved::Manifest;
-use instep_protocol::{HostId, Step, encode};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, TICK};
+use instep_protocol::message::{Command, Decision, Hello, ToHost, ToLeader};
+use instep_protocol::record::{Body, Item};
+use instep_protocol::{HostId, Time, encode};
 
 use crate::ledger::{Call, Request};
-use crate::world::{Event, Pid, World, ms, trace};
+use crate::oracle::{HostKnowledge, LeaderKnowledge};
+use crate::storage::{StoreCall, StoreId};
+use crate::world::{Event, Pid, StoreMistake, World, trace};
 
 pub enum Packet {
     Hello(Hello),
     Message(ToLeader),
+    /// The answer to an inquiry, and for the oracle what the host really knew.
+    Inventory(ToLeader, Box<HostKnowledge>),
     Closed,
-}
-
-pub enum Errand {
-    Survey(Query),
-    Publish(std::sync::Arc<Manifest>),
-    Trim(Step),
 }
 
 pub enum Input {
@@ -27,9 +26,10 @@ pub enum Input {
     Link(usize, Packet),
     Appended(bool),
     Page(Page),
-    /// A call has reached the store.
-    Store(Errand),
+    Store(u64, StoreAnswer),
     Command(Command),
+    /// With the time at which the operator made it.
+    Decide(Decision, Time),
 }
 
 impl Input {
@@ -38,36 +38,45 @@ impl Input {
             Self::Tick => 0,
             Self::Appended(_) => 1,
             Self::Page(_) => 2,
-            Self::Store(_) | Self::Command(_) => 3,
-            Self::Link(connection, _) => 4 + connection,
+            Self::Store(..) => 3,
+            Self::Command(_) | Self::Decide(..) => 4,
+            Self::Link(connection, _) => 5 + connection,
         }
     }
 }
 
 pub struct Control {
-    pid: Pid,
+    pub pid: Pid,
     pub seat: usize,
     pub machine: Coordinator,
+    /// Its `--store`.
+    pub store: Option<StoreId>,
     links: BTreeMap<HostId, usize>,
 }
 
 impl Control {
     pub fn start(world: &mut World, pid: Pid, seat: usize) -> Self {
+        let ledger = world.ledger_of(seat);
+        let store = match world.seats[seat].mistake {
+            Some(StoreMistake::Flag(store)) => store,
+            _ => world.operator.store,
+        };
+        let is_stray = seat == world.stray_seat();
         let scenario = &world.scenario;
         let machine = Coordinator::new(Config {
             address: format!("c{seat}:1"),
-            limits: scenario.limits,
+            limits: if is_stray { Default::default() } else { scenario.limits },
             copies: scenario.copies,
-            store: scenario.has_store().then(|| "file://store".into()),
-            store_trails: scenario.trailing_store,
-            shared_ledger: scenario.shared_ledger,
-            embedded: scenario.embedded,
-            accept_data_loss: world.accepts_data_loss,
+            store: store.map(StoreId::url),
+            takeover_wait: scenario.takeover_wait,
+            shared_ledger: world.is_shared(ledger),
+            embedded: scenario.embedded || is_stray,
             seed: world.rng.u64(..),
             ..Config::default()
         });
+        world.knowledge.push(LeaderKnowledge { ledger, heard: BTreeMap::new(), accepted: None });
         world.within(TICK, Event::Control(pid, Input::Tick));
-        Self { pid, seat, machine, links: BTreeMap::new() }
+        Self { pid, seat, machine, store, links: BTreeMap::new() }
     }
 
     pub fn handle(&mut self, world: &mut World, input: Input) {
@@ -82,8 +91,19 @@ impl Control {
             Input::Link(connection, packet) => self.receive(world, connection, packet),
             Input::Appended(landed) => self.machine.handle_appended(now, landed),
             Input::Page(page) => self.machine.handle_page(now, page),
-            Input::Store(errand) => self.visit_store(world, errand),
+            Input::Store(id, answer) => {
+                trace!(world, Messages, "c{} <- store: {id} {answer:?}", self.seat);
+                self.machine.handle_store(now, id, answer);
+            }
             Input::Command(command) => drop(self.machine.handle_command(now, command)),
+            Input::Decide(decision, since) => {
+                if decision.accept_data_loss {
+                    world.knowledge[self.pid].accepted = Some(since);
+                }
+                let id = decision.id;
+                let answer = self.machine.handle_command(now, Command::Decide(decision));
+                world.hear_answer(id, answer);
+            }
         }
         while let Some(action) = self.machine.poll() {
             self.perform(world, action);
@@ -100,6 +120,10 @@ impl Control {
                 }
                 self.machine.handle_hello(world.now, hello);
             }
+            Packet::Inventory(message, knowledge) if current && !reset => {
+                world.knowledge[self.pid].heard.insert(host.disk, *knowledge);
+                self.receive(world, connection, Packet::Message(message));
+            }
             Packet::Message(message) if current && !reset => {
                 trace!(world, Messages, "c{} <- a{}: {message:?}", self.seat, host.boot);
                 self.machine.handle_message(world.now, host, message);
@@ -112,30 +136,20 @@ impl Control {
         }
     }
 
-    fn visit_store(&mut self, world: &mut World, errand: Errand) {
-        if world.now < world.shelves.store_down_until {
-            return world.at(world.shelves.store_down_until + ms(50), Event::Control(self.pid, Input::Store(errand)));
-        }
-        let Some(store) = &mut world.shelves.store else { return };
-        match errand {
-            Errand::Survey(query) => self.machine.handle_store_holdings(query, store.holdings(query)),
-            Errand::Publish(manifest) => {
-                store.0.insert(manifest.key(), encode(&manifest).into());
-                self.machine.handle_manifest_stored(manifest.id);
-            }
-            Errand::Trim(before) => {
-                store.trim(before);
-                world.check(world.oracle.trimmed(&world.shelves));
-            }
-        }
-    }
-
     fn perform(&mut self, world: &mut World, action: Action) {
         let (control, seat) = (self.pid, self.seat);
-        let call = |world: &mut World, request| world.call_ledger(Call { control, seat, request, stray: false });
-        let errand = |world: &mut World, errand| world.within(ms(20), Event::Control(control, Input::Store(errand)));
+        let call = |world: &mut World, request| {
+            world.call_ledger(Call { control, seat, request, stray: false, sent: world.now });
+        };
         match action {
             Action::Send(hosts, message) => {
+                match &message {
+                    ToHost::Committed(_) => world.oracle.commits_in(self.machine.record().commit.ballot()),
+                    ToHost::Welcome { .. } | ToHost::Save(_) | ToHost::Order(_) => {
+                        world.check_size("a message to a host", encode(&message).len());
+                    }
+                    _ => {}
+                }
                 for connection in hosts.iter().filter_map(|host| self.links.get(host)) {
                     world.send_down(*connection, Some(message.clone()));
                 }
@@ -143,13 +157,20 @@ impl Control {
             Action::Disconnect(host) => {
                 self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
             }
-            Action::Append { position, after, item } => call(world, Request::Append(position, after, Box::new(item))),
+            Action::Append { position, after, item } => {
+                if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
+                    world.knowledge[control].heard.clear();
+                }
+                call(world, Request::Append(position, after, Rc::new(item)));
+            }
             Action::Read { from } => call(world, Request::Read(from)),
             Action::Pulse => call(world, Request::Pulse),
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
-            Action::SurveyStore(query) => errand(world, Errand::Survey(query)),
-            Action::StoreManifest(manifest) => errand(world, Errand::Publish(manifest)),
-            Action::TrimStore { before } => errand(world, Errand::Trim(before)),
+            Action::Store { id, url, request } => {
+                trace!(world, Messages, "store <- c{seat}: {id} {request:?}");
+                let job = self.machine.record().job;
+                world.call_store(StoreCall { control, store: StoreId::parse(&url), request, job, id: Some(id) });
+            }
             Action::Note(note) => trace!(world, Story, "c{seat}: {note}"),
         }
     }

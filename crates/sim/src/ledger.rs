@@ -1,15 +1,39 @@
-//! The ledger: compare-and-append that may be slow, land twice or after its caller has died, or go back in time.
+//! Ledgers: compare-and-append that may be slow, land twice or after its caller has died, or go back in time.
 
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::Page;
 use instep_protocol::record::{Body, Item, Record};
-use instep_protocol::{Step, Time};
+use instep_protocol::{Time, encode};
+use rustc_hash::FxHashSet;
 
+use crate::Promise;
 use crate::control::Input;
+use crate::oracle::{Authority, broken};
+use crate::storage::is_fence;
 use crate::world::{Event, Pid, World, ms, trace};
+
+/// The most that one append or one message may take. etcd refuses three times as much.
+pub const REQUEST_BYTES: usize = 512 << 10;
+/// So many of the last writes may still have a copy on its way when a ledger is restored.
+const RECENT_CALLS: usize = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LedgerId(pub usize);
+
+impl LedgerId {
+    pub const FLEET: Self = Self(0);
+    pub const RIVAL: Self = Self(1);
+    pub const STRAY: Self = Self(2);
+}
 
 #[derive(Clone)]
 pub enum Request {
-    Append(u64, Option<u64>, Box<Item>),
+    Append(u64, Option<u64>, Rc<Item>),
     Read(u64),
     Pulse,
     Compact(u64, Option<u64>),
@@ -22,6 +46,7 @@ pub struct Call {
     pub request: Request,
     /// Its caller has given up on it and called again, so nobody hears the answer.
     pub stray: bool,
+    pub sent: Time,
 }
 
 #[derive(Default)]
@@ -30,9 +55,20 @@ pub struct Ledger {
     items: Vec<Item>,
     first: usize,
     pulse: u64,
+    /// What the items add up to.
+    pub state: Record,
+    recent: VecDeque<Call>,
+    restored: Time,
     pub down_until: Time,
     /// Until then, calls time out and are repeated.
     pub flaky_until: Time,
+}
+
+fn fold(state: &mut Record, item: &Item) {
+    match item {
+        Item::Entry(entry) => drop(state.apply(entry)),
+        Item::Checkpoint(whole) => state.clone_from(whole),
+    }
 }
 
 impl Ledger {
@@ -44,24 +80,24 @@ impl Ledger {
         self.items.len() - self.first
     }
 
-    /// Shows the record before and after each item from this position on.
-    pub fn replay(&self, from: usize, mut show: impl FnMut(&Record, &Record)) {
-        let mut record = Record::default();
-        for (position, item) in self.items.iter().enumerate() {
-            let before = (position >= from).then(|| record.clone());
-            match item {
-                Item::Entry(entry) => drop(record.apply(entry)),
-                Item::Checkpoint(whole) => record.clone_from(whole),
-            }
-            before.inspect(|before| show(before, &record));
-        }
+    pub fn newest_record(&self) -> Option<&Arc<CommitRecord>> {
+        self.state.job.map(|_| &self.state.commit)
+    }
+
+    pub fn copy_from(&mut self, other: &Self, end: usize) {
+        self.items.clone_from(&other.items);
+        self.rewind(end);
     }
 
     /// Becomes what it was when it had this length.
-    pub fn rewind(&mut self, end: usize) {
+    fn rewind(&mut self, end: usize) {
         self.items.truncate(end);
         self.first = self.items.iter().rposition(|item| matches!(item, Item::Checkpoint(_))).unwrap_or(0);
         self.pulse /= 2;
+        self.state = Record::default();
+        for item in &self.items[self.first..] {
+            fold(&mut self.state, item);
+        }
     }
 
     fn read(&self, from: u64) -> Page {
@@ -71,109 +107,173 @@ impl Ledger {
 }
 
 impl World {
-    pub fn call_ledger(&mut self, call: Call) {
-        let (from, to) = (self.net.seat(call.seat), self.net.ledger());
-        let mut delay = self.about(self.scenario.latency);
-        if self.now < self.ledger.flaky_until && self.one_in(2) {
-            delay += self.up_to(ms(1_000));
-            self.within(ms(1_500), Event::Ledger(Call { stray: true, ..call.clone() }));
+    pub fn is_shared(&self, ledger: LedgerId) -> bool {
+        ledger == LedgerId::FLEET && self.scenario.shared_ledger
+    }
+
+    /// A ledger loses all items from `end` on. Copies of the last calls to etcd arrive within `longest` afterwards.
+    pub fn restore_ledger(&mut self, id: LedgerId, end: usize, longest: Duration) {
+        let ledger = &mut self.ledgers[id.0];
+        let mut state = Record::default();
+        let mut kept = FxHashSet::default();
+        for item in ledger.items.iter().take(end) {
+            fold(&mut state, item);
+            kept.insert(state.commit.id);
         }
-        self.at(self.now.max(self.net.cut_until(from, to)) + delay, Event::Ledger(call));
+        self.oracle.records.loses(Authority::Ledger(id), |record| !kept.contains(&record));
+        ledger.rewind(end);
+        ledger.restored = self.now;
+        for call in std::mem::take(&mut ledger.recent) {
+            if self.one_in(3) {
+                self.within(longest, Event::Ledger(Call { stray: true, ..call }));
+            }
+        }
+    }
+
+    pub fn call_ledger(&mut self, call: Call) {
+        let id = self.ledger_of(call.seat);
+        let mut delay = self.about(self.scenario.latency);
+        if self.now < self.ledgers[id.0].flaky_until && self.one_in(2) {
+            delay += self.up_to(ms(1_000));
+            let latest = if self.one_in(4) { ms(12_000) } else { ms(1_500) };
+            self.within(latest, Event::Ledger(Call { stray: true, ..call.clone() }));
+        }
+        if self.is_shared(id) && !matches!(call.request, Request::Read(_)) {
+            let recent = &mut self.ledgers[id.0].recent;
+            recent.truncate(RECENT_CALLS - 1);
+            recent.push_front(call.clone());
+        }
+        self.at(self.ledger_opens(call.seat) + delay, Event::Ledger(call));
+    }
+
+    /// When a seat can next reach its ledger. Only a shared one is across the network.
+    fn ledger_opens(&self, seat: usize) -> Time {
+        let is_remote = self.is_shared(self.ledger_of(seat));
+        if is_remote { self.now.max(self.net.cut_until(self.net.seat(seat), self.net.ledger())) } else { self.now }
     }
 
     pub fn serve_ledger(&mut self, call: Call) {
+        let id = self.ledger_of(call.seat);
         let orphan = self.seats[call.seat].process != Some(call.control);
-        if orphan && !self.scenario.shared_ledger && self.seats[call.seat].process.is_some() {
-            // A file takes no more writes from a process whose successor has locked it.
+        let was_restored = call.sent <= self.ledgers[id.0].restored && self.ledgers[id.0].restored > Time::ZERO;
+        if orphan && !self.is_shared(id) && (self.seats[call.seat].process.is_some() || was_restored) {
+            // A file takes no more writes from a dead process once it is replaced, or a successor has locked it.
             return;
         }
-        if self.now < self.ledger.down_until {
-            let wait = self.ledger.down_until - self.now + self.up_to(ms(100));
+        let ledger = &mut self.ledgers[id.0];
+        if self.now < ledger.down_until {
+            let wait = ledger.down_until - self.now + self.up_to(ms(100));
             return self.after(wait, Event::Ledger(call));
         }
-        let answer = match call.request {
+        self.tally.add("ledger calls that crossed a restore", u64::from(was_restored));
+        let answer = match &call.request {
             Request::Append(position, after, item) => {
-                let at_end = position as usize == self.ledger.end();
-                if at_end && after.is_some() && after != self.ledger.items.last().map(Item::mark) {
+                let position = *position as usize;
+                let at_end = position == ledger.end();
+                if at_end && after.is_some() && *after != ledger.items.last().map(Item::mark) {
                     self.count("appends that were meant for another history");
                 } else if at_end {
                     self.tally.add("appends that landed late", u64::from(orphan || call.stray));
-                    self.land(&item, call.seat);
+                    self.land(id, item, &call);
                 }
-                let held = self.ledger.items.get(position as usize).filter(|_| position as usize >= self.ledger.first);
-                let landed = held == Some(&item);
+                let ledger = &self.ledgers[id.0];
+                let landed = ledger.items.get(position).filter(|_| position >= ledger.first) == Some(item);
                 self.tally.add("appends that were fenced", u64::from(!landed));
                 Input::Appended(landed)
             }
-            Request::Read(from) => Input::Page(self.ledger.read(from)),
-            Request::Pulse => return self.ledger.pulse += 1,
-            Request::Compact(before, _) if before as usize > self.ledger.end() => return,
+            Request::Read(from) => Input::Page(ledger.read(*from)),
+            Request::Pulse => return ledger.pulse += 1,
+            Request::Compact(before, _) if *before as usize > ledger.end() => return,
             Request::Compact(before, Some(kept))
-                if self.ledger.items.get(before as usize).map(Item::mark) != Some(kept) =>
+                if ledger.items.get(*before as usize).map(Item::mark) != Some(*kept) =>
             {
                 return self.count("compactions that were meant for another history");
             }
-            Request::Compact(before, _) => return self.ledger.first = self.ledger.first.max(before as usize),
+            Request::Compact(before, _) => return ledger.first = ledger.first.max(*before as usize),
         };
         if !call.stray {
-            let open = self.now.max(self.net.cut_until(self.net.ledger(), self.net.seat(call.seat)));
-            let arrival = open + self.about(self.scenario.latency);
+            let arrival = self.ledger_opens(call.seat) + self.about(self.scenario.latency);
             self.at(arrival, Event::Control(call.control, answer));
         }
     }
 
-    fn land(&mut self, item: &Item, seat: usize) {
-        trace!(self, Story, "ledger {} from c{seat}: {}", self.ledger.end(), describe(item));
-        match item {
-            Item::Entry(entry) => match &entry.body {
-                Body::Snapshot { manifest, .. } => {
-                    self.count("snapshots");
-                    self.oracle.manifests.push(manifest.clone());
-                }
-                Body::Commit { .. } => self.oracle.rewound = false,
-                Body::Term { cold: true, .. } => self.count("cold starts"),
-                Body::Term { cold: false, .. } => self.count("takeovers"),
-                _ => {}
-            },
-            Item::Checkpoint(record) => {
-                self.oracle.manifests.extend(record.snapshot.clone());
-                if self.accepts_data_loss && record.floor == record.head.index {
-                    self.count("runs that gave steps up");
-                    // With a step's every trace lost, an earlier attempt that is fully logged may take its place.
-                    let applied = |step: Step| self.oracle.log().get(step.0 as usize - 1).map(|it| it.attempt);
-                    let other = record.log.iter().find(|it| applied(it.step).is_some_and(|was| was != it.attempt));
-                    let kept = other.map_or(record.committed, |commit| Step(commit.step.0 - 1));
-                    let judged = self.oracle.gives_up_after(kept, self.may_go_back);
-                    self.check(judged);
-                }
-            }
+    pub fn check_size(&mut self, what: &str, bytes: usize) {
+        if bytes > REQUEST_BYTES {
+            self.check(broken(Promise::Bounded, format!("{what} has {bytes} bytes")));
         }
-        let routine = matches!(item, Item::Entry(entry) if matches!(entry.body, Body::Commit { proposal: None, .. }));
-        self.tempt_fate(if routine { 20 } else { 4 });
-        self.ledger.items.push(item.clone());
+    }
+
+    fn land(&mut self, id: LedgerId, item: &Item, call: &Call) {
+        self.check_size("an append", encode(item).len());
+        let mut state = std::mem::take(&mut self.ledgers[id.0].state);
+        let (job, before) = (state.job, state.commit.clone());
+        fold(&mut state, item);
+        trace!(
+            self,
+            Story,
+            "ledger{} {} from c{}: {}",
+            id.0,
+            self.ledgers[id.0].end(),
+            call.seat,
+            describe(item, &state)
+        );
+        let record = &state.commit;
+        let is_new = state.job.is_some() && record.id != before.id;
+        // A closing record goes through the authority that it closes.
+        let had_store = if record.is_closing { &before.store } else { &record.store };
+        let is_copy = record.is_closing && matches!(item, Item::Checkpoint(_));
+        if is_new && had_store.is_none() && !is_copy {
+            self.ledgers[id.0].state = Record { job, commit: before.clone(), ..Record::default() };
+            self.note_record(Authority::Ledger(id), call.control, record);
+        }
+        self.tally.add("snapshots", u64::from(is_new && record.snapshot != before.snapshot));
+        self.tally.add("stores changed", u64::from(is_new && record.is_closing));
+        self.oracle.records.opens(&state);
+        let is_routine = match item {
+            Item::Entry(entry) => match &entry.body {
+                Body::Agree { proposal, .. } => proposal.is_none(),
+                Body::Commit(update) => !update.segments.is_empty() && update.quorums.is_none(),
+                _ => false,
+            },
+            Item::Checkpoint(_) => false,
+        };
+        self.tempt_fate(if is_routine { 30 } else { 4 });
+        let ledger = &mut self.ledgers[id.0];
+        ledger.state = state;
+        ledger.items.push(item.clone());
     }
 }
 
-fn describe(item: &Item) -> String {
-    let entry = match item {
-        Item::Entry(entry) => entry,
-        Item::Checkpoint(record) => {
-            let members: Vec<_> = record.membership.workers().map(|worker| crate::worker::name(&worker)).collect();
-            let (head, step, epoch) = (record.head.index, record.committed, record.epoch());
-            let snapshot = record.snapshot.as_ref().map(|snapshot| snapshot.step.0);
-            return format!(
-                "checkpoint #{head} after step {step}, snapshot {snapshot:?}, epoch {epoch} of {members:?}"
-            );
-        }
+pub fn describe_record(record: &CommitRecord) -> String {
+    let CommitRecord { id, quorums, store, epoch_limit, keep_from, .. } = record;
+    let kind = match (is_fence(record), record.is_closing) {
+        (true, _) => format!("fence of job {}, store {store:?},", record.job),
+        (_, true) => format!("closing record, to {store:?},"),
+        _ => "record".into(),
+    };
+    let snapshot = record.snapshot.as_ref().map(|snapshot| snapshot.step.0);
+    format!(
+        "{kind} {}/{}/{}: step {}, snapshot {snapshot:?}, keep {keep_from}, epochs < {epoch_limit}, witnesses {:?} {:?}",
+        id.generation, id.term, id.sequence, record.step, quorums.witnesses, quorums.earlier
+    )
+}
+
+fn describe(item: &Item, state: &Record) -> String {
+    let (head, epoch) = (state.head.index, state.epoch());
+    let members = || state.membership.workers().map(|worker| crate::worker::name(&worker)).collect::<Vec<_>>();
+    let Item::Entry(entry) = item else {
+        let record = describe_record(&state.commit);
+        return format!("checkpoint #{head}, agreed {}, epoch {epoch} of {:?}; {record}", state.agreed, members());
     };
     let what = match &entry.body {
-        Body::Term { cold, .. } => format!("term, cold: {cold}"),
+        Body::Term { .. } => "claim".into(),
         Body::Propose(_) => "proposal".into(),
-        Body::Commit { commit, .. } => format!("commit of step {} by #{}", commit.step, commit.attempt.index),
+        Body::Agree { step, .. } => format!("step {} agreed by #{}", step.step, step.attempt.index),
         Body::Retry { cause, .. } => format!("retry: {cause}"),
-        Body::Snapshot { manifest, keep_from } => format!("snapshot of step {}, keep from {keep_from}", manifest.step),
+        Body::Commit(_) => describe_record(&state.commit),
         Body::Finish => "finish".into(),
     };
-    let change = entry.body.proposal().map(|proposal| format!(" ({})", proposal.reason)).unwrap_or_default();
-    format!("#{} {what}{change}", entry.parent.index + 1)
+    let change =
+        entry.body.proposal().map(|proposal| format!(" (epoch {epoch} of {:?}: {})", members(), proposal.reason));
+    format!("#{head} {what}{}", change.unwrap_or_default())
 }

@@ -6,21 +6,21 @@ use std::time::Instant;
 use clap::Parser;
 use instep_sim::{Verbosity, run, sweep};
 
-/// Failures that are spelled out.
-const SHOWN: usize = 40;
-
 #[derive(Parser)]
 #[command(about = "Simulates whole clusters under faults, and checks the five promises")]
 struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
-    /// The first of them. From 1000000000 on, stores may trail and hosts give up writes.
+    /// The first of them.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
+    /// How many failures to spell out.
+    #[arg(long, default_value_t = 40)]
+    show: usize,
     /// Run only this seed, and tell its story.
     #[arg(long)]
     trace: Option<u64>,
@@ -44,6 +44,6 @@ fn main() -> ExitCode {
             summary.failures
         }
     };
-    failures.iter().take(SHOWN).for_each(|failure| println!("{failure}"));
+    failures.iter().take(args.show).for_each(|failure| println!("{failure}"));
     if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use instep_protocol::coordinator::IF_GONE;
 use instep_protocol::message::Command;
-use instep_protocol::{Step, Time, encode};
+use instep_protocol::status::Status;
+use instep_protocol::{Time, encode};
 
 use crate::Violation;
 use crate::cluster::Cluster;
 use crate::control::Input;
+use crate::ledger::LedgerId;
 use crate::oracle::demand;
+use crate::storage::StoreId;
+use crate::waits::Wait;
 use crate::worker::name;
 use crate::world::{Event, World, ms, trace};
 
@@ -22,19 +25,24 @@ const GATHER_WITHIN: Duration = ms(100_000);
 const BLAME_WITHIN: Duration = ms(5_000 + 3_500);
 /// Steps in one epoch that show the job to be steady.
 const STEADY: usize = 4;
-/// How long a job that has lost data must keep saying so.
-const MOURNING: Duration = ms(4_000);
+/// How long a job that needs its operator must keep saying so.
+const STEADY_WAIT: Duration = ms(4_000);
 /// Of the record's encoding, and of the ledger in entries.
 const RECORD_BYTES: usize = 512 << 10;
 const LEDGER_ENTRIES: usize = 1_024;
-const LOG_STEPS: usize = 2_048;
+const LOG_STEPS: u64 = 2_048;
+/// Each wait takes one command, and a storm causes only so many.
+const MOST_INTERVENTIONS: u32 = 8;
 
 #[derive(Default)]
 pub struct Progress {
     pub is_done: bool,
     /// Machines whose agents have seen the job's end, and exited.
     finished: BTreeSet<usize>,
-    lost_since: Option<Time>,
+    /// What the job has rightly been waiting for, and since when.
+    waiting: Option<(Wait, Time)>,
+    /// How often the operator has had to act.
+    interventions: u32,
     /// When the job was last seen to be short of workers.
     understaffed: Time,
     inspections: u64,
@@ -51,7 +59,8 @@ impl Progress {
 impl Cluster {
     pub fn inspect(&mut self) {
         self.progress.inspections += 1;
-        let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_trail());
+        self.world.repeat_decision();
+        let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_recovery());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
@@ -74,8 +83,9 @@ impl Cluster {
         let Some(leader) = self.leader().filter(|_| self.progress.inspections.is_multiple_of(10)) else {
             return Ok(());
         };
-        let (record, entries) = (leader.machine.record(), self.world.ledger.stored());
-        let (bytes, steps) = (encode(record).len(), record.log_since_snapshot().count());
+        let (record, entries) = (leader.machine.record(), self.world.ledgers[LedgerId::FLEET.0].stored());
+        let snapshot = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.step.0);
+        let (bytes, steps) = (encode(record).len(), record.agreed.0.saturating_sub(snapshot));
         demand!(bytes <= RECORD_BYTES, Bounded, "the record has {bytes} bytes");
         if self.world.now > self.nemesis.troubled_until + ms(3_000) {
             demand!(entries <= LEDGER_ENTRIES, Bounded, "the ledger has {entries} entries");
@@ -84,13 +94,44 @@ impl Cluster {
         Ok(())
     }
 
-    /// Status must never count on a step that the store lacks.
-    fn check_trail(&self) -> Result<(), Violation> {
-        let Some(leader) = self.leader().filter(|_| self.world.scenario.trailing_store) else { return Ok(()) };
-        let Some(behind) = leader.machine.status().store_trails_by else { return Ok(()) };
-        let step = Step(leader.machine.record().committed.0 - behind);
-        demand!(self.world.oracle.is_in_store(step, &self.world.shelves), Saved, "the store lacks step {step}");
+    /// What an operator would see.
+    fn status(&self) -> Option<Status> {
+        self.leader().or_else(|| self.fleet_controls().next()).map(|control| control.machine.status())
+    }
+
+    /// While a fault of one machine lasts, the others must go on, unless they need its disk or its workers.
+    fn check_one_machine(&mut self) -> Result<(), Violation> {
+        let world = &self.world;
+        let troubled_until = |machine: &usize| world.machines[*machine].troubled_until;
+        let Some(culprit) = world.fleet().max_by_key(troubled_until).filter(|it| troubled_until(it) > world.now) else {
+            return Ok(());
+        };
+        let others = world.fleet().filter(|machine| *machine != culprit).map(|machine| troubled_until(&machine)).max();
+        let Some(others) = others.filter(|_| !world.is_over()) else { return Ok(()) };
+        let moved = world.oracle.log().last().map_or(Time::ZERO, |last| last.at);
+        let since = others.max(moved).max(self.nemesis.widespread_until).max(world.scenario.storm);
+        if world.now < since + ms(2_000) {
+            return Ok(());
+        }
+        let status = self.status().unwrap_or_default();
+        let why = status.waiting_for.unwrap_or("nothing".into());
+        let staff = world.scenario.workers() - world.scenario.crews[culprit];
+        let is_gathering = why.starts_with("workers") && world.now < since + GATHER_WITHIN;
+        if is_gathering
+            || staff < status.min_workers
+            || !self.necessary_waits(Some(culprit), status.recovering).is_empty()
+        {
+            self.progress.understaffed = self.world.now;
+        }
+        let in_time = self.world.now < since.max(self.progress.understaffed) + RESUME_WITHIN;
+        demand!(in_time, Progress, "m{culprit} alone holds the job up, which waits for {why}");
         Ok(())
+    }
+
+    /// Whether the job has no store, or one that could by itself rebuild the newest step.
+    fn is_store_whole(&self) -> bool {
+        let store = StoreId::of(&self.world.ledgers[LedgerId::FLEET.0].state.commit);
+        store.is_none_or(|store| self.world.oracle.is_in_store(store, &self.world.storage, false))
     }
 
     fn check_recovery(&mut self) -> Result<(), Violation> {
@@ -105,35 +146,45 @@ impl Cluster {
         let steady = recent
             .is_some_and(|[first, .., last]| first.at > calm && first.epoch == last.epoch && last.members == staff);
         let drifting = self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some());
-        let ends = scenario.ends() || self.world.stopped;
+        let ends = scenario.ends() || self.world.operator.has_stopped;
         if ends {
             self.progress.is_done = self.progress.finished.len() == scenario.crews.len();
         } else if steady && !drifting {
-            self.stop_or_leave_it();
-            return Ok(());
+            let (running, is_store_whole) = (self.world.operator.running(), self.is_store_whole());
+            demand!(now < calm + GATHER_WITHIN || running.is_none(), Progress, "{running:?} never ends");
+            demand!(now < calm + GATHER_WITHIN || is_store_whole, Saved, "the store is never repaired");
+            if running.is_none() && is_store_whole {
+                self.stop_or_leave_it();
+                return Ok(());
+            }
         }
 
         let moved = oracle.log().last().map_or(calm, |last| last.at.max(calm));
         if now < moved + ms(2_000) && now < calm + GATHER_WITHIN {
             return Ok(());
         }
-        let status = self.leader().map(|leader| leader.machine.status());
-        let is_lost = self.leader().is_some_and(|leader| self.has_lost_data(leader.machine.record()));
-        let lost = status.as_ref().is_some_and(|status| {
-            let doubt = status.waiting_for.as_ref().filter(|reason| reason.ends_with(IF_GONE));
-            if status.data_lost { is_lost } else { doubt.is_some_and(|reason| is_lost || self.may_doubt(reason)) }
-        });
-        self.progress.lost_since = lost.then(|| self.progress.lost_since.unwrap_or(now));
-        if self.progress.lost_since.is_some_and(|since| now > since + MOURNING) && !self.world.accepts_data_loss {
-            self.accept_data_loss(is_lost);
+        let status = self.status().unwrap_or_default();
+        let waits = self.necessary_waits(None, status.recovering || !status.leading);
+        let named = waits.iter().copied().find(|wait| wait.is_named_by(&status));
+        let before = self.progress.waiting.filter(|(wait, _)| Some(*wait) == named);
+        self.progress.waiting = before.or(named.map(|wait| (wait, now)));
+        if let Some((wait, _)) = self.progress.waiting.take_if(|(_, since)| now > *since + STEADY_WAIT) {
+            self.progress.interventions += 1;
+            demand!(self.progress.interventions <= MOST_INTERVENTIONS, Progress, "no command ends the wait {wait:?}");
+            self.end_wait(wait);
             return Ok(());
         }
-        let why = status.map_or("a leader".into(), |status| status.waiting_for.unwrap_or("nothing".into()));
+        let why = status.waiting_for.unwrap_or(if status.leading { "nothing" } else { "a leader" }.into());
         if why.starts_with("workers") && now < calm + GATHER_WITHIN {
             self.progress.understaffed = now;
         }
         let in_time = now < moved.max(self.progress.understaffed) + RESUME_WITHIN;
-        demand!(in_time, Progress, "stuck after step {}, waiting for {why}", oracle.applied());
+        demand!(
+            in_time,
+            Progress,
+            "stuck after step {}, waiting for {why}; it may wait for {waits:?}",
+            oracle.applied()
+        );
         demand!(now < calm + GATHER_WITHIN || ends, Progress, "never steady with all {staff} workers");
         Ok(())
     }
@@ -143,26 +194,10 @@ impl Cluster {
         match leader.filter(|_| self.world.one_in(4)) {
             Some(leader) => {
                 trace!(self.world, Story, "an operator stops the job");
-                self.world.stopped = true;
+                self.world.operator.has_stopped = true;
                 self.world.after(ms(1), Event::Control(leader, Input::Command(Command::Stop)));
             }
             None => self.progress.is_done = true,
-        }
-    }
-
-    /// The job has rightly waited, and an operator restarts the coordinators with the flag that lets it go back.
-    fn accept_data_loss(&mut self, is_lost: bool) {
-        trace!(self.world, Story, "an operator accepts the loss of data");
-        self.world.count(if is_lost { "runs that waited with data lost" } else { "runs that waited in doubt" });
-        self.world.may_go_back = is_lost;
-        (self.world.accepts_data_loss, self.nemesis.troubled_until) = (true, self.world.now);
-        for seat in 0..self.world.seats.len() {
-            self.kill_control(seat, false);
-            self.world.after(ms(100), Event::Seat(seat));
-        }
-        if self.world.scenario.embedded {
-            self.kill_machine(0, false);
-            self.world.after(ms(100), Event::Boot(0));
         }
     }
 }

@@ -11,8 +11,8 @@ use instep_reduce::Tuning;
 use crate::nemesis::Fault;
 use crate::world::ms;
 
-/// Seeds from here on also have what was modelled later, so that the earlier ones keep their runs.
-pub const SECOND_SERIES: u64 = 1_000_000_000;
+/// The longest fault of all. It outlasts every timeout in the protocol.
+pub const MINUTES: Duration = ms(180_000);
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -22,11 +22,9 @@ pub struct Scenario {
     pub shared_ledger: bool,
     /// One machine, whose agent has the coordinator in its own process.
     pub embedded: bool,
-    /// There is a store that commits wait for, or one that they don't.
+    /// The job is created with a store.
     pub store: bool,
-    pub trailing_store: bool,
-    /// Hosts give up what they have yet to write of an attempt that is over.
-    pub drops_writes: bool,
+    pub takeover_wait: Duration,
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
@@ -57,22 +55,24 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(rng: &mut Rng, second_series: bool) -> Self {
+    pub fn draw(rng: &mut Rng) -> Self {
         let mut one_in = |n: u32| rng.u32(..n) == 0;
-        let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(3), one_in(2));
-        let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(8), one_in(2));
+        let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(2), one_in(2));
+        let (long_faults, huge) = (one_in(40) && !marathon, one_in(500) && !marathon);
+        let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(4), one_in(2));
         let machines = if embedded { 1 } else { pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]) };
         let crews: Vec<u32> = (0..machines).map(|_| pick(rng, &[1, 1, 2, 2, 3])).collect();
         let workers: u32 = crews.iter().sum();
         let min_workers = if rng.u32(..4) == 0 { rng.u32(1..=workers) } else { 1 };
         let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
-        let compute = if marathon { ms(1) } else { ms(pick(rng, &[15, 40, 40, 100, 100, 300])) };
+        let computes: &[u64] = if long_faults || huge { &[300] } else { &[15, 40, 40, 100, 100, 300] };
+        let compute = if marathon { ms(1) } else { ms(pick(rng, computes)) };
         let storm = ms(if marathon { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
         let ending = rng.u32(..8);
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
-        let share = pick(rng, &[2, 3, 5, 8]);
+        let share = pick(rng, &[2, 3, 5, 8, 12]);
         let shared_ledger = shared && !embedded;
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
@@ -80,8 +80,7 @@ impl Scenario {
             shared_ledger,
             embedded,
             store,
-            trailing_store: second_series && !store && rng.u32(..4) > 0,
-            drops_writes: second_series,
+            takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit },
@@ -98,11 +97,17 @@ impl Scenario {
             renames,
             ballast: ballast && !marathon,
             words: rng.u64(1..=5),
-            word_bytes: if sliced { 512 << 10 } else { 8 },
+            word_bytes: if huge {
+                3 << 30
+            } else if sliced {
+                512 << 10
+            } else {
+                8
+            },
             faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
             fault_gap: ms(pick(rng, &[100, 300, 600, 1_000, 2_000])),
             ambushes: rng.bool() && !marathon,
-            longest_fault: ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])),
+            longest_fault: if long_faults { MINUTES } else { ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])) },
             storm,
             reckless,
         }
@@ -110,10 +115,6 @@ impl Scenario {
 
     pub fn workers(&self) -> u32 {
         self.crews.iter().sum()
-    }
-
-    pub fn has_store(&self) -> bool {
-        self.store || self.trailing_store
     }
 
     pub fn ends(&self) -> bool {

@@ -57,7 +57,10 @@ pub struct Summary {
 pub fn run(seed: u64, verbosity: Verbosity) -> Result<Tally, Failure> {
     let outcome = catch_unwind(|| Cluster::new(seed, verbosity).run()).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Violation { promise: Promise::Contract, what: format!("panic: {}", text.unwrap_or_default()) })
+        Err(Violation {
+            promise: Promise::Contract,
+            what: format!("panic: {} (after 0 faults)", text.unwrap_or_default()),
+        })
     });
     outcome.map_err(|violation| Failure { seed, violation })
 }

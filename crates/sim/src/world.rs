@@ -2,16 +2,19 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use instep_protocol::Time;
+use instep_protocol::{JobId, Time};
 
-use crate::ledger::{Call, Ledger};
+use crate::ledger::{Call, Ledger, LedgerId};
+use crate::nemesis::Sequel;
 use crate::net::Net;
-use crate::oracle::Oracle;
-use crate::scenario::{SECOND_SERIES, Scenario};
-use crate::shelf::{Disk, Shelves};
+use crate::operator::Operator;
+use crate::oracle::{LeaderKnowledge, Oracle};
+use crate::scenario::Scenario;
+use crate::storage::{Put, Storage, StoreCall, StoreId};
 use crate::worker::Arena;
 use crate::{Tally, Violation, agent, control, worker};
 
@@ -44,6 +47,9 @@ pub enum Event {
     Worker(Pid, worker::Input),
     Control(Pid, control::Input),
     Ledger(Call),
+    Store(Box<StoreCall>),
+    /// A put takes effect although its host was told that it failed.
+    LatePut(Box<Put>),
     /// Start an agent on this machine, a coordinator in this seat, or a worker of this agent.
     Boot(usize),
     Seat(usize),
@@ -51,6 +57,7 @@ pub enum Event {
     Nemesis {
         recurring: bool,
     },
+    Sequel(Sequel),
     Inspect,
 }
 
@@ -59,6 +66,26 @@ pub enum Event {
 pub struct Node {
     pub process: Option<Pid>,
     pub paused_until: Time,
+    /// When its process last started, or the last fault that touched this machine ends.
+    pub troubled_until: Time,
+    /// Its process is started with a mistake in its settings.
+    pub mistake: Option<StoreMistake>,
+}
+
+impl Node {
+    /// Its process ends, and any pause with it.
+    pub fn end(&mut self) -> Option<Pid> {
+        self.paused_until = Time::ZERO;
+        self.process.take()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum StoreMistake {
+    /// A coordinator has this `--store`, whatever the job's is.
+    Flag(Option<StoreId>),
+    /// A host sees another store under the job's URL.
+    Unshared,
 }
 
 pub struct World {
@@ -71,21 +98,26 @@ pub struct World {
     vacant: Vec<usize>,
     scheduled: u64,
 
+    /// The fleet's, and then the stray run's.
     pub machines: Vec<Node>,
+    /// The fleet's, then that of a rival with a ledger of its own, and then the stray run's.
     pub seats: Vec<Node>,
+    /// What has reached each coordinator process.
+    pub knowledge: Vec<LeaderKnowledge>,
     /// Each agent's machine.
     pub homes: Vec<usize>,
     /// Each worker's shared memory.
     pub arenas: Vec<Arena>,
     pub net: Net,
-    pub ledger: Ledger,
-    pub shelves: Shelves,
+    pub ledgers: [Ledger; 3],
+    pub storage: Storage,
+    /// When the last fault ends that may keep sound machines from reaching the leader.
+    pub unsettled_until: Time,
 
-    /// What an operator has done once the storm was over.
-    pub stopped: bool,
-    pub accepts_data_loss: bool,
-    /// The loss was real. If it was only suspected, accepting it must cost no step.
-    pub may_go_back: bool,
+    /// The job that was last created.
+    pub job: Option<JobId>,
+    pub has_adopted_foreign_job: bool,
+    pub operator: Operator,
 
     pub oracle: Oracle,
     pub violation: Option<Violation>,
@@ -95,8 +127,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, verbosity: Verbosity) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let scenario = Scenario::draw(&mut rng, seed >= SECOND_SERIES);
-        let (machines, seats) = (scenario.crews.len(), scenario.coordinators);
+        let scenario = Scenario::draw(&mut rng);
+        let (machines, seats) = (scenario.crews.len() + 1, scenario.coordinators + 2);
+        let mut storage = Storage::new(machines);
+        let operator = Operator::new(scenario.store.then(|| storage.add_store()));
         Self {
             now: Time::ZERO,
             rng,
@@ -110,16 +144,49 @@ impl World {
             homes: Vec::new(),
             arenas: Vec::new(),
             net: Net::new(machines, seats),
-            ledger: Ledger::default(),
-            shelves: Shelves::new((1..=machines as u32).map(Disk::new).collect(), &scenario),
-            stopped: false,
-            accepts_data_loss: false,
-            may_go_back: false,
+            knowledge: Vec::new(),
+            ledgers: Default::default(),
+            storage,
+            unsettled_until: Time::ZERO,
+            job: None,
+            has_adopted_foreign_job: false,
+            operator,
             oracle: Oracle::new(&scenario),
             violation: None,
             tally: Tally::default(),
             scenario,
         }
+    }
+
+    /// The machines that belong to the job.
+    pub fn fleet(&self) -> Range<usize> {
+        0..self.scenario.crews.len()
+    }
+
+    /// The seats of the coordinators that belong to the job.
+    pub fn fleet_seats(&self) -> Range<usize> {
+        0..self.scenario.coordinators
+    }
+
+    pub fn rival_seat(&self) -> usize {
+        self.scenario.coordinators
+    }
+
+    pub fn stray_seat(&self) -> usize {
+        self.scenario.coordinators + 1
+    }
+
+    pub fn stray_machine(&self) -> usize {
+        self.scenario.crews.len()
+    }
+
+    /// The seat of the coordinator that runs inside this machine's agent, if any does.
+    pub fn embedded_seat(&self, machine: usize) -> Option<usize> {
+        if machine == self.stray_machine() { Some(self.stray_seat()) } else { self.scenario.embedded.then_some(0) }
+    }
+
+    pub fn ledger_of(&self, seat: usize) -> LedgerId {
+        LedgerId((seat + 1).saturating_sub(self.scenario.coordinators))
     }
 
     /// Events of the same moment happen in the order in which they were scheduled.
@@ -183,7 +250,7 @@ impl World {
 
     /// The job's last step has been applied, or an operator has stopped it.
     pub fn is_over(&self) -> bool {
-        self.stopped
+        self.operator.has_stopped
             || self.scenario.until == Some(self.oracle.applied())
             || self.scenario.pace.limit == Some(self.oracle.samples())
     }
@@ -192,8 +259,8 @@ impl World {
         self.tally.add(what, 1);
     }
 
-    /// The first violation ends the run.
+    /// The first violation ends the run, unless an excused fork has ended it already.
     pub fn check(&mut self, judged: Result<(), Violation>) {
-        self.violation = self.violation.take().or(judged.err());
+        self.violation = self.violation.take().or(judged.err().filter(|_| self.oracle.fork.is_none()));
     }
 }

@@ -11,9 +11,10 @@ use instep_protocol::saved::part_hash;
 use instep_protocol::{AttemptId, HostId, encode};
 use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, sum_local};
 
-use super::{Agent, Input};
+use super::{Agent, Held, Input};
 use crate::Promise;
 use crate::oracle::broken;
+use crate::storage::Piece;
 use crate::world::{Event, Pid, World, ms};
 
 /// How long an exchange stands still before the peers that can't be reached are complained of.
@@ -31,7 +32,7 @@ pub struct Exchanging {
     team: Team,
     exchange: Exchange,
     rounds: BTreeMap<u32, (Round, Arc<Layout>)>,
-    pub shards: BTreeMap<Buffer, Vec<Bytes>>,
+    shards: BTreeMap<Buffer, Vec<Piece>>,
     still: Duration,
 }
 
@@ -48,9 +49,6 @@ impl Exchanging {
 impl Agent {
     pub(super) fn begin(&mut self, world: &mut World, attempt: AttemptId, team: Option<Team>) {
         self.begun = attempt;
-        if world.scenario.drops_writes {
-            self.drop_writes(world);
-        }
         self.workers.values_mut().for_each(|worker| worker.read = 0);
         self.exchanging = team.map(|team| {
             let exchange = Exchange::new(instep_reduce::Team {
@@ -70,7 +68,7 @@ impl Agent {
         let Some(exchanging) = &mut self.exchanging else {
             return world.check(broken(Promise::Contract, "a round comes outside an attempt".into()));
         };
-        let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.plan.extent().shard_bytes()));
+        let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
         exchanging.exchange.handle_round(round.index, layout.clone());
         exchanging.rounds.insert(round.index, (round, layout));
         exchanging.still = Duration::ZERO;
@@ -152,19 +150,20 @@ impl Agent {
                 }
             }
             Action::Finished { round, shard, parts } => {
-                let (Round { signatures, first_shard, plan, .. }, _) = &exchanging.rounds[&round];
+                let (Round { signatures, first_shard, extent, .. }, _) = &exchanging.rounds[&round];
                 let mut bytes = parts.concat();
-                let last = shard as usize + 1 == plan.keepers.len();
+                let last = shard + 1 == extent.shards;
                 if last {
                     signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
-                    bytes.extend([plan.payload as u32, shard + 1].into_iter().flat_map(u32::to_le_bytes));
+                    bytes.extend([extent.payload as u32, shard + 1].into_iter().flat_map(u32::to_le_bytes));
                 }
                 let hash = part_hash((first_shard + shard).into(), &bytes);
                 let buffer = Buffer::Round { step: exchanging.team.step, attempt: self.begun, round };
                 let shards = exchanging.shards.entry(buffer).or_default();
-                shards.push(bytes.into());
+                let range = extent.shard(shard);
+                shards.push(Piece { bytes: bytes.into(), len: range.end - range.start });
                 if last {
-                    self.buffers.insert(buffer, shards.concat().into());
+                    self.buffers.insert(buffer, Held::new(std::mem::take(shards)));
                 }
                 self.host.handle_shard(self.begun, round, shard, hash);
             }

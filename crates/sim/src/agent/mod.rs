@@ -4,22 +4,24 @@ mod exchange;
 mod pieces;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use instep_protocol::host::{Action, Host, Keep, Wanted};
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Wanted};
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Hello, Query, ToHost, ToLeader};
-use instep_protocol::piece::Buffer;
-use instep_protocol::record::Record;
-use instep_protocol::{AttemptId, HostId, Serial, Time};
+use instep_protocol::message::{ToHost, ToLeader};
+use instep_protocol::piece::{Buffer, Location};
+use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
 use self::exchange::{Chunk, Exchanging};
-use self::pieces::Write;
+use self::pieces::{Held, Unsynced};
 use crate::control::Packet;
+use crate::nemesis::Fault;
 use crate::net::Connection;
-use crate::oracle::broken;
+use crate::oracle::{HostKnowledge, broken};
+use crate::storage::StoreId;
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, worker};
 
@@ -41,8 +43,9 @@ pub enum Input {
     Chunk(Chunk),
     PeerTrouble(AttemptId, HostId),
     Written(u64),
-    Fetched(Wanted, Vec<HostInfo>),
-    Surveyed(usize, Query, Option<Box<Record>>),
+    Fetched(Wanted, Vec<Location>, Vec<HostInfo>),
+    /// The disk has been read, for the coordinator on this connection.
+    Listed(usize),
     Notice,
 }
 
@@ -52,7 +55,7 @@ impl Input {
             Self::Tick => 0,
             Self::Attached(..) | Self::Said(..) | Self::Gone { .. } | Self::Notice => 1,
             Self::Chunk(_) | Self::PeerTrouble(..) => 2,
-            Self::Written(_) | Self::Fetched(..) | Self::Surveyed(..) => 3,
+            Self::Written(_) | Self::Fetched(..) | Self::Listed(_) => 3,
             Self::Link(connection, _) => 4 + connection,
         }
     }
@@ -60,6 +63,7 @@ impl Input {
 
 #[derive(Clone, Copy, Default)]
 struct Uplink {
+    seat: usize,
     connection: Option<usize>,
     /// Counted in ticks, so that time spent paused is left out.
     silence: Duration,
@@ -85,33 +89,35 @@ pub struct Agent {
     starting: u32,
     noticed: bool,
     pub exited: bool,
+    /// A coordinator has told it to go, for this reason.
+    pub turned_away: Option<String>,
+    store: Option<StoreId>,
+    /// The newest record that it has reason to know as committed.
+    committed: Option<Arc<CommitRecord>>,
 
     begun: AttemptId,
     exchanging: Option<Exchanging>,
     /// Chunks of attempts that this host has yet to hear of.
     early: Vec<Chunk>,
-    buffers: BTreeMap<Buffer, Bytes>,
+    buffers: BTreeMap<Buffer, Held>,
     keep: Keep,
-    unsynced: BTreeMap<u64, Write>,
+    unsynced: BTreeMap<u64, Unsynced>,
     writes: u64,
 }
 
 impl Agent {
     pub fn start(world: &mut World, pid: Pid, machine: usize) -> Self {
-        let disk = &world.shelves.disks[machine];
-        let (id, held) = (HostId { disk: disk.id, boot: pid as u32 }, disk.shelf.everything());
-        let newest = held.seals.iter().max_by_key(|seal| seal.attempt);
-        let mut host = Host::new(Hello {
-            host: HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") },
-            job: held
-                .manifests
-                .iter()
-                .max_by_key(|manifest| manifest.index)
-                .map(|manifest| manifest.job)
-                .or(newest.map(|seal| seal.job)),
-            sealed: newest.map(|seal| (seal.attempt, seal.step)),
-        });
-        let starting = world.scenario.crews[machine];
+        let disk = &world.storage.disks[machine];
+        let id = HostId { disk: disk.id, boot: pid as u32 };
+        let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };
+        let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
+        let mut host = Host::new(info, DiskContents { record, promised, has_pieces: !disk.contents.pieces.is_empty() });
+        let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
+        let seats = match world.embedded_seat(machine) {
+            Some(seat) => seat..seat + 1,
+            None => 0..world.scenario.coordinators + usize::from(world.scenario.faults.contains(&Fault::SecondLedger)),
+        };
+        let starting = world.scenario.crews.get(machine).copied().unwrap_or(1);
         host.handle_starting(starting);
         (0..starting).for_each(|_| world.within(ms(150), Event::Launch(pid)));
         world.within(ms(5), Event::Agent(pid, Input::Tick));
@@ -120,12 +126,15 @@ impl Agent {
             id,
             machine,
             host,
-            links: vec![Uplink::default(); world.seats.len()],
+            links: seats.map(|seat| Uplink { seat, ..Uplink::default() }).collect(),
             workers: BTreeMap::new(),
             launched: 0,
             starting,
             noticed: false,
             exited: false,
+            turned_away: None,
+            store: None,
+            committed,
             begun: AttemptId::default(),
             exchanging: None,
             early: Vec::new(),
@@ -159,12 +168,8 @@ impl Agent {
             Input::Chunk(chunk) => self.receive_chunk(world, chunk),
             Input::PeerTrouble(attempt, peer) => self.host.handle_peer_trouble(attempt, peer),
             Input::Written(write) => self.finish_write(world, write),
-            Input::Fetched(what, peers) => self.finish_fetch(world, &what, &peers),
-            Input::Surveyed(connection, query, record) => {
-                let mut holdings = Box::new(world.shelves.disks[self.machine].shelf.holdings(query));
-                holdings.record = record.map(|record| *record);
-                world.send_up(connection, Packet::Message(ToLeader::Holdings(holdings)));
-            }
+            Input::Fetched(what, locations, peers) => self.finish_fetch(world, &what, &locations, &peers),
+            Input::Listed(connection) => self.list_pieces(world, connection),
             Input::Notice => {
                 self.noticed = true;
                 self.host.handle_notice();
@@ -182,7 +187,7 @@ impl Agent {
 
     fn tick(&mut self, world: &mut World) {
         let period = self.host.tick_every();
-        (0..self.links.len()).for_each(|seat| self.tend_link(world, seat, period));
+        (0..self.links.len()).for_each(|link| self.tend_link(world, link, period));
         for (serial, worker) in self.workers.iter().filter(|(_, worker)| !worker.gone) {
             if world.arenas[worker.pid].paused_until < world.now {
                 self.host.handle_beat(*serial);
@@ -194,14 +199,15 @@ impl Agent {
         world.after(period, Event::Agent(self.pid, Input::Tick));
     }
 
-    fn tend_link(&mut self, world: &mut World, seat: usize, period: Duration) {
-        let link = &mut self.links[seat];
+    fn tend_link(&mut self, world: &mut World, index: Link, period: Duration) {
+        let link = &mut self.links[index];
+        let seat = link.seat;
         link.silence += period;
         match link.connection {
             Some(connection) if link.silence > LINK_TIMEOUT => {
                 world.send_up(connection, Packet::Closed);
                 link.connection = None;
-                self.host.handle_unlinked(seat);
+                self.host.handle_unlinked(index);
             }
             _ if world.now < link.due => {}
             Some(connection) => {
@@ -223,20 +229,59 @@ impl Agent {
 
     fn receive(&mut self, world: &mut World, connection: usize, message: Option<ToHost>) {
         let Connection { seat, reset, .. } = world.net.connections[connection];
-        let link = &mut self.links[seat];
+        let Some(index) = self.links.iter().position(|link| link.connection == Some(connection)) else { return };
+        let link = &mut self.links[index];
         match message {
-            _ if link.connection != Some(connection) => {}
             Some(_) if reset => {}
             Some(message) => {
                 trace!(world, Messages, "a{} <- c{seat}: {message:?}", self.pid);
                 link.silence = Duration::ZERO;
-                self.host.handle_message(world.now, seat, message);
+                self.hear(world, index, message);
             }
             None => {
                 (link.connection, link.due) = (None, world.now);
-                self.host.handle_unlinked(seat);
+                self.host.handle_unlinked(index);
             }
         }
+    }
+
+    /// Hands a message to the host, and tells the oracle what the host knew if it goes on to follow another term.
+    fn hear(&mut self, world: &mut World, link: Link, message: ToHost) {
+        let before = self.host.record().commit.ballot();
+        let is_confirmed = message == ToHost::Committed(self.host.record().commit.id);
+        self.host.handle_message(world.now, link, message);
+        let record = &self.host.record().commit;
+        if let Some(committed) = self.committed.as_ref().filter(|_| record.ballot() != before) {
+            world.oracle.records.follows(record.ballot(), committed.clone());
+        }
+        if is_confirmed || (record.store.is_some() && !record.is_closing) {
+            self.committed = Some(record.clone());
+        }
+    }
+
+    pub fn knowledge(&self, world: &World) -> HostKnowledge {
+        let followed = self.host.record().job.map(|_| self.host.record().commit.clone());
+        let on_disk = world.storage.disks[self.machine].contents.record.clone();
+        HostKnowledge { has_followed: followed.is_some(), records: followed.into_iter().chain(on_disk).collect() }
+    }
+
+    fn send(&self, world: &mut World, connection: usize, message: ToLeader) {
+        if matches!(message, ToLeader::Inventory(_) | ToLeader::Pieces(_) | ToLeader::Saved { .. }) {
+            world.check_size("a message to a leader", encode(&message).len());
+        }
+        let packet = match message {
+            ToLeader::Inventory(_) => Packet::Inventory(message, Box::new(self.knowledge(world))),
+            _ => Packet::Message(message),
+        };
+        world.send_up(connection, packet);
+    }
+
+    fn list_pieces(&self, world: &mut World, connection: usize) {
+        let disk = &world.storage.disks[self.machine];
+        if world.now < disk.hung_until {
+            return world.at(disk.hung_until + ms(1), Event::Agent(self.pid, Input::Listed(connection)));
+        }
+        self.send(world, connection, ToLeader::Pieces(disk.contents.pieces.keys().copied().collect()));
     }
 
     fn read_submissions(&mut self, world: &mut World) {
@@ -270,13 +315,13 @@ impl Agent {
     fn perform(&mut self, world: &mut World, action: Action) {
         match action {
             Action::Send(link, message) => {
-                self.links[link].connection.into_iter().zip([message]).for_each(|(connection, message)| {
-                    world.send_up(connection, Packet::Message(message));
-                });
+                if let Some(connection) = self.links[link].connection {
+                    self.send(world, connection, message);
+                }
             }
             Action::Tell(serial, message) => {
                 trace!(world, Messages, "a{}.{serial} <- a{}: {message:?}", self.pid, self.pid);
-                match message.resolve(|buffer| self.buffers.get(&buffer).cloned()) {
+                match message.resolve(|buffer| self.buffers.get(&buffer).map(|held| held.whole.clone())) {
                     Some(message) => {
                         let event = Event::Worker(self.workers[&serial].pid, worker::Input::Told(message));
                         world.after(worker::SOCKET_DELAY, event);
@@ -287,39 +332,38 @@ impl Agent {
             Action::Begin(attempt, team) => self.begin(world, attempt, team),
             Action::Reduce(round) => self.reduce(world, round),
             Action::Withdraw(round) => self.withdraw(world, round),
-            Action::Save { key, source, to } => self.save(world, key, source, to),
-            Action::Fetch { what, peers } => {
+            Action::Write(write) => self.write(world, write),
+            Action::SaveRecord(record) => self.save_record(world, record),
+            Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
+            Action::Fetch { what, pieces, peers } => {
                 let delay = world.about(4 * world.scenario.latency);
-                world.after(delay, Event::Agent(self.pid, Input::Fetched(what, peers)));
+                world.after(delay, Event::Agent(self.pid, Input::Fetched(what, pieces, peers)));
             }
             Action::Keep(keep) => {
                 self.buffers.retain(|buffer, _| keep.covers(*buffer));
                 self.keep = keep;
             }
-            Action::Trim { before } => {
-                world.shelves.disks[self.machine].shelf.trim(before);
-                world.check(world.oracle.trimmed(&world.shelves));
-            }
-            Action::Survey { link, query, record } => {
+            Action::Trim { before } => self.trim(world, before),
+            Action::ListPieces(link) => {
                 if let Some(connection) = self.links[link].connection {
-                    world.within(ms(10), Event::Agent(self.pid, Input::Surveyed(connection, query, record)));
+                    world.within(ms(10), Event::Agent(self.pid, Input::Listed(connection)));
                 }
             }
-            Action::ProbeDisk => self.host.handle_disk_probed(world.shelves.disks[self.machine].full_until < world.now),
+            Action::ProbeDisk => {
+                let disk = &world.storage.disks[self.machine];
+                self.host.handle_disk_probed(disk.full_until.max(disk.stuck_until) < world.now);
+            }
             Action::ProbePeer(peer) => {
                 if world.machine_of(peer.id).is_some_and(|machine| world.answers(self.machine, machine)) {
                     self.host.handle_peer_reached(peer.id);
                 }
             }
-            Action::UseStore(_) => {}
-            Action::Exit(None) => self.exited = true,
-            Action::Exit(Some(why)) => {
-                // Before its first step a job has nothing to lose, and an empty ledger may found another.
-                if world.oracle.applied().0 > 0 && world.oracle.is_the_job(self.host.hello().job) {
-                    world.check(broken(Promise::Saved, format!("a{} is turned away: {why}", self.pid)));
-                }
-                world.shelves.disks[self.machine].shelf.0.clear();
+            Action::UseStore(url) => self.use_store(world, url.as_deref()),
+            Action::CheckStore { fence, probe } => self.check_store(world, fence, probe),
+            Action::Warn(warning) => trace!(world, Story, "a{}: {warning}", self.pid),
+            Action::Exit(why) => {
                 self.exited = true;
+                self.turned_away = why;
             }
         }
     }

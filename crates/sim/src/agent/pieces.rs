@@ -1,119 +1,235 @@
-//! The agent's saving and fetching of pieces.
+//! The agent's saving and fetching of pieces and commit records.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use instep_protocol::host::{Sink, Source, Wanted};
+use instep_protocol::commit::{CommitRecord, RecordId};
+use instep_protocol::host::{Source, Wanted, Write, WriteId};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
-use instep_protocol::saved::{Keepers, part_hash};
+use instep_protocol::message::Sink;
+use instep_protocol::piece::{Buffer, Location, ObjectName, PieceKey};
+use instep_protocol::saved::part_hash;
+use instep_protocol::{Step, Time};
 
 use super::{Agent, Input};
-use crate::world::{Event, World, ms, trace};
+use crate::Promise;
+use crate::oracle::broken;
+use crate::storage::{Piece, Put, StoreId, UNSHARED_STORE};
+use crate::world::{Event, StoreMistake, World, ms, trace};
 
-pub struct Write {
-    key: PieceKey,
-    /// `None` if the source didn't hold what it should.
-    bytes: Option<Bytes>,
-    to: Sink,
+/// Bytes in the agent's memory, whole and as the pieces that they are saved in.
+pub struct Held {
+    pub whole: Bytes,
+    pieces: Vec<Piece>,
+}
+
+impl Held {
+    pub fn new(pieces: Vec<Piece>) -> Self {
+        let whole = match &pieces[..] {
+            [only] => only.bytes.clone(),
+            _ => pieces.iter().map(|piece| &piece.bytes[..]).collect::<Vec<_>>().concat().into(),
+        };
+        Self { whole, pieces }
+    }
+}
+
+/// A write that is under way.
+pub enum Unsynced {
+    Pieces(WriteId, Vec<(PieceKey, Piece)>),
+    Object(WriteId, Put),
+    Record(Arc<CommitRecord>),
+    Promise(Ballot),
+    /// A probe object, once the store has shown this fence.
+    Probe(Option<RecordId>, Put),
+    /// It fails, since its bytes or its store are not there.
+    Impossible(WriteId, Sink),
 }
 
 impl Agent {
-    pub(super) fn save(&mut self, world: &mut World, key: PieceKey, source: Source, to: Sink) {
-        let bytes = match source {
-            Source::Bytes(bytes) => Some(bytes.into()),
-            Source::Shard { round, shard } => {
-                self.exchanging.as_ref().map(|open| open.shards[&round][shard as usize].clone())
-            }
-            Source::Slice { serial, place, hash, .. } => {
-                let slice = world.arenas[self.workers[&serial].pid].slices.get(&place);
-                slice.filter(|slice| part_hash(key.index.into(), slice) == hash).cloned()
-            }
-        };
+    pub(super) fn use_store(&mut self, world: &World, url: Option<&str>) {
+        let is_unshared = matches!(world.machines[self.machine].mistake, Some(StoreMistake::Unshared));
+        self.store = url.map(|url| if is_unshared { UNSHARED_STORE } else { StoreId::parse(url) });
+    }
+
+    pub(super) fn write(&mut self, world: &mut World, write: Write) {
+        let Write { id, pieces, to_disk, to_store } = write;
+        let read = |(key, source): &(PieceKey, Source)| Some((*key, self.read_source(world, *key, source)?));
+        let pieces: Option<Vec<_>> = pieces.iter().map(read).collect();
         world.tempt_fate(60);
+        if to_disk {
+            self.check_disk_is_ours(world, "writes to");
+            let write = pieces.clone().map(|pieces| Unsynced::Pieces(id, pieces));
+            self.start_write(world, write.unwrap_or(Unsynced::Impossible(id, Sink::Disk)));
+        }
+        if let Some(name) = to_store {
+            let write = self.store.zip(pieces).map(|(store, pieces)| Unsynced::Object(id, Put { store, name, pieces }));
+            self.start_write(world, write.unwrap_or(Unsynced::Impossible(id, Sink::Store)));
+        }
+    }
+
+    fn read_source(&self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
+        match *source {
+            Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),
+            Source::Slice { serial, place, len, hash } => {
+                let slice = world.arenas[self.workers[&serial].pid].slices.get(&place)?;
+                (part_hash(key.index.into(), slice) == hash).then(|| Piece { bytes: slice.clone(), len })
+            }
+        }
+    }
+
+    pub(super) fn save_record(&mut self, world: &mut World, record: Arc<CommitRecord>) {
+        self.check_disk_is_ours(world, "replaces the record on");
+        if self.unsynced.values().any(|write| matches!(write, Unsynced::Record(_))) {
+            world.check(broken(Promise::Contract, "two commit records are being saved at once".into()));
+        }
+        self.start_write(world, Unsynced::Record(record));
+    }
+
+    pub(super) fn check_store(&mut self, world: &mut World, fence: Option<RecordId>, name: ObjectName) {
+        let Some(store) = self.store else {
+            return self.host.handle_store_checked(name, Err("it has no store".into()));
+        };
+        let pieces = vec![(name.probe_key(), Piece { bytes: Bytes::new(), len: 0 })];
+        self.start_write(world, Unsynced::Probe(fence, Put { store, name, pieces }));
+    }
+
+    pub(super) fn trim(&mut self, world: &mut World, before: Step) {
+        self.check_disk_is_ours(world, "trims");
+        world.storage.disks[self.machine].contents.pieces.retain(|key, _| key.step >= before);
+        let judged = world.oracle.trimmed(&world.storage);
+        world.check(judged);
+    }
+
+    fn check_disk_is_ours(&self, world: &mut World, action: &str) {
+        let owner = world.storage.disks[self.machine].contents.job();
+        if owner.is_some() && owner != self.host.record().job {
+            world.check(broken(Promise::Saved, format!("a{} {action} another job's disk", self.pid)));
+        }
+    }
+
+    pub(super) fn start_write(&mut self, world: &mut World, write: Unsynced) {
+        let is_remote = matches!(write, Unsynced::Object(..) | Unsynced::Probe(..));
         self.writes += 1;
-        self.unsynced.insert(self.writes, Write { key, bytes, to });
-        let delay = world.about(world.scenario.latency * if to == Sink::Disk { 2 } else { 4 });
+        self.unsynced.insert(self.writes, write);
+        let delay = world.about(world.scenario.latency * if is_remote { 4 } else { 2 });
         world.after(delay, Event::Agent(self.pid, Input::Written(self.writes)));
     }
 
     pub(super) fn finish_write(&mut self, world: &mut World, number: u64) {
         let Some(write) = self.unsynced.remove(&number) else { return };
-        let blocked_until = self.blocked_until(world, write.to);
-        if world.now < blocked_until {
-            self.unsynced.insert(number, write);
-            let at = blocked_until + world.up_to(ms(20));
-            return world.at(at, Event::Agent(self.pid, Input::Written(number)));
+        let outcome = match self.land(world, &write) {
+            Ok(outcome) => outcome,
+            Err(blocked_until) => {
+                self.unsynced.insert(number, write);
+                let at = blocked_until + world.up_to(ms(20));
+                return world.at(at, Event::Agent(self.pid, Input::Written(number)));
+            }
+        };
+        match write {
+            Unsynced::Pieces(id, _) => self.host.handle_written(id, Sink::Disk, outcome),
+            Unsynced::Object(id, _) => self.host.handle_written(id, Sink::Store, outcome),
+            Unsynced::Impossible(id, sink) => self.host.handle_written(id, sink, outcome),
+            Unsynced::Record(record) => self.host.handle_record_saved(record.id, outcome.is_ok()),
+            Unsynced::Promise(ballot) => self.host.handle_promise_saved(ballot),
+            Unsynced::Probe(_, put) => self.host.handle_store_checked(put.name, outcome),
         }
-        let saved = self.land(world, &write);
-        self.host.handle_saved(write.key, write.to, saved);
     }
 
-    /// As the real saver does at a new attempt. One write in four is too far along to be stopped.
-    pub(super) fn drop_writes(&mut self, world: &mut World) {
-        let before = self.unsynced.len();
-        self.unsynced.retain(|_, Write { key, to, .. }| {
-            let is_wanted = match to {
-                Sink::Disk => key.kind != PieceKind::Shard,
-                Sink::Store => key.kind == PieceKind::Slice || self.host.still_puts(*key),
-            };
-            is_wanted || world.one_in(4)
-        });
-        world.tally.add("writes given up", (before - self.unsynced.len()) as u64);
-    }
-
-    /// Of what was being written when the process died, any part may have reached its shelf.
+    /// Of what was being written when the process died, any part may have arrived. A put may do so much later.
     pub fn settle_writes(&self, world: &mut World) {
         for write in self.unsynced.values() {
-            if self.blocked_until(world, write.to) < world.now && world.one_in(2) {
-                self.land(world, write);
-            } else {
-                world.count("unsynced writes lost");
+            match write {
+                Unsynced::Object(_, put) if world.one_in(4) => {
+                    world.within(ms(3_000), Event::LatePut(Box::new(put.clone())))
+                }
+                _ if world.one_in(2) && self.land(world, write).is_ok() => {}
+                _ => world.count("unsynced writes lost"),
             }
         }
     }
 
-    fn blocked_until(&self, world: &World, sink: Sink) -> instep_protocol::Time {
-        match sink {
-            Sink::Disk => world.shelves.disks[self.machine].stuck_until,
-            Sink::Store => world.shelves.store_down_until,
+    /// The write's outcome, or the time until which it has none.
+    fn land(&self, world: &mut World, write: &Unsynced) -> Result<Result<(), String>, Time> {
+        let disk = &mut world.storage.disks[self.machine];
+        match write {
+            Unsynced::Impossible(..) => Ok(Err("the host doesn't have what it takes".into())),
+            Unsynced::Object(_, put) => world.serve_put(put),
+            Unsynced::Probe(fence, put) => {
+                let records = &world.storage.store(put.store).contents.records;
+                let is_there =
+                    |id: RecordId| records.get(&id.sequence).is_some_and(|it| !it.is_damaged && it.record.id == id);
+                if fence.is_none_or(is_there) {
+                    world.serve_put(put)
+                } else {
+                    Ok(Err("its store lacks the fence".into()))
+                }
+            }
+            _ if world.now < disk.stuck_until => Err(disk.stuck_until),
+            // Its slot is overwritten in place, which a full disk usually allows.
+            Unsynced::Promise(_) if world.now < disk.full_until && world.rng.u32(..4) == 0 => {
+                Ok(Err("its disk is full".into()))
+            }
+            Unsynced::Promise(ballot) => {
+                disk.contents.promised = Some(*ballot);
+                Ok(Ok(()))
+            }
+            _ if world.now < disk.full_until => Ok(Err("its disk is full".into())),
+            Unsynced::Pieces(_, pieces) => {
+                disk.contents.pieces.extend(pieces.iter().cloned());
+                Ok(Ok(()))
+            }
+            Unsynced::Record(record) => {
+                disk.contents.record = Some(record.clone());
+                world.oracle.syncs(disk.id, record);
+                Ok(Ok(()))
+            }
         }
     }
 
-    fn land(&self, world: &mut World, write: &Write) -> bool {
-        let disk = &mut world.shelves.disks[self.machine];
-        let shelf = match write.to {
-            Sink::Disk => (disk.full_until < world.now).then_some(&mut disk.shelf),
-            Sink::Store => world.shelves.store.as_mut(),
+    /// Looks on this host's disk, on those of the replica hosts that answer, and in the store.
+    fn find(&self, world: &World, location: &Location, peers: &[HostInfo]) -> Option<Piece> {
+        let asked = peers.iter().filter(|peer| location.replicas.iter().any(|replica| replica.disk == peer.id.disk));
+        let machines = asked.filter_map(|peer| world.machine_of(peer.id));
+        let machines = machines.filter(|machine| world.answers(self.machine, *machine)).chain([self.machine]);
+        let mut disks =
+            machines.map(|machine| &world.storage.disks[machine]).filter(|disk| disk.hung_until < world.now);
+        let on_disk = disks.find_map(|disk| disk.contents.pieces.get(&location.key));
+        let in_store = || {
+            let store = Some(world.storage.store(self.store?)).filter(|store| store.down_until < world.now)?;
+            let stored = store.contents.read(location.object, location.offset)?;
+            (stored.key == location.key).then_some(&stored.piece)
         };
-        shelf.zip(write.bytes.clone()).map(|(shelf, bytes)| shelf.0.insert(write.key, bytes)).is_some()
+        let is_sound = |piece: &&Piece| {
+            location.hash.is_none_or(|hash| hash == part_hash(location.key.index.into(), &piece.bytes))
+        };
+        on_disk.filter(is_sound).or_else(|| in_store().filter(is_sound)).cloned()
     }
 
-    pub(super) fn finish_fetch(&mut self, world: &mut World, what: &Wanted, peers: &[HostInfo]) {
-        let store = world.shelves.store.as_ref().filter(|_| world.shelves.store_down_until < world.now);
-        let find = |key: PieceKey, keepers: &Keepers| {
-            let asked = peers.iter().filter(|peer| keepers.iter().any(|keeper| keeper.disk == peer.id.disk));
-            let machines = asked.filter_map(|peer| world.machine_of(peer.id));
-            let machines = machines.filter(|machine| world.answers(self.machine, *machine)).chain([self.machine]);
-            let mut shelves = machines.map(|machine| &world.shelves.disks[machine].shelf).chain(store);
-            let found = shelves.find_map(|shelf| shelf.0.get(&key).cloned());
-            found.ok_or_else(|| format!("{:?} {} of step {}", key.kind, key.index, key.step))
+    pub(super) fn finish_fetch(
+        &mut self,
+        world: &mut World,
+        what: &Wanted,
+        locations: &[Location],
+        peers: &[HostInfo],
+    ) {
+        let find = |location: &Location| {
+            let PieceKey { kind, index, step, .. } = location.key;
+            self.find(world, location, peers).ok_or_else(|| format!("{kind:?} {index} of step {step}"))
         };
-        let buffers: Result<Vec<(Buffer, Bytes)>, String> = match what {
-            Wanted::Step(commit) => {
-                let buffer =
-                    |round: usize| Buffer::Round { step: commit.step, attempt: commit.attempt, round: round as u32 };
-                let shards = |round| commit.shards().filter(move |shard| shard.round == round);
-                let fill =
-                    |round| shards(round).map(|shard| find(shard.key, shard.keepers)).collect::<Result<Vec<_>, _>>();
-                (0..commit.rounds.len()).map(|round| Ok((buffer(round), fill(round)?.concat().into()))).collect()
+        let outcome = locations.iter().map(find).collect::<Result<Vec<Piece>, String>>().map(|pieces| {
+            let counts: Vec<(Buffer, usize)> = match what {
+                Wanted::Step(step) => step.buffers().map(|(buffer, extent)| (buffer, extent.shards as usize)).collect(),
+                Wanted::Snapshot(manifest) => vec![(Buffer::Snapshot(manifest.id), pieces.len())],
+            };
+            let mut pieces = pieces.into_iter();
+            for (buffer, count) in counts {
+                let held = Held::new(pieces.by_ref().take(count).collect());
+                if self.keep.covers(buffer) {
+                    self.buffers.insert(buffer, held);
+                }
             }
-            Wanted::Snapshot(manifest) => {
-                let slices: Result<Vec<_>, _> =
-                    manifest.pieces().map(|(key, _, slice)| find(key, &slice.keepers)).collect();
-                slices.map(|slices| vec![(Buffer::Snapshot(manifest.id), slices.concat().into())])
-            }
-        };
-        let kept = |(buffer, _): &(Buffer, Bytes)| self.keep.covers(*buffer);
-        let outcome = buffers.map(|buffers| self.buffers.extend(buffers.into_iter().filter(kept)));
+        });
         if let Err(missing) = &outcome {
             trace!(world, Story, "a{} can't fetch {missing}", self.pid);
         }

@@ -1,144 +1,186 @@
-//! Faults that destroy data, and the limits within which the job must survive them.
+//! Faults that destroy data: on disks, in the store and in the ledger.
 //!
-//! With a store there are none. Without one, a disk may go unless it has the last copy of something, and in a reckless
-//! run even then. The ledger may go back only while a *witness* can speak up: a machine with the newest seal. Were all
-//! of those away too, nothing could tell an old ledger from a whole one whose later members have died. Nor
-//! can anything tell a step that was never saved from one that the ledger and its keepers have all forgotten, so a
-//! run with an old ledger and an old disk never loses a last copy of the newest step.
+//! Commit records may be lost anywhere and at any time, and no witness is spared. The last copy of a piece that is
+//! still needed goes only in a reckless run, so that most runs have something left to go on with.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use instep_protocol::piece::PieceKind;
-use instep_protocol::record::Record;
+use instep_protocol::piece::PieceKey;
 use instep_protocol::{Step, Time};
+use rustc_hash::FxHashSet;
 
-use super::Fault;
+use super::{Fault, Sequel, Victim, pause};
 use crate::cluster::Cluster;
-use crate::scenario::Scenario;
-use crate::shelf::{Disk, Shelf};
-use crate::world::{Event, World};
+use crate::ledger::LedgerId;
+use crate::oracle::Authority;
+use crate::storage::{Disk, DiskContents, FOREIGN_JOB, StoreContents, StoreId};
+use crate::world::{Event, ms};
 
 impl Cluster {
-    pub(super) fn back_up_a_disk(&mut self) {
-        let machine = self.world.rng.usize(..self.world.machines.len());
-        let disk = &mut self.world.shelves.disks[machine];
-        disk.backup = disk.shelf.clone();
+    /// Backs one disk up, and now and then the ledger and the store at one moment.
+    pub(super) fn take_backups(&mut self) {
+        let world = &mut self.world;
+        let machine = world.rng.usize(world.fleet());
+        let disk = &mut world.storage.disks[machine];
+        disk.backup = disk.contents.clone();
+        if world.one_in(3) {
+            self.nemesis.ledger_backup = world.ledgers[LedgerId::FLEET.0].end();
+            if let Some(store) = world.operator.store.filter(|_| world.scenario.faults.contains(&Fault::StoreBack)) {
+                let store = world.storage.store_mut(store);
+                store.backup = store.contents.clone();
+            }
+        }
     }
 
-    pub(super) fn lose_disk(&mut self, until: Time) -> Option<String> {
-        let machine = self.any_machine()?;
-        let (world, mut rest) = (&mut self.world, Shelf::default());
-        let disk = &world.shelves.disks[machine];
-        let how = ["empty", "old", "damaged"][world.rng.usize(..3)];
-        match how {
-            "old" => rest = disk.backup.clone(),
-            "damaged" => rest.0.extend(disk.shelf.0.clone().into_iter().filter(|_| world.rng.bool())),
-            _ => {}
-        }
-        if !self.may_lose(machine, &rest) {
+    pub(super) fn lose_disk(&mut self, until: Time) -> Option<Victim> {
+        let machine = self.any_machine();
+        let world = &mut self.world;
+        let disk = &world.storage.disks[machine];
+        if disk.contents.job() == Some(FOREIGN_JOB) {
             return None;
         }
+        let how = ["empty", "old", "damaged"][world.rng.usize(..3)];
+        let mut rest = DiskContents::default();
+        if how == "old" {
+            rest = disk.backup.clone();
+        } else if how == "damaged" {
+            rest.pieces.extend(disk.contents.pieces.clone().into_iter().filter(|_| world.rng.bool()));
+            rest.promised = disk.contents.promised.filter(|_| world.rng.u32(..4) > 0);
+            rest.record = disk.contents.record.clone().filter(|_| world.rng.u32(..4) > 0);
+        }
+        let stored: FxHashSet<PieceKey> =
+            self.job_store().iter().flat_map(|it| self.world.storage.store(*it).contents.pieces()).collect();
+        let last_copies = self.world.storage.last_copies(machine, &rest);
+        self.may_lose(last_copies.iter().filter(|key| !stored.contains(key))).then_some(())?;
         let silently = self.world.one_in(2);
         self.kill_machine(machine, silently);
-        self.nemesis.has_lying_disks |= !rest.0.is_empty();
         self.replace_disk(machine, rest);
         self.world.at(until, Event::Boot(machine));
-        Some(format!("m{machine}, {how}"))
+        Some(Victim::machine(machine, how))
     }
 
-    pub(super) fn lose_fleet(&mut self, longest: Duration) -> Option<String> {
-        let Scenario { store, trailing_store, reckless, ref faults, .. } = self.world.scenario;
-        // A ledger that goes back needs its witness.
-        let risked = trailing_store && reckless && !faults.contains(&Fault::LedgerBack);
-        (store || risked).then_some(())?;
-        self.nemesis.went_too_far |= risked;
-        for machine in 0..self.world.machines.len() {
+    pub(super) fn lose_fleet(&mut self, longest: Duration) -> Option<Victim> {
+        (self.job_store().is_some() || self.world.scenario.reckless).then_some(())?;
+        for machine in self.world.fleet() {
             self.kill_machine(machine, true);
-            self.replace_disk(machine, Shelf::default());
+            self.replace_disk(machine, DiskContents::default());
             self.world.within(longest, Event::Boot(machine));
         }
-        Some("all".into())
+        Some(Victim::shared("all"))
     }
 
-    fn may_lose(&mut self, machine: usize, rest: &Shelf) -> bool {
-        let world = &self.world;
-        let needed = world.oracle.manifests.last().map_or(Step(0), |manifest| manifest.step);
-        // A snapshot that only the ledger knows of goes when the ledger does, and the log before it is needed again.
-        let keys = world.shelves.disks.iter().flat_map(|disk| disk.shelf.0.keys());
-        let known = keys.filter(|key| key.kind == PieceKind::Manifest).map(|key| key.step).max();
-        let rewinds = world.scenario.faults.contains(&Fault::LedgerBack);
-        let needed = if rewinds { needed.min(known.unwrap_or_default()) } else { needed };
-        let newest_lost = world.shelves.last_copies(machine, rest).iter().map(|key| key.step).max();
-        let fatal = !world.scenario.store && newest_lost >= Some(needed);
-        let lies = self.nemesis.has_lying_disks || !rest.0.is_empty();
-        let allowed = world.scenario.reckless && !(lies && rewinds && newest_lost >= Some(world.oracle.applied()));
-        self.nemesis.went_too_far |= fatal && allowed;
-        !fatal || allowed
+    /// The store that the fleet's ledger names, or else the one that the operator believes in.
+    pub(super) fn job_store(&self) -> Option<StoreId> {
+        let record = self.world.ledgers[LedgerId::FLEET.0].newest_record().filter(|record| record.job != FOREIGN_JOB);
+        record.map_or(self.world.operator.store, |record| StoreId::of(record))
     }
 
-    /// Whether a fault has left a committed step that no disk can rebuild. Nothing else excuses `DataLost`.
-    pub fn has_lost_data(&self, leaders: &Record) -> bool {
-        self.nemesis.went_too_far && !self.world.oracle.can_rebuild(leaders, &self.world.shelves)
+    fn may_lose<'a>(&self, mut last_copies: impl Iterator<Item = &'a PieceKey>) -> bool {
+        let snapshot = &self.world.ledgers[LedgerId::FLEET.0].state.commit.snapshot;
+        let needed = snapshot.as_ref().map_or(Step(0), |snapshot| snapshot.step);
+        self.world.scenario.reckless || last_copies.all(|key| key.step < needed)
     }
 
-    /// Whether a leader may wait for an operator although nothing is lost: the ledger has gone back, there is no store,
-    /// and a disk of the last members is gone. Its host could have committed more steps, and nothing would show it.
-    /// `reason` may count no more absent members than that, or it waits for one that is there.
-    pub fn may_doubt(&self, reason: &str) -> bool {
-        let World { shelves, oracle, scenario, .. } = &self.world;
-        let is_gone = |id: &u32| shelves.disks.iter().all(|disk| disk.id != *id);
-        let gone: BTreeSet<u32> = oracle.last_disks().filter(is_gone).collect();
-        let awaited = reason.split_once(" of the last ").and_then(|(away, _)| away.parse().ok()).unwrap_or(1);
-        oracle.rewound && !scenario.store && awaited <= gone.len()
-    }
-
-    fn replace_disk(&mut self, machine: usize, rest: Shelf) {
-        let (id, shelves) = (self.world.rng.u32(100..), &mut self.world.shelves);
-        shelves.destroyed.extend(shelves.last_copies(machine, &rest));
-        if rest.0.is_empty() {
-            shelves.disks[machine] = Disk::new(id);
+    /// The machine is down. A disk that comes back empty has a new id.
+    pub(super) fn replace_disk(&mut self, machine: usize, rest: DiskContents) {
+        let (id, storage) = (self.world.rng.u32(100..), &mut self.world.storage);
+        storage.destroyed.extend(storage.last_copies(machine, &rest));
+        if rest.is_empty() {
+            storage.disks[machine] = Disk::new(id);
         }
-        shelves.disks[machine].shelf = rest;
+        storage.disks[machine].contents = rest;
     }
 
-    pub(super) fn rewind_ledger(&mut self, longest: Duration) -> Option<String> {
-        if !self.world.scenario.store {
-            let (machine, step) = self.find_witness()?;
-            self.nemesis.witness = Some((machine, step.next()));
-            self.world.after(Duration::ZERO, Event::Boot(machine));
-            self.close_orphaned_links();
+    /// One object or record is lost or damaged, or many are. The newest are the likeliest.
+    pub(super) fn damage_store(&mut self) -> Option<Victim> {
+        let store = self.job_store()?;
+        let mut rest = self.world.storage.store(store).contents.clone();
+        let rng = &mut self.world.rng;
+        let (of_records, is_lost) = (rng.u32(..3) == 0, rng.bool());
+        for _ in 0..[1, 1, 2, 10][rng.usize(..4)] {
+            let back = if rng.bool() { 0 } else { rng.usize(..1_000) };
+            if of_records && !rest.records.is_empty() {
+                let sequence = *rest.records.keys().nth_back(back % rest.records.len())?;
+                rest.records.get_mut(&sequence)?.is_damaged = true;
+                rest.records.retain(|other, _| !is_lost || *other != sequence);
+            } else if !of_records && !rest.objects.is_empty() {
+                let name = *rest.objects.keys().nth_back(back % rest.objects.len())?;
+                if let Some(stored) = rng.choice(rest.objects.get_mut(&name)?) {
+                    stored.is_damaged = true;
+                }
+                rest.objects.retain(|other, _| !is_lost || *other != name);
+            }
         }
+        self.replace_store(store, rest)?;
+        let what = if of_records { "records" } else { "objects" };
+        Some(Victim::shared(format!("store{}: {what} {}", store.0, if is_lost { "lost" } else { "damaged" })))
+    }
+
+    /// The store comes back old or empty. The ledger may have been on the same disk.
+    pub(super) fn rewind_store(&mut self, longest: Duration) -> Option<Victim> {
+        let store = self.job_store()?;
+        let is_empty = self.world.one_in(4);
+        let has_folders = self.world.one_in(2);
+        let backup = &self.world.storage.store(store).backup;
+        let rest = if is_empty { StoreContents { has_folders, ..StoreContents::default() } } else { backup.clone() };
+        self.replace_store(store, rest)?;
+        let mut what = format!("store{}, empty: {is_empty}", store.0);
+        if self.world.one_in(2) {
+            let end = if is_empty { 0 } else { self.nemesis.ledger_backup };
+            what += &format!(", and the ledger {}", self.rewind_ledger_to(end, longest));
+        }
+        Some(Victim::shared(what))
+    }
+
+    fn replace_store(&mut self, id: StoreId, rest: StoreContents) -> Option<()> {
+        let storage = &self.world.storage;
+        let left: FxHashSet<PieceKey> = rest.pieces().collect();
+        let lost: Vec<PieceKey> = storage.store(id).contents.pieces().filter(|key| !left.contains(key)).collect();
+        self.may_lose(lost.iter().filter(|key| storage.copies(key) == 0)).then_some(())?;
+
+        let store = self.world.storage.store_mut(id);
+        let newest = rest.newest().map(|slot| slot.record.id);
+        self.world.oracle.records.loses(Authority::Store(id), |record| Some(record) > newest);
+        store.destroyed.extend(lost);
+        store.contents = rest;
+        Some(())
+    }
+
+    pub(super) fn rewind_ledger(&mut self, longest: Duration) -> Victim {
+        let (had, rng) = (self.world.ledgers[LedgerId::FLEET.0].end(), &mut self.world.rng);
+        let ends = [0, rng.usize(..=had), had.saturating_sub(rng.usize(1..6)), self.nemesis.ledger_backup];
+        let end = ends[rng.usize(..ends.len())];
+        Victim::shared(self.rewind_ledger_to(end, longest))
+    }
+
+    fn rewind_ledger_to(&mut self, end: usize, longest: Duration) -> String {
         let world = &mut self.world;
-        let had = world.ledger.end();
-        let end = [0, world.rng.usize(..=had), had.saturating_sub(world.rng.usize(1..4))][world.rng.usize(..3)];
-        world.ledger.replay(end, |before, after| world.oracle.ledger_loses(before, after));
-        world.ledger.rewind(end);
+        let had = world.ledgers[LedgerId::FLEET.0].end();
+        world.restore_ledger(LedgerId::FLEET, end, longest + ms(3_000));
         // A file goes back only while its process is down. A restored etcd may find coordinators still running.
         let outage = world.rng.u32(if world.scenario.shared_ledger { 0..3 } else { 1..3 });
         if outage == 2 || world.scenario.embedded {
             self.black_out(longest);
         } else if outage == 1 {
-            for seat in 0..self.world.seats.len() {
+            for seat in self.world.fleet_seats() {
                 self.kill_control(seat, false);
                 self.world.within(longest, Event::Seat(seat));
             }
         }
-        Some(format!("{had} entries to {end}, with {} down", ["nobody", "coordinators", "all"][outage as usize]))
+        format!("from {had} entries to {end}, with {} down", ["nobody", "coordinators", "all"][outage as usize])
     }
 
-    /// A machine that nothing keeps from answering, with the newest seal of all, and that seal's step.
-    fn find_witness(&self) -> Option<(usize, Step)> {
-        let world = &self.world;
-        let newest = |disk: &Disk| disk.shelf.everything().seals.iter().map(|seal| (seal.attempt, seal.step)).max();
-        let seals: Vec<_> = world.shelves.disks.iter().map(newest).collect();
-        let (attempt, step) =
-            seals.iter().flatten().max().copied().filter(|(_, step)| *step >= world.oracle.applied())?;
-        let free = |machine: usize| {
-            let cut = (0..world.seats.len()).map(|seat| world.net.cut_until(machine, world.net.seat(seat)));
-            cut.chain([world.machines[machine].paused_until]).all(|until| until < world.now)
-        };
-        let machine = (0..seals.len()).find(|machine| seals[*machine] == Some((attempt, step)) && free(*machine))?;
-        Some((machine, step))
+    /// The leader is paused, perhaps with a host. Just before it wakes, etcd goes back to where it left it.
+    pub(super) fn pause_across_restore(&mut self, until: Time) -> Option<Victim> {
+        let seat = self.leader().filter(|_| self.world.scenario.shared_ledger)?.seat;
+        let world = &mut self.world;
+        pause(&mut world.seats[seat].paused_until, world.now, until);
+        let end = world.ledgers[LedgerId::FLEET.0].end();
+        let before = world.up_to(ms(50));
+        world.at(until.saturating_sub(before).max(world.now), Event::Sequel(Sequel::RestoreLedger(end)));
+        if world.one_in(2) {
+            self.hit_machine(Fault::PauseMachine, until);
+        }
+        Some(Victim::shared(format!("c{seat}")))
     }
 }

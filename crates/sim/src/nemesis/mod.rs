@@ -1,17 +1,21 @@
-//! What is done to the cluster while the storm lasts. Faults that destroy data are in `losses`.
+//! What is done to the cluster while the storm lasts. Faults that destroy data are in `losses`, and what people do is
+//! in `mistakes`.
 
 mod losses;
+mod mistakes;
 
 use std::time::Duration;
 
+use instep_protocol::Time;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::Command;
-use instep_protocol::{Step, Time};
 
+pub use self::mistakes::Sequel;
 use crate::cluster::Cluster;
-use crate::scenario::pick;
+use crate::ledger::LedgerId;
+use crate::scenario::{MINUTES, pick};
 use crate::worker::{self, Mistake, Whim};
-use crate::world::{Event, Pid, World, ms, trace};
+use crate::world::{Event, Pid, ms, trace};
 use crate::{agent, control};
 
 macro_rules! faults {
@@ -55,21 +59,72 @@ faults! {
     LedgerFlaky,
     /// It comes back old or empty.
     LedgerBack,
+    /// It comes back just as a paused leader left it.
+    PausedRestore,
     StoreDown,
+    /// It answers with errors, and may take the requests all the same.
+    StoreFlaky,
+    /// It loses or damages objects or commit records.
+    StoreDamage,
+    /// It comes back old or empty.
+    StoreBack,
     DiskFull,
     DiskStuck,
+    /// Reads don't return either.
+    DiskHung,
     /// A machine comes back with its disk old, damaged or empty.
     DiskLoss,
     /// Every machine comes back with an empty disk.
     NewFleet,
     Resize,
     Evict,
+    StrayRun,
+    SecondLedger,
+    WrongStore,
+    UnsharedStore,
+    SwapDisk,
+    ChangeStore,
+    AcceptLoss,
 }
 
 impl Fault {
     fn is_momentary(self) -> bool {
         use Fault::*;
-        matches!(self, KillWorker | NoticeWorker | Mistake | Abandon | Drift | ResetLink | ResetPeers | Resize | Evict)
+        let of_workers = matches!(self, KillWorker | NoticeWorker | Mistake | Abandon | Drift | Resize | Evict);
+        of_workers || matches!(self, ResetLink | ResetPeers | StoreDamage)
+    }
+
+    /// It matters only if it outlasts a takeover.
+    fn is_slow(self) -> bool {
+        matches!(self, Self::StrayRun | Self::SecondLedger | Self::PausedRestore)
+    }
+}
+
+/// What a fault has touched.
+struct Victim {
+    name: String,
+    reach: Reach,
+}
+
+enum Reach {
+    /// Workers alone. Their hosts still answer.
+    Workers,
+    Machine(usize),
+    /// Something that the whole job may depend on.
+    Shared,
+}
+
+impl Victim {
+    fn workers(name: String) -> Self {
+        Self { name, reach: Reach::Workers }
+    }
+
+    fn machine(machine: usize, detail: &str) -> Self {
+        Self { name: format!("m{machine} {detail}"), reach: Reach::Machine(machine) }
+    }
+
+    fn shared(name: impl Into<String>) -> Self {
+        Self { name: name.into(), reach: Reach::Shared }
     }
 }
 
@@ -77,22 +132,12 @@ impl Fault {
 pub struct Nemesis {
     /// When the last fault ends.
     pub troubled_until: Time,
-    /// More was destroyed than the job can survive, so it may wait with `DataLost`.
-    pub went_too_far: bool,
-    /// A disk has come back under its old name without all that it had.
-    has_lying_disks: bool,
-    /// A machine that is spared until this step is applied: see `losses`.
-    witness: Option<(usize, Step)>,
-}
-
-impl Nemesis {
-    fn witness(&self, world: &World) -> Option<usize> {
-        self.witness.filter(|(_, until)| world.oracle.applied() < *until).map(|(machine, _)| machine)
-    }
-
-    pub fn shields(&self, machine: usize, world: &World) -> bool {
-        self.witness(world) == Some(machine)
-    }
+    /// When the last one ends that is not confined to one machine.
+    pub widespread_until: Time,
+    /// The length of the fleet's ledger at its last backup.
+    ledger_backup: usize,
+    /// How often the storm has begun again.
+    renewals: u32,
 }
 
 /// A pause is never made longer, since the events that are held for its end would then be overtaken.
@@ -113,7 +158,7 @@ impl Cluster {
         if recurring {
             world.within(gap, Event::Nemesis { recurring });
         }
-        self.back_up_a_disk();
+        self.take_backups();
         // A drifted replica that outlives all sound ones is the only truth there is, so each drift is seen out first.
         if self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some()) {
             return;
@@ -121,45 +166,89 @@ impl Cluster {
         let world = &mut self.world;
         let fault = pick(&mut world.rng, &world.scenario.faults);
         let longest = ms(pick(&mut world.rng, &[30, 300, 1_000, 1_000, 3_000, 3_000, 12_000]));
-        let time = world.up_to(longest.min(world.scenario.longest_fault)) + ms(1);
-        if let Some(whom) = self.inflict(fault, time) {
-            trace!(self.world, Story, "FAULT {fault:?} of {whom}, for {time:?}");
-            self.world.count(fault.name());
-            let lasts = if fault.is_momentary() { Duration::ZERO } else { time };
-            self.nemesis.troubled_until = self.nemesis.troubled_until.max(self.world.now + lasts);
+        let is_long = world.scenario.longest_fault == MINUTES && world.one_in(6);
+        let mut time = world.up_to(if is_long { MINUTES } else { longest.min(world.scenario.longest_fault) }) + ms(1);
+        if fault.is_slow() {
+            time += world.up_to(ms(4_000));
+        }
+        let Some(victim) = self.inflict(fault, time) else { return };
+        trace!(self.world, Story, "FAULT {fault:?} of {}, for {time:?}", victim.name);
+        let lasts = if fault.is_momentary() { Duration::ZERO } else { time };
+        self.world.count("faults");
+        self.world.count(fault.name());
+        self.world.tally.add("faults that last over a minute", u64::from(lasts > ms(60_000)));
+        self.world.tally.add("faults after an accepted loss", u64::from(self.world.tally.of("losses accepted") > 0));
+        self.note_trouble(&victim.reach, self.world.now + lasts);
+    }
+
+    fn note_trouble(&mut self, reach: &Reach, until: Time) {
+        let extend = |end: &mut Time| *end = until.max(*end);
+        extend(&mut self.nemesis.troubled_until);
+        match reach {
+            Reach::Machine(machine) => extend(&mut self.world.machines[*machine].troubled_until),
+            Reach::Workers => extend(&mut self.nemesis.widespread_until),
+            Reach::Shared => {
+                extend(&mut self.nemesis.widespread_until);
+                extend(&mut self.world.unsettled_until);
+            }
         }
     }
 
-    /// Returns its victim, or `None` if the fault can't happen now.
-    fn inflict(&mut self, fault: Fault, time: Duration) -> Option<String> {
+    /// Faults begin again as an operator accepts a loss, in most runs and up to twice.
+    pub fn renew_storm(&mut self) {
+        if self.nemesis.renewals < 2 && !self.world.one_in(4) {
+            self.nemesis.renewals += 1;
+            self.world.scenario.storm = self.world.now + ms(5_000);
+            self.world.within(ms(3_000), Event::Nemesis { recurring: true });
+        }
+    }
+
+    /// Returns `None` if the fault can't happen now.
+    fn inflict(&mut self, fault: Fault, time: Duration) -> Option<Victim> {
         let until = Time::from_micros((self.world.now + time).as_micros() as u64);
         match fault {
             Fault::KillWorker | Fault::PauseWorker | Fault::NoticeWorker | Fault::Drift => {
-                self.hit_worker(fault, until)
+                self.hit_worker(fault, until).map(Victim::workers)
             }
-            Fault::Mistake | Fault::Dawdle | Fault::Abandon | Fault::Aside => self.sway_user(fault, time),
-            Fault::KillMachine | Fault::PauseMachine | Fault::NoticeMachine | Fault::DiskFull | Fault::DiskStuck => {
-                self.hit_machine(fault, until)
+            Fault::Mistake | Fault::Dawdle | Fault::Abandon | Fault::Aside => {
+                self.sway_user(fault, time).map(Victim::workers)
             }
-            Fault::KillCoordinator | Fault::PauseCoordinator => self.hit_coordinator(fault, until),
+            Fault::KillMachine | Fault::PauseMachine | Fault::NoticeMachine => self.hit_machine(fault, until),
+            Fault::DiskFull | Fault::DiskStuck | Fault::DiskHung => self.hit_machine(fault, until),
+            Fault::KillCoordinator | Fault::PauseCoordinator => self.hit_coordinator(fault, until).map(Victim::shared),
             Fault::Cut | Fault::Isolate | Fault::ResetLink | Fault::ResetPeers => self.hit_network(fault, until),
-            Fault::Resize | Fault::Evict => self.operate(fault),
+            Fault::Resize | Fault::Evict => self.operate(fault).map(Victim::workers),
             Fault::Blackout => {
                 self.black_out(time);
-                Some("all".into())
+                Some(Victim::shared("all"))
             }
-            Fault::LedgerBack => self.rewind_ledger(time),
+            Fault::LedgerBack => Some(self.rewind_ledger(time)),
+            Fault::PausedRestore => self.pause_across_restore(until),
+            Fault::StoreDamage => self.damage_store(),
+            Fault::StoreBack => self.rewind_store(time),
             Fault::DiskLoss => self.lose_disk(until),
             Fault::NewFleet => self.lose_fleet(time),
-            Fault::LedgerDown | Fault::LedgerFlaky | Fault::StoreDown => {
-                let World { ledger, shelves, scenario, .. } = &mut self.world;
+            Fault::StrayRun => self.start_stray_run(until),
+            Fault::SecondLedger => self.start_rival(until),
+            Fault::WrongStore => self.give_wrong_store(until),
+            Fault::UnsharedStore => self.unshare_store(until),
+            Fault::SwapDisk => self.swap_disk(until),
+            Fault::ChangeStore => self.change_store(until),
+            Fault::AcceptLoss => self.accept_loss_early(until),
+            Fault::LedgerDown | Fault::LedgerFlaky | Fault::StoreDown | Fault::StoreFlaky => {
+                // The newest store may be the one that the job is moving to.
+                let newest = self.world.storage.own_stores().last();
+                let store = if self.world.one_in(3) { newest } else { self.job_store() };
+                let world = &mut self.world;
+                let ledger = &mut world.ledgers[LedgerId::FLEET.0];
                 let end = match fault {
                     Fault::LedgerDown => &mut ledger.down_until,
-                    Fault::LedgerFlaky => Some(&mut ledger.flaky_until).filter(|_| scenario.shared_ledger)?,
-                    _ => Some(&mut shelves.store_down_until).filter(|_| scenario.has_store())?,
+                    Fault::LedgerFlaky => Some(&mut ledger.flaky_until).filter(|_| world.scenario.shared_ledger)?,
+                    Fault::StoreDown => &mut world.storage.store_mut(store?).down_until,
+                    _ => &mut world.storage.store_mut(store?).flaky_until,
                 };
                 *end = until.max(*end);
-                Some("all".into())
+                Some(Victim::shared("all"))
             }
         }
     }
@@ -169,9 +258,8 @@ impl Cluster {
         self.world.rng.choice(alive)
     }
 
-    fn any_machine(&mut self) -> Option<usize> {
-        let machine = self.world.rng.usize(..self.world.machines.len());
-        (!self.nemesis.shields(machine, &self.world)).then_some(machine)
+    fn any_machine(&mut self) -> usize {
+        self.world.rng.usize(self.world.fleet())
     }
 
     fn hit_worker(&mut self, fault: Fault, until: Time) -> Option<String> {
@@ -212,13 +300,17 @@ impl Cluster {
         Some(format!("{} ({:?})", worker::name(&worker.id), worker.user.whim?))
     }
 
-    fn hit_machine(&mut self, fault: Fault, until: Time) -> Option<String> {
-        let machine = self.any_machine()?;
+    fn hit_machine(&mut self, fault: Fault, until: Time) -> Option<Victim> {
+        let machine = self.any_machine();
         let world = &mut self.world;
-        let (agent, disk) = (world.machines[machine].process?, &mut world.shelves.disks[machine]);
+        let (agent, disk) = (world.machines[machine].process?, &mut world.storage.disks[machine]);
         match fault {
             Fault::DiskFull => disk.full_until = disk.full_until.max(until),
             Fault::DiskStuck => disk.stuck_until = disk.stuck_until.max(until),
+            Fault::DiskHung => {
+                disk.stuck_until = disk.stuck_until.max(until);
+                disk.hung_until = disk.hung_until.max(until);
+            }
             Fault::NoticeMachine => world.after(ms(1), Event::Agent(agent, agent::Input::Notice)),
             Fault::PauseMachine => {
                 let now = world.now;
@@ -239,56 +331,64 @@ impl Cluster {
                 self.kill_machine(machine, silently);
             }
         }
-        Some(format!("m{machine}/a{agent}"))
+        self.note_trouble(&Reach::Machine(machine), until);
+        Some(Victim::machine(machine, &format!("a{agent}")))
     }
 
     fn hit_coordinator(&mut self, fault: Fault, until: Time) -> Option<String> {
-        let (leading, guarded) = (self.leader().map(|leader| leader.seat), self.nemesis.witness(&self.world).is_some());
+        let leading = self.leader().map(|leader| leader.seat);
         let world = &mut self.world;
-        let seat = leading.filter(|_| !world.one_in(4)).unwrap_or_else(|| world.rng.usize(..world.seats.len()));
+        let seat = leading.filter(|_| !world.one_in(4)).unwrap_or_else(|| world.rng.usize(world.fleet_seats()));
         world.seats[seat].process.filter(|_| !world.scenario.embedded)?;
         if fault == Fault::PauseCoordinator {
             pause(&mut world.seats[seat].paused_until, world.now, until);
         } else {
-            let silently = world.one_in(2) && !guarded;
+            let silently = world.one_in(2);
             world.at(until, Event::Seat(seat));
             self.kill_control(seat, silently);
         }
         Some(format!("c{seat}"))
     }
 
-    fn hit_network(&mut self, fault: Fault, until: Time) -> Option<String> {
-        let (machine, witness) = (self.any_machine()?, self.nemesis.witness(&self.world));
+    fn hit_network(&mut self, fault: Fault, until: Time) -> Option<Victim> {
+        let machine = self.any_machine();
         let world = &mut self.world;
-        // Only a shared ledger is across the network.
-        let nodes = world.net.ledger() + usize::from(world.scenario.shared_ledger);
-        let (a, b) = (world.rng.usize(..nodes), world.rng.usize(..nodes));
         match fault {
             _ if world.scenario.embedded => return None,
             Fault::ResetLink => {
                 let agent = self.agents[world.machines[machine].process?].as_ref()?;
                 let connection = world.rng.choice(agent.connections().collect::<Vec<_>>())?;
                 world.reset(connection);
-                return Some(format!("m{machine} to c{}", world.net.connections[connection].seat));
+                return Some(Victim::machine(machine, &format!("to c{}", world.net.connections[connection].seat)));
             }
             Fault::ResetPeers => {
-                (0..world.machines.len()).for_each(|peer| world.net.reset_peers(peer, machine));
-                return Some(format!("m{machine}"));
+                world.fleet().for_each(|peer| world.net.reset_peers(peer, machine));
+                return Some(Victim::machine(machine, ""));
             }
             _ => {}
         }
-        let others = if fault == Fault::Isolate { 0..nodes } else { b..b + 1 };
-        if witness.is_some_and(|witness| witness == a || others.contains(&witness)) {
-            return None;
-        }
+        // Only a shared ledger is across the network.
+        let seats = world.fleet_seats().chain(world.seats[world.rival_seat()].process.map(|_| world.rival_seat()));
+        let ledger = world.scenario.shared_ledger.then(|| world.net.ledger());
+        let nodes: Vec<usize> = world.fleet().chain(seats.map(|seat| world.net.seat(seat))).chain(ledger).collect();
+        let a = pick(&mut world.rng, &nodes);
+        let others = if fault == Fault::Isolate { nodes } else { vec![pick(&mut world.rng, &nodes)] };
         let (out, back) = pick(&mut world.rng, &[(true, true), (true, true), (true, false), (false, true)]);
-        for other in others.clone().filter(|other| *other != a) {
+        for &other in others.iter().filter(|other| **other != a) {
             [(out, a, other), (back, other, a)]
                 .into_iter()
                 .filter(|way| way.0)
                 .for_each(|(_, from, to)| world.net.cut(from, to, until));
         }
-        Some(format!("node {a} and nodes {others:?}, out: {out}, back: {back}"))
+        let name = format!("node {a} and nodes {others:?}, out: {out}, back: {back}");
+        let fleet = world.fleet();
+        if fault == Fault::Isolate && fleet.contains(&a) {
+            return Some(Victim { name, reach: Reach::Machine(a) });
+        }
+        for machine in others.into_iter().chain([a]).filter(|node| fleet.contains(node)) {
+            self.note_trouble(&Reach::Machine(machine), until);
+        }
+        Some(Victim::shared(name))
     }
 
     fn operate(&mut self, fault: Fault) -> Option<String> {
@@ -307,12 +407,11 @@ impl Cluster {
     }
 
     fn black_out(&mut self, longest: Duration) {
-        for machine in 0..self.world.machines.len() {
+        for machine in self.world.fleet() {
             self.kill_machine(machine, true);
-            let latest = if self.nemesis.shields(machine, &self.world) { Duration::ZERO } else { longest };
-            self.world.within(latest, Event::Boot(machine));
+            self.world.within(longest, Event::Boot(machine));
         }
-        for seat in 0..self.world.seats.len() {
+        for seat in self.world.fleet_seats() {
             self.kill_control(seat, true);
             self.world.within(longest, Event::Seat(seat));
         }

@@ -1,10 +1,14 @@
-//! The judge of the five promises. It is told what workers do and get, and never what the machines think.
+//! The judge of the five promises. It is told what workers do and get and what is written where, and never what the
+//! machines think.
 //!
 //! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
+//! `takeovers` judges fences, and `records` decides when two histories are excused.
 
 mod blame;
+mod records;
 mod saved;
 mod sums;
+mod takeovers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,12 +17,15 @@ use bytes::Bytes;
 use instep_protocol::cursor::{Cursor, Pace, Samples};
 use instep_protocol::local::AttemptStart;
 use instep_protocol::mismatch::Mismatch;
-use instep_protocol::record::Record;
 use instep_protocol::saved::Manifest;
-use instep_protocol::{AttemptId, Epoch, Step, WorkerId};
+use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::records::Records;
+pub use self::records::{Authority, has_quorum};
+use self::saved::Loss;
 pub use self::saved::{Application, Applied};
+pub use self::takeovers::{HostKnowledge, LeaderKnowledge, rebuildable};
 use crate::scenario::Scenario;
 use crate::worker::{State, name};
 
@@ -92,23 +99,23 @@ struct Seen {
 pub struct Oracle {
     pace: Pace,
     attempts: FxHashMap<AttemptId, Seen>,
-    epochs: BTreeMap<Epoch, Vec<Arc<[WorkerId]>>>,
-    /// The ledger has lost an item, and taken no commit since.
-    pub rewound: bool,
-    /// The members' disks of each attempt that the ledger has lost, with its step.
-    forgotten: Vec<(Step, Vec<u32>)>,
-    /// Attempts whose opening or voiding it has lost, so that a refusal may not hold.
-    reopened: FxHashSet<AttemptId>,
-    /// Memberships whose making it has lost. If one applied no step, its epoch's number may be used again.
-    unmade: FxHashSet<(Epoch, Arc<[WorkerId]>)>,
+    /// The first attempt that was seen in each epoch.
+    epochs: BTreeMap<(JobId, Epoch), AttemptId>,
+    pub records: Records,
+    losses: Vec<Loss>,
+    /// States that the job had after steps that an operator has given up. A host may not have heard of that yet.
+    given_up: Vec<(Step, State)>,
+    pub steps_given_up: u64,
+    /// The job has two histories, for this reason that no design could have avoided. That ends the run.
+    pub fork: Option<&'static str>,
     /// Every step that any worker has applied, from step 1.
     log: Vec<Applied>,
     /// The state after each of them, from step 0 once step 1 has shown which that is.
     states: Vec<State>,
     consumed: FxHashSet<u64>,
     pub initial_states: Vec<State>,
-    /// Every snapshot that the ledger has named.
-    pub manifests: Vec<Arc<Manifest>>,
+    /// Every snapshot that a commit record has named.
+    manifests: Vec<Arc<Manifest>>,
 }
 
 impl Oracle {
@@ -124,8 +131,9 @@ impl Oracle {
         entrant: Entrant,
     ) -> Result<(), Violation> {
         let AttemptStart { attempt, step, epoch, rank, .. } = *opening;
-        if let Some(state) = &entrant.state {
-            self.holds(entrant.id, Step(step.0 - 1), state)?;
+        if let Some(state) = entrant.state.as_ref().filter(|_| !self.is_given_up(attempt, step)) {
+            let judged = self.holds(entrant.id, Step(step.0 - 1), state);
+            self.unless_forked(judged, |oracle| oracle.excuse_for_missing_a_loss(attempt))?;
         }
         let seen = self.attempts.entry(attempt).or_insert_with(|| Seen {
             step,
@@ -149,20 +157,26 @@ impl Oracle {
             name(&who),
             attempt.index
         );
-        self.has_members(epoch, members)
+        self.has_members(attempt, epoch, members)
     }
 
-    fn has_members(&mut self, epoch: Epoch, members: &Arc<[WorkerId]>) -> Result<(), Violation> {
-        let known = self.epochs.entry(epoch).or_default();
-        if known.contains(members) {
+    fn has_members(&mut self, attempt: AttemptId, epoch: Epoch, members: &Arc<[WorkerId]>) -> Result<(), Violation> {
+        let first = *self.epochs.entry((self.records.origin(attempt).job, epoch)).or_insert(attempt);
+        if self.attempts[&first].members == *members {
             return Ok(());
         }
-        known.push(members.clone());
-        let binds = |members: &&Arc<[WorkerId]>| {
-            let stepped = |step: &Applied| step.epoch == epoch && self.attempts[&step.attempt].members == **members;
-            !self.unmade.contains(&(epoch, Arc::clone(members))) || self.log.iter().any(stepped)
-        };
-        demand!(known.iter().filter(binds).count() <= 1, Epochs, "epoch {epoch} has two memberships");
+        let judged = broken(Promise::Epochs, format!("epoch {epoch} has two memberships"));
+        self.unless_forked(judged, |oracle| oracle.records.excuse_for_epoch(epoch, first, attempt))
+    }
+
+    /// Passes a violation on, or ends the run if it has an excuse.
+    fn unless_forked(
+        &mut self,
+        judged: Result<(), Violation>,
+        excuse: impl FnOnce(&Self) -> Option<&'static str>,
+    ) -> Result<(), Violation> {
+        let Err(violation) = judged else { return Ok(()) };
+        self.fork = Some(self.fork.or_else(|| excuse(self)).ok_or(violation)?);
         Ok(())
     }
 
@@ -173,8 +187,14 @@ impl Oracle {
         }
     }
 
+    /// A worker loads a snapshot. If that is of a step that was given up, it must not enter a later term with it.
+    pub fn loads(&self, worker: WorkerId, step: Step, state: &State) -> Result<(), Violation> {
+        let was_the_jobs = self.given_up.iter().any(|(after, old)| (*after, old) == (step, state));
+        if was_the_jobs { Ok(()) } else { self.holds(worker, step, state) }
+    }
+
     /// A worker has this as its state after `step`.
-    pub fn holds(&self, worker: WorkerId, step: Step, state: &State) -> Result<(), Violation> {
+    fn holds(&self, worker: WorkerId, step: Step, state: &State) -> Result<(), Violation> {
         let right = match self.states.get(step.0 as usize) {
             // A job that an empty ledger replaced before its first step had another founder.
             _ if step == Step(0) => self.initial_states.contains(state),
@@ -182,17 +202,5 @@ impl Oracle {
         };
         demand!(right, Joiner, "{} has a state that is not the job's after step {step}", name(&worker));
         Ok(())
-    }
-
-    /// The ledger loses the item between these records. What that item decided, and nothing else, may be decided anew.
-    pub fn ledger_loses(&mut self, before: &Record, after: &Record) {
-        self.rewound = true;
-        self.forgotten.extend([before, after].map(|record| (record.committed.next(), record.membership.disks())));
-        if before.attempt != after.attempt {
-            self.reopened.extend([before.attempt, after.attempt]);
-        }
-        if before.membership != after.membership {
-            self.unmade.insert((after.epoch(), after.membership.workers().collect()));
-        }
     }
 }

@@ -1,14 +1,17 @@
 //! Promise 2: a step that any worker has applied stays that step, can be rebuilt, and used each sample once.
 
 use bytes::Bytes;
-use instep_protocol::piece::PieceKey;
-use instep_protocol::record::Record;
-use instep_protocol::saved::Commit;
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::lineage::Ballot;
+use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::saved::Manifest;
 use instep_protocol::tensor::Signature;
-use instep_protocol::{AttemptId, Epoch, JobId, Step, Time};
+use instep_protocol::{AttemptId, DiskId, Epoch, Step, Time};
+use rustc_hash::FxHashSet;
 
-use super::{Entrant, Oracle, Promise, Violation, broken, demand};
-use crate::shelf::Shelves;
+use super::{Authority, Entrant, Oracle, Promise, Violation, broken, demand};
+use crate::ledger::LedgerId;
+use crate::storage::{Storage, StoreId};
 
 /// A worker applies a step, on its receipt or in a replay.
 #[derive(Clone, Copy)]
@@ -32,22 +35,29 @@ pub struct Applied {
     update: u64,
 }
 
-impl Applied {
-    fn seal(&self) -> PieceKey {
-        Commit { step: self.step, attempt: self.attempt, ..Commit::default() }.seal_key()
-    }
+/// A fence with which an operator let the job go back.
+#[derive(Clone, Copy)]
+pub struct Loss {
+    ballot: Ballot,
+    kept: Option<Step>,
+    /// The fence is committed. Until then it may be lost, and the old history go on.
+    is_final: bool,
+}
 
-    fn shards(&self) -> impl Iterator<Item = PieceKey> {
-        (0..self.shards).map(|index| Commit::shard_key(self.step, self.attempt, index))
+impl Applied {
+    fn shards(&self) -> impl Iterator<Item = PieceKey> + use<> {
+        let (step, origin) = (self.step, self.attempt.hash);
+        (0..self.shards).map(move |index| PieceKey { step, kind: PieceKind::Shard, origin, index })
     }
 }
 
-/// With a store that commits wait for, disks count for nothing, since all of them may go at once.
-fn is_kept(shelves: &Shelves, key: &PieceKey) -> bool {
-    match shelves.store {
-        Some(_) if !shelves.store_trails => shelves.is_stored(key),
-        _ => shelves.copies(key) > 0 || shelves.is_stored(key) || shelves.destroyed.contains(key),
-    }
+fn is_on_disks(storage: &Storage, key: &PieceKey) -> bool {
+    storage.copies(key) > 0 || storage.destroyed.contains(key)
+}
+
+/// Picks the steps that no worker has applied.
+fn is_unapplied(log: &[Applied]) -> impl Fn(Step, AttemptId) -> bool {
+    |step, attempt| log.get(step.0 as usize - 1).is_none_or(|applied| applied.attempt != attempt)
 }
 
 impl Oracle {
@@ -63,25 +73,70 @@ impl Oracle {
         self.consumed.len() as u64
     }
 
-    /// Whether this is the job whose steps have been applied.
-    pub fn is_the_job(&self, job: Option<JobId>) -> bool {
-        let first = self.log.first().map_or(0, |applied| applied.attempt.index);
-        self.manifests.iter().rfind(|manifest| manifest.index < first).is_some_and(|manifest| Some(manifest.job) == job)
+    /// An authority takes a commit record. Returns the index of the landing.
+    pub fn lands(&mut self, authority: Authority, ledger: LedgerId, record: &CommitRecord) -> usize {
+        if let Some(snapshot) = record.snapshot.as_ref().filter(|it| self.manifests.last() != Some(it)) {
+            self.manifests.push(snapshot.clone());
+        }
+        self.records.lands(authority, ledger, record, is_unapplied(&self.log))
     }
 
-    pub fn applies(&mut self, now: Time, application: &Application, shelves: &Shelves) -> Result<(), Violation> {
+    pub fn syncs(&mut self, disk: DiskId, record: &CommitRecord) {
+        self.records.syncs(disk, record, is_unapplied(&self.log));
+    }
+
+    pub fn applies(&mut self, now: Time, application: &Application, storage: &Storage) -> Result<(), Violation> {
         let Application { attempt, step, epoch, shards, update, .. } = *application;
         self.receives(attempt, application.tensors)?;
-        let Some(first) = self.log.get(step.0 as usize - 1) else {
-            let members = self.admit(application)?;
+        self.commits_in(self.records.origin(attempt).ballot);
+        if self.is_given_up(attempt, step) {
+            let mut states = self.attempts[&attempt].entrants.iter().flatten().filter_map(|it| it.state.clone());
+            if let Some(mut state) = states.next() {
+                state.apply(update);
+                self.given_up.push((step, state));
+            }
+            return Ok(());
+        }
+        let Some(first) = self.log.get(step.0 as usize - 1).copied() else {
+            let admitted = self.admit(application);
+            let members = *admitted.as_ref().unwrap_or(&0);
+            self.unless_forked(admitted.map(drop), |oracle| oracle.excuse_for_missing_a_loss(attempt))?;
             let applied = Applied { attempt, step, epoch, members, at: now, shards, update };
             self.log.push(applied);
-            demand!(applied.shards().all(|key| is_kept(shelves, &key)), Saved, "step {step} is reported unsaved");
-            return Ok(());
+            return self.check_saved(applied, storage);
         };
-        let (one, other) = (first.attempt.index, attempt.index);
-        demand!(first.attempt == attempt, Saved, "step {step} is committed by #{one} and again by #{other}");
+        if first.attempt != attempt {
+            let (one, other) = (first.attempt.index, attempt.index);
+            let judged = broken(Promise::Saved, format!("step {step} is committed by #{one} and again by #{other}"));
+            return self.unless_forked(judged, |oracle| {
+                oracle
+                    .records
+                    .excuse_for_steps(first.attempt, attempt)
+                    .or_else(|| oracle.excuse_for_missing_a_loss(attempt))
+            });
+        }
         demand!((first.epoch, first.update) == (epoch, update), Saved, "step {step} is applied in two ways");
+        Ok(())
+    }
+
+    /// A step's first receipt needs its data and a commit record. With a store, disks count for nothing, since all of
+    /// them may go at once. Without one, every witness must have synced the record.
+    fn check_saved(&self, applied: Applied, storage: &Storage) -> Result<(), Violation> {
+        let is_saved = self.records.namings(applied.attempt).any(|landing| {
+            let is_recorded = match landing.authority {
+                Authority::Store(_) => true,
+                Authority::Ledger(_) => self.records.is_synced_by(applied.attempt, &landing.witnesses),
+            };
+            let is_kept = |key: PieceKey| match landing.authority {
+                Authority::Store(store) => {
+                    let store = storage.store(store);
+                    store.contents.pieces().any(|stored| stored == key) || store.destroyed.contains(&key)
+                }
+                Authority::Ledger(_) => is_on_disks(storage, &key),
+            };
+            is_recorded && applied.shards().all(is_kept)
+        });
+        demand!(is_saved, Saved, "step {} is reported unsaved", applied.step);
         Ok(())
     }
 
@@ -89,11 +144,7 @@ impl Oracle {
     fn admit(&mut self, application: &Application) -> Result<usize, Violation> {
         let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
         demand!(step == self.applied().next() && step == seen.step, Saved, "step {step} is applied out of turn");
-        demand!(
-            !seen.refused || self.reopened.contains(&application.attempt),
-            Saved,
-            "step {step} is committed by an attempt that a member was refused"
-        );
+        demand!(!seen.refused, Saved, "step {step} is committed by an attempt that a member was refused");
         let onward = self.log.last().is_none_or(|last| {
             last.epoch < epoch || (last.epoch == epoch && self.attempts[&last.attempt].members == seen.members)
         });
@@ -129,54 +180,81 @@ impl Oracle {
         Ok(entrants.len())
     }
 
-    /// An operator has let the job go back, which voids the promise for the later steps alone.
-    pub fn gives_up_after(&mut self, step: Step, has_cause: bool) -> Result<(), Violation> {
-        demand!(has_cause || step >= self.applied(), Saved, "steps after {step} are given up, though none is lost");
-        for applied in self.log.split_off((step.0 as usize).min(self.log.len())) {
+    /// An operator lets the term of `ballot` go back, which voids the promise for the later steps alone.
+    pub fn may_give_up(&mut self, ballot: Ballot, kept: Option<Step>) {
+        self.losses.push(Loss { ballot, kept, is_final: false });
+    }
+
+    /// A record of this term is committed, and with it every loss that the term builds on.
+    pub fn commits_in(&mut self, ballot: Ballot) {
+        for index in 0..self.losses.len() {
+            let loss = &mut self.losses[index];
+            if !loss.is_final && self.records.descends(ballot, loss.ballot) {
+                loss.is_final = true;
+                let kept = loss.kept;
+                self.give_up_after(kept);
+            }
+        }
+    }
+
+    fn give_up_after(&mut self, kept: Option<Step>) {
+        let steps = kept.map_or(0, |kept| kept.0 as usize).min(self.log.len());
+        self.steps_given_up += (self.log.len() - steps) as u64;
+        for applied in self.log.split_off(steps) {
             let entrants = self.attempts[&applied.attempt].entrants.iter().flatten();
             entrants.flat_map(|entrant| entrant.samples.iter()).for_each(|sample| _ = self.consumed.remove(&sample));
         }
-        self.states.truncate(if step == Step(0) { 0 } else { step.0 as usize + 1 });
-        Ok(())
+        let states = if steps == 0 { 0 } else { steps + 1 };
+        self.given_up.extend((states as u64..).map(Step).zip(self.states.split_off(states)));
     }
 
-    /// The disks of those who took part in the last step that was applied, or were to take part in a later one.
-    pub fn last_disks(&self) -> impl Iterator<Item = u32> {
-        let last = self.log.last().into_iter().flat_map(|last| self.attempts[&last.attempt].members.iter());
-        let later = self.forgotten.iter().filter(|(step, _)| *step > self.applied()).flat_map(|(_, disks)| disks);
-        last.map(|worker| worker.host.disk).chain(later.copied())
+    /// Whether an attempt is of a term before an accepted loss, and of a step that the loss didn't keep.
+    pub(super) fn is_given_up(&self, attempt: AttemptId, step: Step) -> bool {
+        let ballot = self.records.origin(attempt).ballot;
+        let mut losses = self.losses.iter().filter(|loss| loss.is_final && Some(step) > loss.kept);
+        losses.any(|loss| self.records.began_before(ballot, loss.ballot))
     }
 
-    /// Whether the disks have a snapshot and all of the log after it, for every step that was applied or is in `record`.
-    pub fn can_rebuild(&self, record: &Record, shelves: &Shelves) -> bool {
-        self.manifests.iter().any(|manifest| {
-            let applied = self.log.iter().skip(manifest.step.0 as usize);
-            let recorded = record.log.iter().filter(|commit| commit.step > manifest.step);
-            let shards = applied.clone().flat_map(Applied::shards);
-            let shards = shards.chain(recorded.flat_map(|commit| commit.shards().map(|shard| shard.key)));
-            // Pieces are of no use without what describes them, and what the ledger has lost is only on disks.
-            let seals = applied.filter(|it| it.step > record.committed).map(Applied::seal);
-            let itself = (record.snapshot.as_ref() != Some(manifest)).then(|| manifest.key());
-            let mut needed = manifest.pieces().map(|(key, ..)| key).chain(shards).chain(seals).chain(itself);
-            needed.all(|key| shelves.copies(&key) > 0 || shelves.is_stored(&key))
-        })
+    /// Why the leader that opened an attempt could not know that steps were given up.
+    pub(super) fn excuse_for_missing_a_loss(&self, attempt: AttemptId) -> Option<&'static str> {
+        let ballot = self.records.origin(attempt).ballot;
+        let mut missed = self.losses.iter().filter(|loss| loss.is_final && !self.records.descends(ballot, loss.ballot));
+        missed.find_map(|loss| self.records.excuse_for_term(ballot, loss.ballot))
     }
 
-    /// Whether the store alone gives this step or a later one.
-    pub fn is_in_store(&self, step: Step, shelves: &Shelves) -> bool {
-        self.manifests.iter().rev().any(|manifest| {
-            let log = self.log.iter().take(step.0 as usize).skip(manifest.step.0 as usize).flat_map(Applied::shards);
-            manifest.pieces().map(|(key, ..)| key).chain(log).all(|key| shelves.is_stored(&key))
-        })
-    }
-
-    /// Pieces were let go, and what is left must still give the newest step.
-    pub fn trimmed(&self, shelves: &Shelves) -> Result<(), Violation> {
-        let rebuilds = self.manifests.iter().rev().any(|manifest| {
+    /// Whether some snapshot of the job's history, and all of the log after it, are kept.
+    fn can_rebuild(&self, is_kept: impl Fn(&PieceKey) -> bool) -> bool {
+        let is_ours = |manifest: &Manifest| match (manifest.step.0 as usize).checked_sub(1) {
+            Some(index) => self.log.get(index).is_some_and(|applied| applied.attempt == manifest.attempt),
+            None => self.log.first().is_none_or(|first| self.records.origin(first.attempt).job == manifest.owner.job),
+        };
+        self.manifests.iter().rev().filter(|manifest| is_ours(manifest)).any(|manifest| {
             let log = self.log.iter().skip(manifest.step.0 as usize).flat_map(Applied::shards);
-            manifest.pieces().map(|(key, ..)| key).chain(log).all(|key| is_kept(shelves, &key))
+            manifest.locations().map(|location| location.key).chain(log).all(|key| is_kept(&key))
+        })
+    }
+
+    /// Whether the store alone gives the newest step. `excused` counts pieces that a fault took from it as there.
+    pub fn is_in_store(&self, store: StoreId, storage: &Storage, excused: bool) -> bool {
+        let store = storage.store(store);
+        let pieces: FxHashSet<PieceKey> = store.contents.pieces().collect();
+        self.can_rebuild(|key| pieces.contains(key) || (excused && store.destroyed.contains(key)))
+    }
+
+    /// Pieces were let go, and what is left must still give the newest step: in the place where it was committed, or
+    /// in the one that the job has moved to since.
+    pub fn trimmed(&mut self, storage: &Storage) -> Result<(), Violation> {
+        let Some(last) = self.log.last().copied() else { return Ok(()) };
+        let mut places = self.records.namings(last.attempt).chain(self.records.newest()).map(|landing| landing.store);
+        let rebuilds = places.any(|store| match store {
+            Some(store) => self.is_in_store(store, storage, true),
+            None => self.can_rebuild(|key| is_on_disks(storage, key)),
         });
-        demand!(rebuilds || self.log.is_empty(), Saved, "pieces are let go that step {} needs", self.applied());
-        Ok(())
+        drop(places);
+        if rebuilds {
+            return Ok(());
+        }
+        let judged = broken(Promise::Saved, format!("pieces are let go that step {} needs", last.step));
+        self.unless_forked(judged, |oracle| oracle.records.excuse_for_overlooking(last.attempt))
     }
 }

@@ -160,7 +160,7 @@ impl Worker {
     fn fail(&mut self, world: &mut World, error: Error) {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
-            Error::Incompatible(_) if world.accepts_data_loss => {}
+            Error::Incompatible(_) if world.operator.has_accepted_a_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
         self.exit = Some(true);

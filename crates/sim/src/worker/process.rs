@@ -110,7 +110,7 @@ impl Process for Simulated<'_> {
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
         world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
         user.state = State::parse(&snapshot.image);
-        world.check(world.oracle.holds(*id, snapshot.step, &user.state));
+        world.check(world.oracle.loads(*id, snapshot.step, &user.state));
         let time = world.about(ms(5));
         self.work(time);
         Ok(())
@@ -129,7 +129,7 @@ impl Process for Simulated<'_> {
         }
         let shards = rounds.iter().map(shards_of).sum();
         let application = Application { attempt, step, epoch, shards, tensors: &tensors, update };
-        let judged = world.oracle.applies(world.now, &application, &world.shelves);
+        let judged = world.oracle.applies(world.now, &application, &world.storage);
         world.check(judged);
         if replayed {
             world.count("steps replayed");

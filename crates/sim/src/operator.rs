@@ -1,0 +1,74 @@
+//! The operator: the one who creates the job, changes its store, and accepts a loss.
+
+use instep_protocol::Time;
+use instep_protocol::message::{Answer, Decision, DecisionKind};
+
+use crate::control::Input;
+use crate::storage::StoreId;
+use crate::world::{Event, World, ms, trace};
+
+/// A command that is still running.
+struct Running {
+    decision: Decision,
+    since: Time,
+    /// When the operator interrupts it.
+    until: Option<Time>,
+}
+
+pub struct Operator {
+    /// The `--store` with which coordinators are started.
+    pub store: Option<StoreId>,
+    pub has_stopped: bool,
+    pub has_accepted_a_loss: bool,
+    running: Option<Running>,
+}
+
+impl Operator {
+    pub fn new(store: Option<StoreId>) -> Self {
+        Self { store, has_stopped: false, has_accepted_a_loss: false, running: None }
+    }
+
+    pub fn running(&self) -> Option<&Decision> {
+        self.running.as_ref().map(|running| &running.decision)
+    }
+
+    pub fn interrupt_at(&mut self, time: Time) {
+        if let Some(running) = &mut self.running {
+            running.until = Some(time);
+        }
+    }
+}
+
+impl World {
+    /// Starts a command, in place of any that is running.
+    pub fn decide(&mut self, kind: DecisionKind, accept_data_loss: bool) {
+        let decision = Decision { id: self.rng.u64(..), kind, accept_data_loss };
+        trace!(self, Story, "an operator decides: {decision:?}");
+        self.operator.has_accepted_a_loss |= accept_data_loss;
+        self.operator.running = Some(Running { decision, since: self.now, until: None });
+    }
+
+    pub fn repeat_decision(&mut self) {
+        let now = self.now;
+        self.operator.running.take_if(|running| running.until.is_some_and(|until| until < now));
+        let Some(Running { decision, since, .. }) = &self.operator.running else { return };
+        let (decision, since) = (decision.clone(), *since);
+        for seat in self.fleet_seats() {
+            if let Some(control) = self.seats[seat].process {
+                self.within(ms(20), Event::Control(control, Input::Decide(decision.clone(), since)));
+            }
+        }
+    }
+
+    /// One answer in eight is lost, so that the command is repeated after it is done.
+    pub fn hear_answer(&mut self, id: u64, answer: Answer) {
+        if !matches!(answer, Answer::Done(_) | Answer::Refused(_)) || self.one_in(8) {
+            return;
+        }
+        let Some(running) = self.operator.running.take_if(|running| running.decision.id == id) else { return };
+        trace!(self, Story, "the operator is told: {answer:?}");
+        if let (DecisionKind::Store(url), Answer::Done(_)) = (running.decision.kind, answer) {
+            self.operator.store = url.as_deref().map(StoreId::parse);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! What the simulator saw of commit records: where each landed, which of them a fault took away, and what each
+//! starting leader could have known. From that it decides whether two histories were beyond any design to prevent.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
+use instep_protocol::lineage::Ballot;
+use instep_protocol::record::Record;
+use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step};
+use rustc_hash::FxHashMap;
+
+use crate::ledger::LedgerId;
+use crate::storage::StoreId;
+
+/// The place whose records say what is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Authority {
+    Ledger(LedgerId),
+    Store(StoreId),
+}
+
+/// A commit record that an authority took.
+pub struct Landing {
+    pub authority: Authority,
+    /// The ledger of the leader that wrote it.
+    ledger: LedgerId,
+    id: RecordId,
+    ballot: Ballot,
+    pub witnesses: Witnesses,
+    /// The store that it names. It is not the authority if the record closes that.
+    pub store: Option<StoreId>,
+    epoch_limit: Epoch,
+    is_lost: bool,
+}
+
+/// The start of a term.
+pub struct Takeover {
+    /// The ballots of the terms that it builds on, and its own.
+    pub lineage: Vec<Ballot>,
+    /// The newest record in its ledger, in its store, and with each host that answered it or has followed it.
+    pub evidence: Vec<Arc<CommitRecord>>,
+    /// Enough hosts had answered, or none had to, or an operator had said to go on without them.
+    pub had_quorum: bool,
+    /// The index of its fence among the landings.
+    pub fence: usize,
+}
+
+/// The term in which an attempt was opened.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub job: JobId,
+    pub ballot: Ballot,
+    /// The attempt that was agreed for the step before.
+    parent: AttemptId,
+}
+
+#[derive(Default)]
+pub struct Records {
+    landings: Vec<Landing>,
+    takeovers: FxHashMap<Ballot, Takeover>,
+    origins: FxHashMap<AttemptId, Origin>,
+    /// For each step's attempt, the landings that named it before any worker applied it.
+    namings: FxHashMap<AttemptId, Vec<usize>>,
+    /// And the disks that synced a record with it.
+    syncs: FxHashMap<AttemptId, BTreeSet<DiskId>>,
+    /// Authorities from which a fault has taken a record.
+    damaged: BTreeSet<Authority>,
+}
+
+/// Whether a starting leader has heard enough hosts. `unbroken` are those whose processes have followed the job without
+/// restarting, and is empty if any host knows more than the ledger.
+pub fn has_quorum(quorums: &Quorums, copies: u32, heard: &BTreeSet<DiskId>, unbroken: &BTreeSet<DiskId>) -> bool {
+    quorums.earlier.iter().chain([&quorums.witnesses]).filter(|set| !set.is_empty()).all(|set| {
+        let tolerated = (copies as usize).min(set.len().div_ceil(2)) - 1;
+        set.difference(heard).count() <= tolerated || 2 * set.intersection(unbroken).count() > set.len()
+    })
+}
+
+/// The attempts of the newest steps in a record's log, for as long as `is_new` holds.
+fn newest_attempts(record: &CommitRecord, is_new: impl Fn(Step, AttemptId) -> bool) -> Vec<AttemptId> {
+    let steps =
+        record.log.iter().rev().flat_map(|segment| segment.steps.iter().rev().filter(|it| it.step <= segment.last));
+    steps.take_while(|it| is_new(it.step, it.attempt)).map(|it| it.attempt).collect()
+}
+
+impl Records {
+    /// A ledger's entries add up to this.
+    pub fn opens(&mut self, state: &Record) {
+        if let Some(job) = state.job {
+            let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
+            self.origins.entry(state.attempt).or_insert(origin);
+        }
+    }
+
+    pub fn origin(&self, attempt: AttemptId) -> Origin {
+        *self.origins.get(&attempt).expect("an attempt takes effect only once it is in a ledger")
+    }
+
+    /// Returns the landing's index.
+    pub fn lands(
+        &mut self,
+        authority: Authority,
+        ledger: LedgerId,
+        record: &CommitRecord,
+        is_new: impl Fn(Step, AttemptId) -> bool,
+    ) -> usize {
+        for attempt in newest_attempts(record, is_new) {
+            self.namings.entry(attempt).or_default().push(self.landings.len());
+        }
+        self.landings.push(Landing {
+            authority,
+            ledger,
+            id: record.id,
+            ballot: record.ballot(),
+            witnesses: record.quorums.witnesses.clone(),
+            store: StoreId::of(record),
+            epoch_limit: record.epoch_limit,
+            is_lost: false,
+        });
+        self.landings.len() - 1
+    }
+
+    pub fn begins(&mut self, ballot: Ballot, takeover: Takeover) {
+        self.takeovers.insert(ballot, takeover);
+    }
+
+    /// A host that knew this record to be committed has gone on to follow that term.
+    pub fn follows(&mut self, ballot: Ballot, committed: Arc<CommitRecord>) {
+        if let Some(takeover) = self.takeovers.get_mut(&ballot) {
+            takeover.evidence.push(committed);
+        }
+    }
+
+    pub fn syncs(&mut self, disk: DiskId, record: &CommitRecord, is_new: impl Fn(Step, AttemptId) -> bool) {
+        for attempt in newest_attempts(record, is_new) {
+            self.syncs.entry(attempt).or_default().insert(disk);
+        }
+    }
+
+    /// A fault takes these records from an authority.
+    pub fn loses(&mut self, authority: Authority, is_lost: impl Fn(RecordId) -> bool) {
+        for landing in self.landings.iter_mut().filter(|it| it.authority == authority && is_lost(it.id)) {
+            landing.is_lost = true;
+            self.damaged.insert(authority);
+        }
+    }
+
+    pub fn has_lost(&self, authority: Authority) -> bool {
+        self.damaged.contains(&authority)
+    }
+
+    pub fn newest(&self) -> Option<&Landing> {
+        self.landings.last()
+    }
+
+    pub fn namings(&self, attempt: AttemptId) -> impl Iterator<Item = &Landing> {
+        self.namings.get(&attempt).into_iter().flatten().map(|index| &self.landings[*index])
+    }
+
+    pub fn is_synced_by(&self, attempt: AttemptId, witnesses: &Witnesses) -> bool {
+        !witnesses.is_empty() && self.syncs.get(&attempt).is_some_and(|disks| witnesses.is_subset(disks))
+    }
+
+    /// Whether the term of `ballot` is that of `ancestor`, or builds on it.
+    pub fn descends(&self, ballot: Ballot, ancestor: Ballot) -> bool {
+        self.takeovers.get(&ballot).is_some_and(|takeover| takeover.lineage.contains(&ancestor))
+    }
+
+    pub fn began_before(&self, ballot: Ballot, other: Ballot) -> bool {
+        let fence = |ballot| self.takeovers.get(&ballot).map(|takeover| takeover.fence);
+        fence(ballot) < fence(other)
+    }
+
+    /// Whether a record's history has this attempt.
+    fn includes(&self, record: &CommitRecord, attempt: AttemptId) -> bool {
+        let parent = |attempt: &AttemptId| self.origins.get(attempt).map(|origin| origin.parent);
+        let history = std::iter::successors(Some(record.position().attempt), parent);
+        history.take(record.step.0 as usize).any(|ancestor| ancestor == attempt)
+    }
+
+    /// Why the term of `ballot` could not know of the record `missed`, if that is so. `tells` picks the records that
+    /// would have shown it.
+    ///
+    /// It takes three things at a takeover that `missed` doesn't build on. The authority lacked the record through no
+    /// fault of the job's. Nothing that the leader could read had it. And the leader heard as many hosts as it must go
+    /// on with when its authority is sound.
+    fn why_unknown(
+        &self,
+        ballot: Ballot,
+        missed: &Landing,
+        tells: impl Fn(&CommitRecord) -> bool,
+    ) -> Option<&'static str> {
+        let own_terms = self.takeovers.get(&ballot)?.lineage.iter().filter(|it| !self.descends(missed.ballot, **it));
+        own_terms.filter_map(|ballot| self.takeovers.get(ballot)).find_map(|takeover| {
+            if !takeover.had_quorum || takeover.evidence.iter().any(|record| tells(record)) {
+                return None;
+            }
+            let fence = &self.landings[takeover.fence];
+            let was_rolled_back =
+                if fence.authority == missed.authority { missed.is_lost } else { self.has_lost(fence.authority) };
+            let has_witnesses = takeover.evidence.iter().any(|record| record.quorums.sets().next().is_some());
+            match fence.authority {
+                Authority::Store(_) if was_rolled_back => Some("excused: a store rolled back, and no witness there"),
+                Authority::Store(_) if fence.is_lost => Some("excused: a store lost the fence against a live leader"),
+                Authority::Store(_) => None,
+                Authority::Ledger(_) if fence.ledger != missed.ledger => Some("excused: two ledgers and a partition"),
+                Authority::Ledger(_) if !was_rolled_back => None,
+                Authority::Ledger(_) if has_witnesses => Some("excused: a ledger rolled back, and a stale quorum"),
+                Authority::Ledger(_) => Some("excused: a ledger rolled back to before any host, and none there"),
+            }
+        })
+    }
+
+    /// The terms that opened an attempt or committed it.
+    fn terms_of(&self, attempt: AttemptId) -> impl Iterator<Item = Ballot> {
+        self.namings(attempt).map(|landing| landing.ballot).chain([self.origin(attempt).ballot])
+    }
+
+    /// Why the term of `ballot` could not know that this attempt was committed.
+    fn why_step_unknown(&self, ballot: Ballot, attempt: AttemptId) -> Option<&'static str> {
+        let tells = |record: &CommitRecord| self.includes(record, attempt);
+        self.namings(attempt).find_map(|missed| self.why_unknown(ballot, missed, tells))
+    }
+
+    /// Why no design could have kept these two attempts from being committed for one step.
+    pub fn excuse_for_steps(&self, first: AttemptId, second: AttemptId) -> Option<&'static str> {
+        let one_way = |ours, theirs| self.terms_of(ours).find_map(|ballot| self.why_step_unknown(ballot, theirs));
+        one_way(second, first).or_else(|| one_way(first, second))
+    }
+
+    /// Why some leader could not know that this attempt was committed.
+    pub fn excuse_for_overlooking(&self, attempt: AttemptId) -> Option<&'static str> {
+        let ballots = self.landings.iter().map(|landing| landing.ballot);
+        ballots.rev().find_map(|ballot| self.why_step_unknown(ballot, attempt))
+    }
+
+    /// Why no design could have kept these two attempts from having one epoch number.
+    pub fn excuse_for_epoch(&self, epoch: Epoch, first: AttemptId, second: AttemptId) -> Option<&'static str> {
+        let one_way = |ours: AttemptId, theirs: AttemptId| {
+            let (ours, theirs) = (self.origin(ours), self.origin(theirs));
+            let tells = |record: &CommitRecord| record.job == ours.job && record.epoch_limit > epoch;
+            let missed = self.landings.iter().find(|it| it.ballot == theirs.ballot && it.epoch_limit > epoch)?;
+            self.why_unknown(ours.ballot, missed, tells)
+        };
+        one_way(second, first).or_else(|| one_way(first, second))
+    }
+
+    /// Why some term could not know of another's last record.
+    pub fn excuse_for_any_fork(&self) -> Option<&'static str> {
+        let terms = || self.landings.chunk_by(|one, next| one.ballot == next.ballot).filter_map(<[Landing]>::last);
+        terms().find_map(|missed| {
+            let tells = |record: &CommitRecord| record.ballot() == missed.ballot && record.id >= missed.id;
+            terms().find_map(|ours| self.why_unknown(ours.ballot, missed, tells))
+        })
+    }
+
+    /// Why the term of `ballot` could not know that the term of `missed` had begun.
+    pub fn excuse_for_term(&self, ballot: Ballot, missed: Ballot) -> Option<&'static str> {
+        let fence = &self.landings[self.takeovers.get(&missed)?.fence];
+        self.why_unknown(ballot, fence, |record| self.descends(record.ballot(), missed))
+    }
+}

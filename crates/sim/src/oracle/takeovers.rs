@@ -1,0 +1,171 @@
+//! The judging of a commit record as it lands, and above all of a fence: which job it belongs to, and what it gives up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::piece::PieceKey;
+use instep_protocol::{DiskId, Step, Time};
+use rustc_hash::FxHashSet;
+
+use super::records::{Takeover, has_quorum};
+use super::{Authority, Violation, demand};
+use crate::ledger::LedgerId;
+use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, is_fence};
+use crate::world::{Pid, World, ms, trace};
+
+/// How long a machine must have been left alone to count as reachable. A link may take 2.6 s to come back.
+const SETTLED: Time = ms(3_000);
+
+/// What a host knew when it answered an inquiry.
+#[derive(Clone, Default)]
+pub struct HostKnowledge {
+    /// On its disk, and in its memory.
+    pub records: Vec<Arc<CommitRecord>>,
+    /// The process had followed a leader.
+    pub has_followed: bool,
+}
+
+/// What has reached one coordinator process.
+pub struct LeaderKnowledge {
+    pub ledger: LedgerId,
+    /// The hosts whose answers it has had since it last claimed the ledger.
+    pub heard: BTreeMap<DiskId, HostKnowledge>,
+    /// When the operator made the newest decision to accept a loss that it was told of.
+    pub accepted: Option<Time>,
+}
+
+/// The newest state that can be rebuilt from a record, given these pieces.
+pub fn rebuildable(record: &CommitRecord, pieces: &FxHashSet<PieceKey>) -> Option<Step> {
+    let snapshot = record.snapshot.as_ref()?;
+    match record.needed().find(|location| !pieces.contains(&location.key)) {
+        None => Some(record.step),
+        Some(missing) => (missing.key.step > snapshot.step).then(|| Step(missing.key.step.0 - 1)),
+    }
+}
+
+impl World {
+    /// A coordinator's record is about to become the newest in its authority.
+    pub fn note_record(&mut self, authority: Authority, control: Pid, record: &Arc<CommitRecord>) {
+        let ledger = self.knowledge[control].ledger;
+        if record.job == FOREIGN_JOB {
+            let judged = self.judge_adoption(authority, control);
+            return self.check(judged);
+        }
+        let fence = self.oracle.lands(authority, ledger, record);
+        if is_fence(record) {
+            self.count("takeovers");
+            let judged = self.judge_fence(authority, control, record, fence);
+            self.check(judged);
+        }
+    }
+
+    fn judge_fence(
+        &mut self,
+        authority: Authority,
+        control: Pid,
+        record: &CommitRecord,
+        fence: usize,
+    ) -> Result<(), Violation> {
+        let leader = &self.knowledge[control];
+        let in_ledger = self.ledgers[leader.ledger.0].newest_record();
+        let in_store = match authority {
+            Authority::Store(store) => self.storage.store(store).contents.newest().map(|slot| &slot.record),
+            Authority::Ledger(_) => None,
+        };
+        let with_hosts = leader.heard.values().flat_map(|host| &host.records);
+        let evidence: Vec<_> = in_ledger.into_iter().chain(in_store).chain(with_hosts).cloned().collect();
+        let newest = evidence.iter().filter(|known| known.job == record.job).max_by_key(|known| known.id).cloned();
+        let had_quorum = newest.as_ref().is_none_or(|newest| {
+            let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
+            let unbroken = leader.heard.iter().filter(|(_, host)| host.has_followed && is_newest(in_ledger));
+            let (heard, unbroken) = (leader.heard.keys().copied().collect(), unbroken.map(|(disk, _)| *disk).collect());
+            is_newest(in_store) || has_quorum(&newest.quorums, self.scenario.copies, &heard, &unbroken)
+        });
+        let is_new_job = record.lineage.fences().count() == 1 && newest.is_none();
+        let accepted =
+            leader.accepted.filter(|_| newest.as_ref().is_some_and(|it| record.id.generation > it.id.generation));
+        let is_stray = leader.ledger == LedgerId::STRAY;
+        let knew_a_job = evidence.iter().any(|known| known.job != FOREIGN_JOB);
+
+        let lineage = record.lineage.fences().map(|fence| fence.ballot).collect();
+        let takeover = Takeover { lineage, evidence, had_quorum: had_quorum || accepted.is_some(), fence };
+        self.oracle.records.begins(record.ballot(), takeover);
+        if is_new_job {
+            demand!(!knew_a_job, Saved, "a job is created although another is in sight");
+            self.count("jobs created");
+            if is_stray {
+                self.oracle.fork = Some("excused: a stray run created a job in an emptied store");
+            } else if self.job.replace(record.job) != Some(record.job) {
+                self.forget_backups();
+                self.oracle.may_give_up(record.ballot(), None);
+            }
+        } else if let (Some(since), Some(newest)) = (accepted, newest) {
+            trace!(self, Story, "a loss is accepted, and {:?} kept", record.state());
+            self.count("losses accepted");
+            let possible = self.reachable_state(control, since, newest, StoreId::of(record));
+            let kept = record.state();
+            demand!(kept >= possible, Saved, "steps after {kept:?} are given up, though {possible:?} can be rebuilt");
+            self.oracle.may_give_up(record.ballot(), kept);
+        }
+        Ok(())
+    }
+
+    /// The newest receipt that could be rebuilt from the store, and from machines that no fault has touched since a
+    /// while before the operator's decision.
+    fn reachable_state(
+        &self,
+        control: Pid,
+        since: Time,
+        known: Arc<CommitRecord>,
+        store: Option<StoreId>,
+    ) -> Option<Step> {
+        let is_reachable = |machine: &usize| {
+            let node = self.machines[*machine];
+            let has_answered = self.knowledge[control].heard.contains_key(&self.storage.disks[*machine].id);
+            let is_settled = |until: Time| until + SETTLED < since;
+            node.process.is_some()
+                && is_settled(node.troubled_until)
+                && (has_answered || is_settled(self.unsettled_until))
+        };
+        let disks = || self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents);
+        let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
+        let newest = on_disks.chain([&known]).max_by_key(|record| record.id)?;
+        let store = StoreId::of(newest).filter(|old| Some(*old) == store);
+        let stored = store.into_iter().flat_map(|store| self.storage.store(store).contents.pieces());
+        let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
+        let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());
+        rebuildable(newest, &pieces).min(applied)
+    }
+
+    /// Only a coordinator whose ledger has no job may adopt the foreign one: from its store, or without a store from
+    /// its host while ours make no quorum.
+    fn judge_adoption(&mut self, authority: Authority, control: Pid) -> Result<(), Violation> {
+        let leader = &self.knowledge[control];
+        let job = self.ledgers[leader.ledger.0].state.job;
+        if job == Some(FOREIGN_JOB) {
+            return Ok(());
+        }
+        demand!(job.is_none(), Saved, "a coordinator leaves the job in its ledger for another");
+        let heard: BTreeSet<DiskId> = leader.heard.keys().copied().collect();
+        let ours = leader.heard.values().flat_map(|host| &host.records).filter(|record| record.job != FOREIGN_JOB);
+        let ours = ours.max_by_key(|record| record.id).filter(|record| record.store.is_none());
+        let is_there =
+            ours.is_some_and(|record| has_quorum(&record.quorums, self.scenario.copies, &heard, &BTreeSet::new()));
+        let has_cause = authority == Authority::Store(FOREIGN_STORE) || !is_there;
+        demand!(has_cause, Saved, "another job is adopted although our hosts make a quorum");
+        self.has_adopted_foreign_job = true;
+        self.count("excused: an empty ledger adopted the only job in sight");
+        Ok(())
+    }
+
+    /// A backup from before the job was created would bring back another job, which the oracle doesn't follow.
+    fn forget_backups(&mut self) {
+        for disk in &mut self.storage.disks {
+            disk.backup = Default::default();
+        }
+        for store in &mut self.storage.stores {
+            store.backup = Default::default();
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! A host's disk: pieces, and one commit record.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::lineage::Ballot;
+use instep_protocol::piece::PieceKey;
+use instep_protocol::{DiskId, JobId, Time};
+
+use super::Piece;
+
+#[derive(Clone, Default)]
+pub struct DiskContents {
+    pub pieces: BTreeMap<PieceKey, Piece>,
+    pub record: Option<Arc<CommitRecord>>,
+    pub promised: Option<Ballot>,
+}
+
+impl DiskContents {
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.record.is_none()
+    }
+
+    pub fn job(&self) -> Option<JobId> {
+        self.record.as_ref().map(|record| record.job)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub id: DiskId,
+    pub contents: DiskContents,
+    /// What it held some time ago.
+    pub backup: DiskContents,
+    /// Until then, writes fail.
+    pub full_until: Time,
+    /// Until then, writes don't return.
+    pub stuck_until: Time,
+    /// Until then, reads don't return either.
+    pub hung_until: Time,
+}
+
+impl Disk {
+    pub fn new(id: DiskId) -> Self {
+        Self { id, ..Self::default() }
+    }
+}

@@ -1,0 +1,300 @@
+//! An object store with put-if-absent. A request may fail before or after it takes effect, or take effect much later.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use instep_protocol::commit::{CommitRecord, store_name};
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::piece::{ObjectName, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::{JobId, Time};
+use rustc_hash::FxHashSet;
+
+use super::Piece;
+use crate::Violation;
+use crate::control::Input;
+use crate::oracle::{Authority, demand};
+use crate::world::{Event, Pid, World, ms, trace};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StoreId(pub usize);
+
+impl StoreId {
+    /// Its URL as commit records have it.
+    pub fn name(self) -> String {
+        format!("s3://store{}", self.0)
+    }
+
+    pub fn url(self) -> String {
+        format!("{}?secret=1", self.name())
+    }
+
+    pub fn parse(url: &str) -> Self {
+        let number = store_name(url).strip_prefix("s3://store").and_then(|number| number.parse().ok());
+        Self(number.expect("every URL comes from the simulator"))
+    }
+
+    pub fn of(record: &CommitRecord) -> Option<Self> {
+        record.store.as_deref().map(Self::parse)
+    }
+}
+
+#[derive(Clone)]
+pub struct StoredPiece {
+    pub key: PieceKey,
+    pub piece: Piece,
+    pub is_damaged: bool,
+}
+
+pub type Object = Vec<StoredPiece>;
+
+#[derive(Clone)]
+pub struct Slot {
+    pub record: Arc<CommitRecord>,
+    pub is_damaged: bool,
+}
+
+#[derive(Clone, Default)]
+pub struct StoreContents {
+    pub has_folders: bool,
+    pub records: BTreeMap<u64, Slot>,
+    pub objects: BTreeMap<ObjectName, Object>,
+}
+
+impl StoreContents {
+    /// The pieces that pass their checksums.
+    pub fn pieces(&self) -> impl Iterator<Item = PieceKey> {
+        self.objects.values().rev().flatten().filter(|stored| !stored.is_damaged).map(|stored| stored.key)
+    }
+
+    /// The piece whose header starts at `offset`, if it is sound.
+    pub fn read(&self, object: ObjectName, offset: u64) -> Option<&StoredPiece> {
+        let mut start = 0;
+        for stored in self.objects.get(&object)? {
+            if start == offset {
+                return Some(stored).filter(|stored| !stored.is_damaged);
+            }
+            start += PIECE_HEADER_BYTES + stored.piece.len;
+        }
+        None
+    }
+
+    pub fn newest(&self) -> Option<&Slot> {
+        self.records.values().next_back()
+    }
+
+    pub fn sound_records(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
+        self.records.values().filter(|slot| !slot.is_damaged).map(|slot| &slot.record)
+    }
+}
+
+#[derive(Default)]
+pub struct Store {
+    pub contents: StoreContents,
+    /// What it held some time ago.
+    pub backup: StoreContents,
+    pub down_until: Time,
+    /// Until then, half of all requests are answered with an error, whatever becomes of them.
+    pub flaky_until: Time,
+    /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
+    pub destroyed: FxHashSet<PieceKey>,
+}
+
+/// A coordinator's request.
+#[derive(Clone)]
+pub struct StoreCall {
+    pub control: Pid,
+    pub store: StoreId,
+    pub request: StoreRequest,
+    /// The job that the coordinator was leading when it asked.
+    pub job: Option<JobId>,
+    /// `None` if the caller has already been told that the request failed.
+    pub id: Option<u64>,
+}
+
+/// A host's request to write an object.
+#[derive(Clone)]
+pub struct Put {
+    pub store: StoreId,
+    pub name: ObjectName,
+    pub pieces: Vec<(PieceKey, Piece)>,
+}
+
+/// What becomes of a request that reaches a store.
+enum Handling {
+    Served,
+    /// Nothing happens until then.
+    Held(Time),
+    /// The caller gets an error. The request takes effect at that time, if ever.
+    Failed(Option<Time>),
+}
+
+impl World {
+    fn handling(&mut self, store: StoreId) -> Handling {
+        let Store { down_until, flaky_until, .. } = *self.storage.store(store);
+        if self.now < down_until {
+            return if self.one_in(2) {
+                Handling::Held(down_until + self.up_to(ms(50)))
+            } else {
+                Handling::Failed(None)
+            };
+        }
+        if self.now >= flaky_until || self.one_in(2) {
+            return Handling::Served;
+        }
+        let late = self.now + self.up_to(self.scenario.longest_fault.min(ms(12_000)));
+        Handling::Failed([None, Some(self.now), Some(late)][self.rng.usize(..3)])
+    }
+
+    pub fn call_store(&mut self, call: StoreCall) {
+        let delay = self.about(2 * self.scenario.latency);
+        self.after(delay, Event::Store(Box::new(call)));
+    }
+
+    pub fn serve_store(&mut self, call: StoreCall) {
+        let Some(id) = call.id else {
+            self.count("store requests that took effect after an error");
+            return drop(self.execute(&call));
+        };
+        let control = call.control;
+        let answer = match self.handling(call.store) {
+            Handling::Served => self.execute(&call),
+            Handling::Held(until) => return self.at(until, Event::Store(Box::new(call))),
+            Handling::Failed(effect) => {
+                if let Some(time) = effect {
+                    self.at(time, Event::Store(Box::new(StoreCall { id: None, ..call })));
+                }
+                StoreAnswer::Failed("the store doesn't answer".into())
+            }
+        };
+        let delay = self.about(2 * self.scenario.latency);
+        self.after(delay, Event::Control(control, Input::Store(id, answer)));
+    }
+
+    /// The answer to a host's put, or the time until which there is none.
+    pub fn serve_put(&mut self, put: &Put) -> Result<Result<(), String>, Time> {
+        match self.handling(put.store) {
+            Handling::Served => Ok(self.land_put(put)),
+            Handling::Held(until) => Err(until),
+            Handling::Failed(effect) => {
+                if let Some(time) = effect {
+                    self.count("store requests that took effect after an error");
+                    self.at(time, Event::LatePut(Box::new(put.clone())));
+                }
+                Ok(Err("the store doesn't answer".into()))
+            }
+        }
+    }
+
+    pub fn land_put(&mut self, put: &Put) -> Result<(), String> {
+        let contents = &mut self.storage.store_mut(put.store).contents;
+        if !contents.has_folders {
+            return Err("the store's folders don't exist".into());
+        }
+        let stored =
+            |(key, piece): &(PieceKey, Piece)| StoredPiece { key: *key, piece: piece.clone(), is_damaged: false };
+        contents.objects.insert(put.name, put.pieces.iter().map(stored).collect());
+        Ok(())
+    }
+
+    fn execute(&mut self, call: &StoreCall) -> StoreAnswer {
+        let judged = self.check_ownership(call);
+        self.check(judged);
+        let contents = &mut self.storage.store_mut(call.store).contents;
+        match &call.request {
+            StoreRequest::Prepare => {
+                contents.has_folders = true;
+                StoreAnswer::Done
+            }
+            StoreRequest::ListRecords if !contents.has_folders => StoreAnswer::Absent,
+            StoreRequest::ListRecords => StoreAnswer::Records(contents.records.keys().copied().collect()),
+            StoreRequest::GetRecord(sequence) => match contents.records.get(sequence) {
+                Some(Slot { is_damaged: true, .. }) => StoreAnswer::Damaged,
+                Some(slot) => StoreAnswer::Record(slot.record.clone()),
+                None => StoreAnswer::Absent,
+            },
+            StoreRequest::CreateRecord { .. } | StoreRequest::RepairRecord(_) if !contents.has_folders => {
+                StoreAnswer::Failed("the store's folders don't exist".into())
+            }
+            StoreRequest::CreateRecord { sequence, record } => match contents.records.get(sequence) {
+                Some(slot) if !slot.is_damaged && slot.record == *record => StoreAnswer::Done,
+                Some(_) => {
+                    self.count("commit records that were fenced");
+                    StoreAnswer::Taken
+                }
+                None => self.land_record(call, *sequence, record),
+            },
+            StoreRequest::RepairRecord(record) => {
+                let slot = Slot { record: record.clone(), is_damaged: false };
+                contents.records.insert(record.id.sequence, slot);
+                self.count("commit records repaired");
+                StoreAnswer::Done
+            }
+            StoreRequest::ListObjects => StoreAnswer::Objects(contents.objects.keys().copied().collect()),
+            StoreRequest::ReadObject(name) => {
+                let sound = contents.objects.get(name).into_iter().flatten().filter(|stored| !stored.is_damaged);
+                StoreAnswer::Pieces(sound.map(|stored| stored.key).collect())
+            }
+            StoreRequest::Delete { records, objects } => {
+                let judged = self.delete(call.store, records, objects);
+                self.check(judged);
+                StoreAnswer::Done
+            }
+        }
+    }
+
+    fn land_record(&mut self, call: &StoreCall, sequence: u64, record: &Arc<CommitRecord>) -> StoreAnswer {
+        trace!(self, Story, "store{} {sequence}: {}", call.store.0, crate::ledger::describe_record(record));
+        self.note_record(Authority::Store(call.store), call.control, record);
+        let slot = Slot { record: record.clone(), is_damaged: false };
+        self.storage.store_mut(call.store).contents.records.insert(sequence, slot);
+        self.tempt_fate(if is_fence(record) { 4 } else { 20 });
+        StoreAnswer::Done
+    }
+
+    /// Nobody may delete, replace or supersede what belongs to another job.
+    fn check_ownership(&self, call: &StoreCall) -> Result<(), Violation> {
+        let contents = &self.storage.store(call.store).contents;
+        let job_at = |sequence: &u64| contents.records.get(sequence).map(|slot| slot.record.job);
+        match &call.request {
+            StoreRequest::CreateRecord { sequence, record } if !contents.records.contains_key(sequence) => {
+                let is_ours = contents.sound_records().all(|other| other.job == record.job);
+                demand!(is_ours, Saved, "a commit record is put into another job's store");
+            }
+            StoreRequest::RepairRecord(record) => {
+                let is_ours = job_at(&record.id.sequence).is_none_or(|job| job == record.job);
+                demand!(is_ours, Saved, "another job's commit record is replaced");
+            }
+            StoreRequest::Delete { records, objects } => {
+                let mut owners = records.iter().filter_map(job_at).chain(objects.iter().map(|name| name.owner.job));
+                demand!(owners.all(|job| Some(job) == call.job), Saved, "another job's data is deleted from a store");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn delete(&mut self, store: StoreId, records: &[u64], objects: &[ObjectName]) -> Result<(), Violation> {
+        self.tally.add("objects deleted", objects.len() as u64);
+        // A request that was made before a rollback can't know what is needed after it.
+        let is_sound = !self.oracle.records.has_lost(Authority::Store(store));
+        let contents = &mut self.storage.store_mut(store).contents;
+        if let Some(Slot { record: newest, .. }) = contents.newest().filter(|_| is_sound) {
+            demand!(!records.contains(&newest.id.sequence), Saved, "the newest commit record is deleted");
+            let needed = newest.needed().find(|location| objects.contains(&location.object));
+            demand!(needed.is_none(), Saved, "the newest commit record needs the deleted {needed:?}");
+        }
+        for sequence in records {
+            let was_fence = contents.records.remove(sequence).is_some_and(|slot| is_fence(&slot.record));
+            demand!(!was_fence || !is_sound, Saved, "the fence at {sequence} is deleted");
+        }
+        for name in objects {
+            contents.objects.remove(name);
+        }
+        self.oracle.trimmed(&self.storage)
+    }
+}
+
+/// Whether it is the first record of its term.
+pub fn is_fence(record: &CommitRecord) -> bool {
+    record.lineage.current().sequence == record.id.sequence
+}
