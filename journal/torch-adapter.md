@@ -40,8 +40,8 @@ A submission can't be taken back, and a hook can't tell that it is the last.
 | send corrections under second names | all must agree on whether there are any, which takes a wait, which forbids carrying |
 | predict the count, and void the attempt when wrong | chosen |
 
-Voiding needs nothing new: the worker submits `torch/redo` twice, every member gets that mismatch, and the adapter turns
-it into `None`. The first rule was "the most firings ever seen". With a layer that only some micro-batches use, it failed
+The worker voids the attempt with `step.abort()`. At first it submitted one name twice and swallowed the error, which
+[mismatch.md](mismatch.md) made impossible. The first rule was "the most firings ever seen". With a layer that only some micro-batches use, it failed
 in the first run of our test model, and would fail once for each worker and each such layer. Now any variation at all
 sends a parameter to `commit` for good. That model still submits 6 of its 8 live gradients during backward.
 A model of experts should use `overlap=False`.

@@ -1,7 +1,9 @@
-"""A member that is wrong is named to every member, soon, and the step then runs again with the right sum."""
+"""A member that is wrong is named to every member, soon, and only it raises. The step runs again with the right sum."""
 
+import contextlib
 import pickle
 import re
+import sys
 import time
 
 import numpy as np
@@ -9,6 +11,7 @@ import pytest
 
 import instep
 from harness import await_flag, first_to, flagged, host_name, local_rank, log
+from harness.cluster import command_for
 
 RIGHT = np.ones((8, 2), np.float32)
 
@@ -57,9 +60,24 @@ def check_sum(update):
     return count
 
 
-def log_mismatch(error):
+def log_mismatch(error, raised):
     copy = pickle.loads(pickle.dumps(error))
-    log("mismatch", message=str(copy), **vars(copy))
+    log("mismatch", message=str(copy), raised=raised, **vars(copy))
+
+
+@contextlib.contextmanager
+def logging_mismatch(job, step):
+    """Catches only an error that names this worker, and logs the step's mismatch whether or not it was raised."""
+    try:
+        with contextlib.suppress(instep.Refused):
+            yield
+    except instep.MismatchError as error:
+        assert job.worker in error.workers and step.refusal is error
+        log_mismatch(error, raised=True)
+    else:
+        if isinstance(step.refusal, instep.MismatchError):
+            assert job.worker not in step.refusal.workers
+            log_mismatch(step.refusal, raised=False)
 
 
 def be_wrong_once(plan, culprits):
@@ -73,12 +91,11 @@ def be_wrong_once(plan, culprits):
             how = plan.pop(step.number, None)
             if how and step.membership.rank in culprits:
                 log("culprit", step=step.number)
-            try:
+            with logging_mismatch(job, step):
                 submit(step, how, wrong=how and step.membership.rank in culprits)
-                epoch = step.commit().epoch
-            except instep.MismatchError as error:
-                log_mismatch(error)
-        log("done", epoch=epoch)
+                receipt = step.commit()
+            assert (step.refusal is None) == (how is None)
+        log("done", epoch=receipt.epoch)
 
 
 def check_named(cluster, number, how, ranks):
@@ -87,6 +104,7 @@ def check_named(cluster, number, how, ranks):
     assert len({error.pid for error in errors}) == len(errors) == 4
     assert all((error.message, error.groups) == (errors[0].message, errors[0].groups) for error in errors)
     error = errors[0]
+    assert sum(error.raised for error in errors) == len(error.workers) == len(ranks)
     assert (error.kind, error.ranks) == (kind, ranks) and error.tensor in tensors
     assert sorted(rank for group in error.groups.values() for rank in group) == [0, 1, 2, 3]
     assert error.message.startswith(f"step {number}, epoch {error.epoch}: ") and f'"{error.tensor}"' in error.message
@@ -130,11 +148,10 @@ def be_wrong_or_late():
             first_try, rank = not flagged("go on"), step.membership.rank
             if first_try and rank == 0:
                 await_flag("go on")
-            try:
+            with logging_mismatch(job, step):
                 submit(step, "shape", wrong=first_try and rank == 1)
                 step.commit()
-            except instep.MismatchError as error:
-                log_mismatch(error)
+            if isinstance(step.refusal, instep.MismatchError):
                 await_flag("go on")
 
 
@@ -163,16 +180,14 @@ def be_wrong_on_order(how, always):
             if now and host_name() == "host-2":
                 log("holding")
                 time.sleep(600)
-            try:
+            with logging_mismatch(job, step):
                 step.submit("flag", int(flagged("wrong")), "min")
                 wrong = now and (host_name(), local_rank()) == ("host-0", 0)
                 if wrong and first_to("name the culprit"):
                     log("culprit", worker=job.worker)
                 submit(step, how if now else None, wrong)
                 step.commit()
-            except instep.MismatchError as error:
-                mistaken = True
-                log_mismatch(error)
+            mistaken |= isinstance(step.refusal, instep.MismatchError)
 
 
 @pytest.mark.parametrize("how", ["missing", "extra", "name"])
@@ -203,3 +218,147 @@ def test_a_minority_that_is_wrong_twice_running_is_removed(cluster):
     number = cluster.wait_events("mismatch", 2, host="host-1")[0].step
     cluster.wait_committed(number)
     assert len(cluster.events("mismatch", host="host-1", step=number)) == 2 * 2
+
+
+def be_wrong_while_most_are_late():
+    with instep.join({}, check_sum, batch=1) as job:
+        for step in job.steps(until=2):
+            first_try, rank = step.number == 2 and not flagged("told"), step.membership.rank
+            if first_try and rank > 1:
+                time.sleep(1.2)
+            with logging_mismatch(job, step):
+                submit(step, "shape", wrong=first_try and rank == 1)
+                step.commit()
+            if step.refusal:
+                first_to("told")
+
+
+def test_the_first_two_to_arrive_are_not_taken_for_a_tie(cluster):
+    cluster.run(be_wrong_while_most_are_late, patience=30)
+    assert [error.ranks for error in cluster.events("mismatch")] == [[1]] * 4
+
+
+def plain_loop(extra=None):
+    """The README's loop, which catches nothing. `extra` is a further tensor; `rank 0` has only that rank submit it."""
+    # Tracebacks of several workers mingle in their host's output, so the error that ends this one is logged too.
+    sys.excepthook = lambda kind, error, _: log("died", error=kind.__name__, **vars(error))
+    with instep.join({}, lambda update: None, batch=1) as job:
+        log("start", worker=job.worker)
+        for step in job.steps():
+            step.submit("w", RIGHT)
+            if extra and (extra != "rank 0" or (flagged("wrong") and step.membership.rank == 0)):
+                step.submit(extra, 1.0)
+            if receipt := step.commit():
+                assert step.refusal is None
+                log("receipt", step=receipt.step)
+            elif isinstance(step.refusal, instep.MismatchError):
+                log_mismatch(step.refusal, raised=False)
+            time.sleep(0.01)
+
+
+def check_unharmed(cluster, host, workers):
+    cluster.wait_committed(cluster.wait_status(bool, "a status")["committed"] + 10)
+    assert host.running and len(cluster.events("start", host=host.name)) == workers
+
+
+@pytest.mark.parametrize(("healthy", "stale"), [(3, 1), (1, 1), (1, 3)])
+def test_stale_workers_hurt_only_themselves_however_many_they_are(cluster, healthy, stale):
+    cluster.coordinator(patience=60)
+    host = cluster.host(plain_loop, healthy)
+    cluster.wait_events("receipt", 10)
+    cluster.wait_members(healthy)
+    culprit = cluster.host(plain_loop, stale, {"extra": "loss"})
+    assert culprit.wait() != 0
+    check_unharmed(cluster, host, healthy)
+    assert not cluster.events("receipt", host=culprit.name)
+    assert [(death.error, death.tensor) for death in cluster.events("died")] == [("MismatchError", "loss")] * stale
+
+    refusals, status = cluster.events("mismatch", host=host.name), cluster.status()
+    assert {error.kind for error in refusals} == {"extra"} and len(refusals) == healthy * status["mismatches"]
+    named = {worker for error in refusals for worker in error.workers}
+    assert named == {start.worker for start in cluster.events("start", host=culprit.name)}
+    assert host.output().count('"loss"') == status["mismatches"]
+    last = status["last_mismatch"]
+    assert all(last[key] == getattr(refusals[-1], key) for key in last.keys() - {"ago_ms"})
+    assert last["message"] in cluster.command("status", "--join", cluster.addresses()).stdout
+
+
+def test_newcomers_with_many_different_mistakes_do_not_bring_an_error_on_all(cluster):
+    cluster.coordinator(patience=60)
+    host = cluster.host(plain_loop, 2)
+    cluster.wait_events("receipt", 10)
+    cluster.wait_members(2)
+    culprit = cluster.host(plain_loop_with_own_tensor, 6)
+    assert culprit.wait() != 0
+    check_unharmed(cluster, host, 2)
+    steps = [error.step for error in cluster.events("mismatch", pid=cluster.events("start")[0].pid)]
+    assert len(cluster.events("died", error="MismatchError")) == 6 and max(map(steps.count, steps)) >= 3
+
+
+def plain_loop_with_own_tensor():
+    plain_loop(f"loss {local_rank()}")
+
+
+def test_a_culprit_that_is_restarted_for_ever_is_admitted_less_and_less_often(cluster):
+    cluster.coordinator(patience=60)
+    host = cluster.host(plain_loop, 2)
+    cluster.wait_events("receipt", 10)
+    cluster.wait_members(2)
+    # The shell restarts it at once, so that only the coordinator can slow it down.
+    again_and_again = ["sh", "-c", 'while :; do "$@"; done', "sh", *command_for(plain_loop, {"extra": "loss"})]
+    cluster.host(again_and_again)
+    refusals = cluster.wait_events("mismatch", 6, pid=cluster.events("start")[0].pid)
+    check_unharmed(cluster, host, 2)
+    assert refusals[4].time - refusals[3].time > 1.5 and refusals[5].time - refusals[4].time > 3.5
+
+
+def test_if_there_is_always_another_culprit_the_third_mismatch_is_raised_on_all(cluster):
+    cluster.coordinator(patience=60)
+    hosts = [cluster.host(plain_loop, 3, {"extra": "rank 0"}) for _ in range(2)]
+    cluster.wait_committed(cluster.wait_members(6)["committed"] + 3)
+    cluster.flag("wrong")
+    assert all(host.wait() != 0 for host in hosts)
+    assert [death.raised_on_all for death in cluster.events("died")] == [False] * 2 + [True] * 4
+    assert len(cluster.events("mismatch")) == 5 + 4
+
+
+def test_if_the_job_cannot_do_without_the_culprit_the_third_mismatch_is_raised_on_all(cluster):
+    cluster.coordinator(min_workers=3, patience=60)
+    host = cluster.host(plain_loop, 2)
+    cluster.host(plain_loop, 1, {"extra": "loss"}, restarts=5)
+    assert host.wait() != 0
+    assert len(cluster.events("mismatch", host=host.name)) == 2 * 2
+    assert [death.raised_on_all for death in cluster.events("died", host=host.name)] == [True] * 2
+    assert "the third mismatch in a row" in host.output()
+
+
+def abort_once(then):
+    def apply(update):
+        log("sum", step=update.step, value=int(update["try"]))
+
+    with instep.join({}, apply, batch=1) as job:
+        steps = []
+        for step in job.steps(until=3):
+            steps.append(step)
+            handle = step.submit("try", len(steps), "sum")
+            if len(steps) == 2 and first_to("abort"):
+                step.abort()
+                step.abort()
+                if then == "continue":
+                    continue
+                with pytest.raises(instep.Refused):
+                    handle.wait()
+                assert step.commit() is None
+            elif step.commit():
+                with pytest.raises(instep.UsageError):
+                    step.abort()
+    assert [step.number for step in steps] == [1, 2, 2, 3]
+    assert [type(step.refusal) for step in steps] == [type(None), instep.Refused, type(None), type(None)]
+    log("refusal", message=str(steps[1].refusal))
+
+
+@pytest.mark.parametrize("then", ["continue", "commit"])
+def test_after_an_abort_every_member_computes_the_step_again(cluster, then):
+    cluster.run(abort_once, args={"then": then}, patience=30)
+    assert {(event.step, event.value) for event in cluster.events("sum")} == {(1, 4), (2, 12), (3, 16)}
+    assert sum("this worker aborted" in event.message for event in cluster.events("refusal")) == 1

@@ -175,3 +175,23 @@ def test_a_paused_host_is_still_named_once_its_peers_have_given_up_on_their_link
     cluster.hosts[1].pause()
     status = cluster.wait_status(lambda now: any(host["silent_ms"] > 2500 for host in now["hosts"]), "a long silence")
     assert status["waiting_for"] == "a sign of life from host-1"
+
+
+def submit_an_extra_tensor():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps():
+            step.submit("w", np.ones(1000, np.float32))
+            step.submit("<b>loss", 1.0)
+            step.commit()
+
+
+def test_a_mismatch_shows_in_the_metrics_and_on_the_page(cluster):
+    page, query = start(cluster)
+    before = fetch(page + "metrics" + query)[1]
+    assert "\ninstep_mismatches_total 0\n" in before and "last_mismatch_step" not in before
+    assert cluster.status()["last_mismatch"] is None
+    assert cluster.host(submit_an_extra_tensor).wait() != 0
+    last = json.loads(fetch(page + "status.json" + query)[1])["status"]["last_mismatch"]
+    after = fetch(page + "metrics" + query)[1]
+    assert "\ninstep_mismatches_total 1\n" in after and f"\ninstep_last_mismatch_step {last['step']}.0\n" in after
+    assert (last["kind"], last["tensor"]) == ("extra", "<b>loss")

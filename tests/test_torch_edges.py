@@ -6,7 +6,7 @@ from torch.utils.data import DataLoader
 
 import instep
 import instep.torch
-from harness import flagged, log, wait_until
+from harness import first_to, flagged, log, wait_until
 from instep.torch._buffers import Buffers
 
 
@@ -14,6 +14,46 @@ def line():
     model = torch.nn.Linear(3, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
     return model, torch.optim.SGD(model.parameters(), lr=1)
+
+
+@pytest.mark.parametrize("then", ["continue", "commit"])
+def test_an_aborted_step_leaves_nothing_behind(then):
+    model, optimizer = line()
+    model.register_buffer("passes", torch.zeros(()))
+    refusals = []
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(until=3):
+            model(torch.ones(3)).backward()
+            model.passes += 1
+            if step.number == 2 and not refusals:
+                step.abort()
+                refusals.append(step.refusal)
+                assert model.weight.grad is None and model.passes == 1
+                if then == "continue":
+                    continue
+                model(torch.ones(3)).backward()
+            assert (step.commit() is None) == (step.refusal is not None) and model.weight.grad is None
+    assert [type(refusal) for refusal in refusals] == [instep.Refused]
+    assert model.weight.tolist() == [[-3, -3, -3]] and model.passes == 3
+
+
+def train_with_or_without_a_loss_tensor():
+    model, optimizer = line()
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(until=3):
+            model(torch.ones(3)).backward()
+            if step.number == 2 and first_to("be wrong"):
+                step.submit("loss", 1.0)
+                with pytest.raises(instep.MismatchError, match="loss"):
+                    step.commit()
+            elif not step.commit():
+                log("refused", step=step.number, tensor=step.refusal.tensor)
+    assert model.weight.tolist() == [[-3, -3, -3]]
+
+
+def test_a_mismatch_is_raised_only_on_the_culprit(cluster):
+    cluster.run(train_with_or_without_a_loss_tensor, hosts=1, workers=3, patience=60)
+    assert [(event.step, event.tensor) for event in cluster.events("refused")] == [(2, "loss")] * 2
 
 
 def test_what_on_apply_writes_to_a_buffer_is_kept():

@@ -156,6 +156,14 @@ def the_wrong_rank_is_blamed(events, notes):
     first(events, "mismatch")["ranks"][0] += 1
 
 
+def an_innocent_member_raises(events, notes):
+    first(events, "mismatch", raised=False)["raised"] = True
+
+
+def the_culprit_does_not_raise(events, notes):
+    first(events, "mismatch", raised=True)["raised"] = False
+
+
 def a_mistake_is_summed(events, notes):
     receipt = first(events, "receipt", step=100)
     events.insert(events.index(receipt), {"is": "mistake", "by": receipt["by"], "kind": "op", "tensor": "w"})
@@ -192,6 +200,8 @@ def an_epoch_has_other_members(events, notes):
         (2, a_refused_try_is_committed),
         (3, a_joiner_has_other_state),
         (4, the_wrong_rank_is_blamed),
+        (4, an_innocent_member_raises),
+        (4, the_culprit_does_not_raise),
         (4, a_mistake_is_summed),
         (5, a_tied_try_is_carried),
         (5, a_tied_try_is_shown_another_epoch),

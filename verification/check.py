@@ -207,11 +207,18 @@ class Checker:
             if error := sent.get("mismatch"):
                 told = tuple(error[key] for key in ("step", "epoch", "ranks", "tensor", "kind"))
                 self.expect(told in causes, 4, f"the error {told} is about none of the mistakes {causes}")
+                # A mistake is made only in a worker's first try at a step, so no error is the third in a row.
+                named = any(cause["by"] == sent["by"] and is_in(cause, error["epoch"]) for cause in mistakes)
+                self.expect(error["raised"] == named, 4, f"only the culprit must raise its error: {sent}")
         # These are only counted: where a fault voided the attempt first, a refusal is a right answer too.
         for seen in (sent["membership"] for sent in mistakes if "mismatch" in sent):
             told = {sent["by"] for sent in tries if sent.get("mismatch", {}).get("epoch") == seen["epoch"]}
             self.verdict.counts["mistakes named"] += 1
             self.verdict.counts["mistakes named to all"] += told == set(self.notes[seen["members"]])
+
+
+def is_in(sent, epoch):
+    return sent.get("membership", {}).get("epoch") == epoch
 
 
 def lanes_of(tries):

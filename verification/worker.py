@@ -85,17 +85,11 @@ class Trainer:
                 try:
                     self.step(step, attempt)
                 except instep.Refused:
-                    self.record.write("refused")
+                    self.refused(step.refusal)
                 except instep.MismatchError as error:
-                    ranks = sorted(error.ranks)
-                    self.record.write(
-                        "mismatch",
-                        step=error.step,
-                        epoch=error.epoch,
-                        tensor=error.tensor,
-                        ranks=ranks,
-                        kind=error.kind,
-                    )
+                    self.mismatch(error, raised=True)
+                    if job.worker not in error.workers:
+                        raise
                 if random.random() < args.aside:
                     with job.aside():
                         time.sleep(random.random())
@@ -150,7 +144,18 @@ class Trainer:
                 ],
             )
         else:
+            self.refused(step.refusal)
+
+    def refused(self, reason):
+        if isinstance(reason, instep.MismatchError):
+            self.mismatch(reason, raised=False)
+        else:
+            assert isinstance(reason, instep.Refused), f"a step was refused with the reason {reason!r}"
             self.record.write("refused")
+
+    def mismatch(self, error, raised):
+        about = {"step": error.step, "epoch": error.epoch, "tensor": error.tensor, "kind": error.kind}
+        self.record.write("mismatch", ranks=sorted(error.ranks), raised=raised, **about)
 
     def lag(self) -> float:
         """A file named for its slot makes a worker slow in every step, until the time at which the file is dated."""

@@ -9,11 +9,15 @@ class Error(Exception):
 
 
 class Refused(Error):
-    """The attempt is void. Go on with the loop, which offers the next step to be done."""
+    """The attempt was aborted. Go on with the loop, which offers the next step to be done."""
 
 
 class MismatchError(Error):
-    """The members did not submit the same tensors. All get this error; if it is caught, the step is offered again."""
+    """The members did not submit the same tensors.
+
+    It is raised only on the ranks that it names; if they catch it, the step is offered again. For the other members
+    the step is refused, and this error is their `step.refusal`.
+    """
 
     def __init__(
         self,
@@ -24,17 +28,26 @@ class MismatchError(Error):
         groups: dict[str, list[int]],
         step: int,
         epoch: int,
+        workers: list[str],
+        raised_on_all: bool,
     ) -> None:
-        super().__init__(message, kind, tensor, ranks, groups, step, epoch)
+        super().__init__(message, kind, tensor, ranks, groups, step, epoch, workers, raised_on_all)
         self.kind = kind
         """`shape`, `dtype`, `op`, `name`, `missing`, `extra`, `twice` or `cycle`."""
         self.tensor = tensor
         self.ranks = ranks
-        """Those that differ from the largest group; on a tie, all involved."""
+        """Those that differ from the leading group; on a tie, all involved.
+
+        The group with the most members of the last committed step leads, and among equals the largest.
+        """
+        self.workers = workers
+        """The `job.worker` strings of those ranks."""
         self.groups = groups
         """From what was sent, or waited for, to the ranks that did."""
         self.step = step
         self.epoch = epoch
+        self.raised_on_all = raised_on_all
+        """This is the third mismatch in a row, and removing the culprits can't end it, so every member raises it."""
 
     def __str__(self) -> str:
         return str(self.args[0])

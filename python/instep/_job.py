@@ -55,7 +55,9 @@ class Job:
             self._loop_ended = offer is None
             if offer is None:
                 return
-            yield Step(self._native, *offer, self._on_receipt)
+            step = Step(self._native, *offer, self._on_receipt)
+            yield step
+            step._collect_refusal()
 
     @contextlib.contextmanager
     def aside(self) -> Iterator[None]:

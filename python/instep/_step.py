@@ -6,7 +6,7 @@ from typing import Any, Literal, TypeVar
 import numpy as np
 
 from . import _native
-from ._errors import UnsupportedType, UsageError, whole_number
+from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
 from ._records import Cursor, Membership, Receipt
 from ._tensors import Array, numpy_dtype, to_numpy
@@ -39,7 +39,7 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_membership", "_on_receipt", "number", "samples")
+    __slots__ = ("_membership", "_on_receipt", "_refusal", "number", "samples")
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
@@ -49,6 +49,7 @@ class Step(_native.Submitter):
     ) -> None:
         self._on_receipt = on_receipt
         self._membership: Membership | None = None
+        self._refusal: Refused | MismatchError | None = None
         self.number = number
         self.samples = samples
         """This worker's sample positions."""
@@ -62,6 +63,26 @@ class Step(_native.Submitter):
         if self._membership is None:
             self._membership = Membership(*self._job.membership(self._ticket))
         return self._membership
+
+    @property
+    def refusal(self) -> Refused | MismatchError | None:
+        """Why the step was refused, once `wait`, `commit` or `abort` has shown that it was. Otherwise `None`."""
+        self._collect_refusal()
+        return self._refusal
+
+    def _collect_refusal(self) -> None:
+        """The job keeps only the reason for its latest step, and only until this call."""
+        reason = self._job.take_refusal(self._ticket)
+        if self._refusal is None:
+            self._refusal = reason
+
+    def abort(self) -> None:
+        """Gives the attempt up, so that the step is offered to every member again. It doesn't wait.
+
+        The step is then refused: `commit`, which need not be called, returns `None`.
+        """
+        if self.refusal is None:
+            self._job.abort(self._ticket)
 
     def _check_and_submit(self, name: str, tensor: T, op: Op) -> Handle[T]:
         """What `submit` calls unless it was given a plain NumPy array under a good name."""
@@ -119,7 +140,10 @@ class Step(_native.Submitter):
         self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
     def commit(self) -> Receipt | None:
-        """Waits for the verdict. If the step is committed, calls `apply` and returns the receipt; otherwise `None`."""
+        """Waits for the verdict. If the step is committed, calls `apply` and returns the receipt.
+
+        Otherwise it returns `None`, and `refusal` says why.
+        """
         verdict = self._job.commit(self._ticket)
         if verdict is None:
             return None

@@ -275,6 +275,7 @@ impl Control {
                     self.exit(Some(format!("it can't use the job's store: {error}")));
                 }
             }
+            Action::LogMismatch(mismatch) => tracing::warn!("a mismatch in {mismatch}"),
             Action::Exit(why) => self.exit(why),
         }
     }

@@ -62,11 +62,14 @@ pub enum Record {
     },
     Wrong(Wrong),
     Waited(Waited),
+    /// `wait` or `commit` failed with this error.
     Mismatch(Mismatch),
     /// The worker's loop is over.
     Ended {
         error: Option<String>,
     },
+    /// The step last offered was refused without an error, and this was its `step.refusal`.
+    RefusedForMismatch(Mismatch),
 }
 
 /// A step that the worker took on, written before it submits anything.
@@ -130,7 +133,7 @@ pub struct Waited {
     pub result: u64,
 }
 
-/// A mismatch error, as it was raised.
+/// A mismatch error, as the worker got it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mismatch {
     pub step: u64,
@@ -138,7 +141,7 @@ pub struct Mismatch {
     pub kind: String,
     pub tensor: String,
     pub ranks: Vec<u32>,
-    /// No group was larger than all others.
+    /// Two groups had the same size, and every group was named.
     pub tie: bool,
 }
 

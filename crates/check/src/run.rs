@@ -29,7 +29,11 @@ pub struct Step<'a> {
     pub receipts: Vec<Seen<'a, Receipt>>,
     pub wrongs: Vec<Seen<'a, Wrong>>,
     pub waited: Vec<Seen<'a, Waited>>,
+    /// Every mismatch that a worker was told of, and those of them that came as an error of its call.
     pub mismatches: Vec<Seen<'a, Mismatch>>,
+    pub raised: Vec<Seen<'a, Mismatch>>,
+    /// The others, which came as the reason for a refusal.
+    pub not_raised: Vec<Seen<'a, Mismatch>>,
 }
 
 impl<'a> Step<'a> {
@@ -86,7 +90,14 @@ impl<'a> Run<'a> {
             Record::Receipt(receipt) => file!(receipts, receipt),
             Record::Wrong(wrong) => file!(wrongs, wrong),
             Record::Waited(waited) => file!(waited, waited),
-            Record::Mismatch(mismatch) => file!(mismatches, mismatch),
+            Record::Mismatch(mismatch) => {
+                file!(mismatches, mismatch);
+                file!(raised, mismatch);
+            }
+            Record::RefusedForMismatch(mismatch) => {
+                file!(mismatches, mismatch);
+                file!(not_raised, mismatch);
+            }
             Record::Joined { worker } => {
                 if let Some(other) = self.workers.insert(worker, by) {
                     let (one, other) = (self.label(by), self.label(other));

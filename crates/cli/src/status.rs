@@ -9,6 +9,8 @@ use instep_protocol::status::{HostStatus, Status, WorkerState};
 const HOSTS: usize = 5;
 const EPOCHS: usize = 5;
 const LONGEST_REASON: usize = 72;
+/// A mismatch may list hundreds of ranks. `--json` has all of it.
+const LONGEST_MISMATCH: usize = 280;
 /// A host that is silent for this long is more than slow to report.
 const SILENT_MS: u64 = 1_000;
 /// Any lost host may cost one snapshot, which is no news.
@@ -61,6 +63,11 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
             "SNAPSHOTS",
             format!("{} in a row failed, so the log has grown to {steps}: {why}", status.failed_snapshots),
         );
+    }
+    if let Some(last) = &status.last_mismatch {
+        let of = if status.mismatches > 1 { format!(" (the last of {})", status.mismatches) } else { String::new() };
+        let message = shorten(&last.message, LONGEST_MISMATCH);
+        row("mismatch", format!("{:.1} s ago{of}, in {message}", last.ago_ms as f64 / 1e3));
     }
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));
@@ -143,13 +150,17 @@ fn activity(host: &HostStatus) -> String {
 fn epochs(status: &Status) -> String {
     let mut rows = vec![["epoch", "from step", "members", "why"].map(String::from)];
     for note in status.epochs.iter().rev().take(EPOCHS) {
-        let reason = match note.reason.char_indices().nth(LONGEST_REASON) {
-            Some((end, _)) => format!("{}...", &note.reason[..end]),
-            None => note.reason.clone(),
-        };
+        let reason = shorten(&note.reason, LONGEST_REASON);
         rows.push([note.epoch.to_string(), note.step.to_string(), note.members.to_string(), reason]);
     }
     columns(&rows)
+}
+
+fn shorten(text: &str, characters: usize) -> String {
+    match text.char_indices().nth(characters) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.into(),
+    }
 }
 
 fn columns<const N: usize>(rows: &[[String; N]]) -> String {

@@ -36,6 +36,7 @@ pub enum ToAgent {
         hashes: Hashes,
         last: bool,
     },
+    /// It has gone on without `commit`. The other members may carry their submissions into the next attempt.
     Abandon(AttemptId),
     /// The slices are in its shared memory, end to end from `place`.
     Copied {
@@ -50,6 +51,8 @@ pub enum ToAgent {
     Rest(Rest),
     /// It has had its notice, and is held in a step.
     Noticed,
+    /// It has called `abort`, so every member is to compute the step again.
+    Abort(AttemptId),
 }
 
 /// An epoch's workers, host by host.

@@ -138,6 +138,8 @@ pub enum Trouble {
     Disk,
     /// A member went on with its loop without calling `commit`.
     Abandoned,
+    /// A member called `abort`.
+    Aborted,
 }
 
 /// What a host's attempt is waiting for.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::tensor::{Key, Signature};
-use crate::{Epoch, Rank, Step};
+use crate::{Epoch, Rank, Step, WorkerId};
 
 /// What one member has done in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,16 +53,26 @@ pub struct Mismatch {
     pub epoch: Epoch,
     pub kind: Kind,
     pub tensor: String,
-    /// Those that differ from the largest group; on a tie, all involved.
+    /// The culprits: those that differ from the leading group, or on a tie all who are involved.
     pub ranks: Vec<Rank>,
-    /// What was sent or waited for, and by whom, largest group first.
+    /// The workers that have those ranks.
+    pub workers: Vec<WorkerId>,
+    /// What was sent or waited for, and by whom. The group with the greatest [`Weight`] leads.
     pub groups: Vec<(String, Vec<Rank>)>,
+    /// Removing the culprits has not ended it, so it is an error for every member.
+    pub raised_on_all: bool,
     message: String,
 }
 
 impl fmt::Display for Mismatch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "step {}, epoch {}: {}", self.step, self.epoch, self.message)
+        write!(f, "step {}, epoch {}: {}", self.step, self.epoch, self.message)?;
+        if self.raised_on_all {
+            f.write_str(
+                "; this is the third mismatch in a row, and removing workers can't end it, so every member gets it",
+            )?;
+        }
+        Ok(())
     }
 }
 
@@ -72,16 +82,28 @@ impl Mismatch {
         self.groups.iter().map(|(_, ranks)| ranks.len()).sum::<usize>() == members
     }
 
-    /// Whether those blamed are outvoted by most of the membership.
-    pub fn blames_minority(&self, members: usize) -> bool {
-        self.groups.first().is_some_and(|(_, largest)| 2 * largest.len() > members)
+    /// Whether this member's `wait` or `commit` fails. For the others the step is only refused.
+    pub fn is_raised_on(&self, rank: Rank) -> bool {
+        self.raised_on_all || self.ranks.contains(&rank)
     }
+}
+
+/// How much a group of members counts when groups disagree.
+///
+/// Veterans, who were members when the last step was committed, outweigh any number of newcomers. Otherwise one
+/// large host with an old script could put the running job in the wrong.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Weight {
+    veterans: usize,
+    members: usize,
 }
 
 /// The conduct of every member, by rank.
 pub struct Case<'a> {
     step: Step,
     membership: &'a Membership,
+    /// By rank.
+    is_veteran: Vec<bool>,
     postures: Vec<Posture>,
     catalogue: &'a Catalogue,
     /// For each name and rank, what was submitted under it.
@@ -97,7 +119,13 @@ enum Sent<'a> {
 
 impl<'a> Case<'a> {
     /// `None` while the catalogue lacks a key.
-    pub fn new(step: Step, membership: &'a Membership, conduct: &[&Conduct], catalogue: &'a Catalogue) -> Option<Self> {
+    pub fn new(
+        step: Step,
+        membership: &'a Membership,
+        newcomers: &BTreeSet<WorkerId>,
+        conduct: &[&Conduct],
+        catalogue: &'a Catalogue,
+    ) -> Option<Self> {
         let mut by_key: rustc_hash::FxHashMap<Key, Vec<usize>> = Default::default();
         for (rank, member) in conduct.iter().enumerate() {
             member.submitted.iter().for_each(|key| by_key.entry(*key).or_default().push(rank));
@@ -112,7 +140,27 @@ impl<'a> Case<'a> {
             }
         }
         let postures = conduct.iter().map(|member| member.posture).collect();
-        Some(Self { step, membership, postures, catalogue, sent })
+        let is_veteran = membership.workers().map(|worker| !newcomers.contains(&worker)).collect();
+        Some(Self { step, membership, is_veteran, postures, catalogue, sent })
+    }
+
+    /// Whether the leading group would stay ahead even if every member that is late sided with the second.
+    pub fn is_settled(&self, mismatch: &Mismatch) -> bool {
+        let [(_, first), (_, second), ..] = &mismatch.groups[..] else { return true };
+        let involved: BTreeSet<Rank> = mismatch.groups.iter().flat_map(|(_, ranks)| ranks).copied().collect();
+        let late = (0..self.postures.len() as u32).map(Rank).filter(|rank| !involved.contains(rank));
+        let rivals: Vec<Rank> = late.chain(second.iter().copied()).collect();
+        mismatch.kind == Kind::Twice || self.weight(first) > self.weight(&rivals)
+    }
+
+    fn weight(&self, ranks: &[Rank]) -> Weight {
+        let veterans = ranks.iter().filter(|rank| self.is_veteran[rank.0 as usize]).count();
+        Weight { veterans, members: ranks.len() }
+    }
+
+    fn workers(&self, ranks: &[Rank]) -> Vec<WorkerId> {
+        let all: Vec<WorkerId> = self.membership.workers().collect();
+        ranks.iter().map(|rank| all[rank.0 as usize]).collect()
     }
 
     pub fn judge(&self) -> Option<Mismatch> {
@@ -127,8 +175,9 @@ impl<'a> Case<'a> {
             Sent::Twice => Some("submitted twice".into()),
         });
         // Twice is wrong even if most do it.
-        let ranks = (0..sent.len()).filter(|&rank| sent[rank] == Sent::Twice).map(|rank| Rank(rank as u32)).collect();
-        Some(Mismatch { ranks, ..self.charge(Kind::Twice, name, groups) })
+        let ranks: Vec<Rank> =
+            (0..sent.len()).filter(|&rank| sent[rank] == Sent::Twice).map(|rank| Rank(rank as u32)).collect();
+        Some(Mismatch { workers: self.workers(&ranks), ranks, ..self.charge(Kind::Twice, name, groups) })
     }
 
     fn conflict(&self) -> Option<Mismatch> {
@@ -152,10 +201,13 @@ impl<'a> Case<'a> {
         let closed_without =
             |sent: &[Sent], rank: usize| sent[rank] == Sent::Nothing && self.postures[rank] == Posture::Closed;
         let count = |sent: &[Sent]| {
-            let has = sent.iter().filter(|sent| **sent != Sent::Nothing).count();
-            (has, (0..sent.len()).filter(|&rank| closed_without(sent, rank)).count())
+            let ranks = || (0..sent.len() as u32).map(Rank);
+            let has: Vec<Rank> = ranks().filter(|rank| sent[rank.0 as usize] != Sent::Nothing).collect();
+            let lacks: Vec<Rank> = ranks().filter(|rank| closed_without(sent, rank.0 as usize)).collect();
+            (self.weight(&has), self.weight(&lacks))
         };
-        let absent: Vec<_> = self.sent.iter().filter(|(_, sent)| count(sent).1 > 0).collect();
+        let is_absent = |sent: &[Sent]| (0..sent.len()).any(|rank| closed_without(sent, rank));
+        let absent: Vec<_> = self.sent.iter().filter(|(_, sent)| is_absent(sent)).collect();
         let (name, sent) = *absent.iter().min_by_key(|(_, sent)| Reverse(count(sent).0))?;
 
         // A name that was sent only by those who lack this one stands in for it.
@@ -202,7 +254,7 @@ impl<'a> Case<'a> {
         Some(self.charge(Kind::Cycle, name, self.group(label)))
     }
 
-    /// Groups ranks by their labels, largest first. Late ranks have none, and are left out.
+    /// Groups ranks by their labels, heaviest first. Late ranks have none, and are left out.
     fn group(&self, label: impl Fn(usize) -> Option<String>) -> Vec<(String, Vec<Rank>)> {
         let mut groups: BTreeMap<String, Vec<Rank>> = BTreeMap::new();
         for rank in 0..self.postures.len() {
@@ -211,14 +263,14 @@ impl<'a> Case<'a> {
             }
         }
         let mut groups: Vec<_> = groups.into_iter().collect();
-        groups.sort_by_key(|(_, ranks)| (Reverse(ranks.len()), ranks[0]));
+        groups.sort_by_key(|(_, ranks)| (Reverse(self.weight(ranks)), ranks[0]));
         groups
     }
 
     fn charge(&self, kind: Kind, tensor: &str, groups: Vec<(String, Vec<Rank>)>) -> Mismatch {
         /// Groups that the message spells out.
         const SHOWN: usize = 6;
-        let tie = matches!(&groups[..], [first, second, ..] if first.1.len() == second.1.len());
+        let tie = matches!(&groups[..], [first, second, ..] if self.weight(&first.1) == self.weight(&second.1));
         let mut ranks: Vec<Rank> =
             groups.iter().skip(usize::from(!tie)).flat_map(|(_, ranks)| ranks).copied().collect();
         ranks.sort_unstable();
@@ -230,7 +282,17 @@ impl<'a> Case<'a> {
         let rest = if parts.len() > 1 { format!(" but {}", parts[1..].join(" and ")) } else { String::new() };
         let lead = if kind == Kind::Cycle { "can never finish: members are" } else { "is" };
         let message = format!("{tensor:?} {lead} {}{rest}", parts[0]);
-        Mismatch { step: self.step, epoch: self.membership.epoch, kind, tensor: tensor.into(), ranks, groups, message }
+        Mismatch {
+            step: self.step,
+            epoch: self.membership.epoch,
+            kind,
+            tensor: tensor.into(),
+            workers: self.workers(&ranks),
+            ranks,
+            groups,
+            raised_on_all: false,
+            message,
+        }
     }
 
     fn who(&self, ranks: &[Rank]) -> String {
@@ -249,3 +311,6 @@ pub fn spans(ranks: &[Rank]) -> String {
     });
     runs.collect::<Vec<_>>().join(", ")
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

@@ -76,6 +76,8 @@ pub enum Cause {
     /// Replicas disagree, so all must hash their whole state.
     Audit,
     Trouble(String),
+    /// A member called `abort`, so no member's submissions are carried.
+    Abort(String),
 }
 
 impl fmt::Display for Cause {
@@ -83,7 +85,7 @@ impl fmt::Display for Cause {
         match self {
             Self::Mismatch(mismatch) => mismatch.fmt(f),
             Self::Audit => f.write_str("replicas disagree about the state"),
-            Self::Trouble(trouble) => f.write_str(trouble),
+            Self::Trouble(why) | Self::Abort(why) => f.write_str(why),
         }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::EpochNote;
-use crate::{Epoch, Step, Term};
+use crate::{Epoch, Rank, Step, Term};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -37,6 +37,9 @@ pub struct Status {
     /// How many were given up since the last that was saved, and why the last one was.
     pub failed_snapshots: u32,
     pub snapshot_failure: Option<String>,
+    /// How many mismatches this leader has found, and the newest of them.
+    pub mismatches: u64,
+    pub last_mismatch: Option<LastMismatch>,
     /// Samples in committed steps.
     pub samples: u64,
     pub min_workers: u32,
@@ -44,6 +47,21 @@ pub struct Status {
     pub hosts: Vec<HostStatus>,
     pub epochs: Vec<EpochNote>,
     pub steps: Vec<StepTimes>,
+}
+
+/// A mismatch, with the fields of the workers' error.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LastMismatch {
+    pub step: Step,
+    pub epoch: Epoch,
+    pub kind: String,
+    pub tensor: String,
+    /// The culprits, as ranks of that epoch and as worker strings.
+    pub ranks: Vec<Rank>,
+    pub workers: Vec<String>,
+    pub raised_on_all: bool,
+    pub message: String,
+    pub ago_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The worker's errors as the exceptions of `instep._errors`.
 
-use instep_worker::Error;
+use instep_worker::{Error, Refusal};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
@@ -23,10 +23,18 @@ pub fn unsupported(message: impl Into<String>) -> PyErr {
     class::UnsupportedType::new_err(message.into())
 }
 
+/// The value of `step.refusal`.
+pub fn refusal(py: Python<'_>, refusal: Refusal) -> PyErr {
+    match refusal {
+        Refusal::Mismatch(mismatch) => exception(py, Error::Mismatch(mismatch)),
+        other => exception(py, Error::Refused(other)),
+    }
+}
+
 pub fn exception(py: Python<'_>, error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::Refused => class::Refused::new_err(message),
+        Error::Refused(_) => class::Refused::new_err(message),
         Error::StateMismatch(_) => class::StateMismatch::new_err(message),
         Error::Unreachable(_) => class::Unreachable::new_err(message),
         Error::DataLost(_) => class::DataLost::new_err(message),
@@ -44,7 +52,9 @@ pub fn exception(py: Python<'_>, error: Error) -> PyErr {
             }
             let (kind, ranks) = (mismatch.kind.to_string(), numbers(&mismatch.ranks));
             let (step, epoch) = (mismatch.step.0, mismatch.epoch.0);
-            class::MismatchError::new_err((message, kind, mismatch.tensor, ranks, groups.unbind(), step, epoch))
+            let workers: Vec<String> = mismatch.workers.iter().map(ToString::to_string).collect();
+            let (tensor, groups, on_all) = (mismatch.tensor, groups.unbind(), mismatch.raised_on_all);
+            class::MismatchError::new_err((message, kind, tensor, ranks, groups, step, epoch, workers, on_all))
         }
     }
 }

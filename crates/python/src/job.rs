@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use instep_worker::{Batch, Error, Handle, Op, Options, Rank, Reserved, Samples, StepNumber};
 use numpy::{PyArrayDescr, PyUntypedArray, PyUntypedArrayMethods};
+use parking_lot::Mutex;
+use pyo3::exceptions::PyBaseException;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 
 use crate::array::{self, Element, Pinned};
-use crate::error::{exception, misuse};
+use crate::error::{self, exception, misuse};
 use crate::guarded::Guarded;
 use crate::replica::PythonReplica;
 
@@ -31,12 +33,15 @@ pub struct Job {
     #[pyo3(get)]
     worker: String,
     session: Guarded<Session>,
+    /// Why the step with this ticket was refused, until that step takes it. It outlives the session.
+    refusal: Mutex<Option<(u64, Py<PyBaseException>)>>,
 }
 
 struct Session {
     worker: Worker,
     ticket: u64,
     committed: bool,
+    aborted: bool,
     handles: Vec<Handle>,
     buffers: Vec<Option<Reserved>>,
     /// Thousands of strings, so they are made once an epoch.
@@ -56,6 +61,7 @@ impl Session {
     fn retire_ticket(&mut self) {
         self.ticket += 1;
         self.committed = false;
+        self.aborted = false;
         self.handles.clear();
         self.buffers.clear();
     }
@@ -86,6 +92,31 @@ impl Job {
             _ => call(session),
         })
     }
+
+    /// Keeps the first reason that the user is given for a step.
+    fn keep_refusal(&self, py: Python<'_>, ticket: u64, reason: &PyErr) {
+        let reason = reason.value(py).clone().unbind();
+        let mut kept = self.refusal.lock();
+        if kept.as_ref().is_none_or(|(refused, _)| *refused != ticket) {
+            let earlier = kept.replace((ticket, reason));
+            // Dropping an exception can run any Python code.
+            drop(kept);
+            drop(earlier);
+        }
+    }
+
+    /// Makes the exception for an error of `wait` or `commit`, and keeps the refusal that it stands for, if any.
+    fn step_error(&self, py: Python<'_>, ticket: u64, error: Error) -> PyErr {
+        if let Error::Refused(refusal) = &error {
+            self.keep_refusal(py, ticket, &error::refusal(py, refusal.clone()));
+        }
+        let is_mismatch = matches!(error, Error::Mismatch(_));
+        let raised = exception(py, error);
+        if is_mismatch {
+            self.keep_refusal(py, ticket, &raised);
+        }
+        raised
+    }
 }
 
 #[pymethods]
@@ -107,9 +138,20 @@ impl Job {
         options.interrupt = Some(Box::new(|| Ok(Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(()))?)));
         let replica = PythonReplica::new(replica.unbind());
         let worker = py.detach(|| Worker::join(replica, options)).map_err(|error| exception(py, error))?;
-        let session =
-            Session { worker, ticket: 0, committed: false, handles: Vec::new(), buffers: Vec::new(), members: None };
-        Ok(Self { worker: session.worker.worker().to_owned(), session: Guarded::new(session) })
+        let session = Session {
+            worker,
+            ticket: 0,
+            committed: false,
+            aborted: false,
+            handles: Vec::new(),
+            buffers: Vec::new(),
+            members: None,
+        };
+        Ok(Self {
+            worker: session.worker.worker().to_owned(),
+            session: Guarded::new(session),
+            refusal: Mutex::default(),
+        })
     }
 
     fn applied(&self, py: Python<'_>) -> PyResult<u64> {
@@ -188,7 +230,8 @@ impl Job {
     pub fn wait<'py>(&self, py: Python<'py>, ticket: u64, handle: usize) -> PyResult<Bound<'py, PyAny>> {
         self.in_step(py, ticket, |session| {
             let handle = *session.handles.get(handle).ok_or_else(|| misuse("no such handle"))?;
-            let result = session.wait(py, |worker| worker.wait(handle))?;
+            let worker = &mut session.worker;
+            let result = py.detach(|| worker.wait(handle)).map_err(|error| self.step_error(py, ticket, error))?;
             // SAFETY: the view is read-only, and is gone before the result's borrow ends.
             let view = unsafe { array::view(py, Element::of(result.dtype), &result.shape, result.data, false) }?;
             view.call_method0(intern!(py, "copy"))
@@ -197,17 +240,37 @@ impl Job {
 
     fn commit(&self, py: Python<'_>, ticket: u64) -> PyResult<Option<Receipt>> {
         self.in_step(py, ticket, |session| {
-            if session.buffers.iter().any(Option::is_some) {
+            if !session.aborted && session.buffers.iter().any(Option::is_some) {
                 return Err(misuse("a buffer of this step was never submitted; call its `submit` before `commit`"));
             }
             // After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
-            let verdict = session.wait(py, Worker::commit)?;
+            let worker = &mut session.worker;
+            let verdict = py.detach(|| worker.commit()).map_err(|error| self.step_error(py, ticket, error))?;
             session.committed = true;
-            let Some(receipt) = verdict else { return Ok(None) };
+            let receipt = match verdict {
+                Ok(receipt) => receipt,
+                Err(refusal) => {
+                    self.keep_refusal(py, ticket, &error::refusal(py, refusal));
+                    return Ok(None);
+                }
+            };
             let (members, samples) = (session.members(py, receipt.members)?, positions(&receipt.samples));
             let owed = receipt.cursor.owed.ranges().iter().map(|range| (range.start, range.end)).collect();
             Ok(Some((receipt.step.0, receipt.epoch.0, receipt.rank.0, members, samples, receipt.cursor.next, owed)))
         })
+    }
+
+    fn abort(&self, py: Python<'_>, ticket: u64) -> PyResult<()> {
+        self.in_step(py, ticket, |session| {
+            let refusal = session.wait(py, Worker::abort)?;
+            session.aborted = true;
+            self.keep_refusal(py, ticket, &error::refusal(py, refusal));
+            Ok(())
+        })
+    }
+
+    fn take_refusal(&self, ticket: u64) -> Option<Py<PyBaseException>> {
+        self.refusal.lock().take_if(|(refused, _)| *refused == ticket).map(|(_, reason)| reason)
     }
 
     fn upcoming(&self, py: Python<'_>, steps: usize) -> PyResult<Vec<Vec<u64>>> {

@@ -87,7 +87,7 @@ impl Handle {
 
     /// A copy of the result, of the same kind as what was submitted. Call it before `commit`.
     ///
-    /// It ties the step to its epoch, and raises `Refused` if the attempt is void.
+    /// It ties the step to its epoch, and raises `Refused` if the attempt is aborted.
     fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let result = self.job.get().wait(py, self.ticket, self.index)?;
         match &self.convert {

@@ -17,6 +17,8 @@ fn the_promises_hold_under_every_kind_of_fault() {
         "chunks lost",
         "drifts healed",
         "mismatch errors",
+        "mismatch refusals",
+        "steps aborted",
         "steps replayed",
         "takeovers",
         "turns carried",

@@ -8,7 +8,7 @@ use std::time::Instant;
 use instep_check::digest::Digest;
 use instep_check::history::{self, Birth, Record, Writer};
 use instep_check::recipe;
-use instep_worker::{Batch, DType, Error, Handle, Job, Mismatch, Offer, Op, Options};
+use instep_worker::{Batch, DType, Error, Handle, Job, Mismatch, Offer, Op, Options, Refusal};
 use instep_workload::{Element, How, TensorSpec, Workload};
 
 use crate::gradient::Gradient;
@@ -79,8 +79,17 @@ impl Trainer<'_> {
         let in_play = self.mismatch_in_play.take();
         match outcome {
             Ok(()) => {}
-            Err(Error::Mismatch(error)) => self.record(Record::Mismatch(describe(&error)))?,
-            Err(Error::Refused) => return self.record(Record::Refused).map(|()| true),
+            Err(Error::Mismatch(error)) => {
+                self.record(Record::Mismatch(describe(&error)))?;
+                // Only a worker that is named may catch the error. The others run a loop that catches none.
+                if error.workers.iter().all(|worker| worker.to_string() != self.job.worker()) {
+                    return Err(Error::Mismatch(error));
+                }
+            }
+            Err(Error::Refused(Refusal::Mismatch(error))) => {
+                self.record(Record::RefusedForMismatch(describe(&error)))?;
+            }
+            Err(Error::Refused(_)) => return self.record(Record::Refused).map(|()| true),
             Err(error) => return Err(error),
         }
         self.mismatches_made = in_play.unwrap_or(self.mismatches_made);
@@ -152,7 +161,7 @@ impl Trainer<'_> {
 
     fn commit(&mut self) -> Result<(), Error> {
         let ready = Instant::now();
-        let receipt = self.job.commit()?.ok_or(Error::Refused)?;
+        let receipt = self.job.commit()?.map_err(Error::Refused)?;
         let (epoch, rank) = (receipt.epoch.0, receipt.rank.0);
         let roster = self.note_roster(epoch, rank, &receipt.members)?;
         self.record(Record::Receipt(history::Receipt {
@@ -194,15 +203,15 @@ fn ours(error: std::io::Error) -> Error {
 }
 
 fn describe(error: &Mismatch) -> history::Mismatch {
-    let sizes = || error.groups.iter().map(|(_, ranks)| ranks.len());
-    let largest = sizes().max();
+    let sizes: Vec<usize> = error.groups.iter().map(|(_, ranks)| ranks.len()).collect();
+    let all_named = sizes.iter().sum::<usize>() == error.ranks.len();
     history::Mismatch {
         step: error.step.0,
         epoch: error.epoch.0,
         kind: error.kind.to_string(),
         tensor: error.tensor.clone(),
         ranks: error.ranks.iter().map(|rank| rank.0).collect(),
-        tie: sizes().filter(|&size| Some(size) == largest).count() > 1,
+        tie: all_named && matches!(sizes[..], [first, second, ..] if first == second),
     }
 }
 

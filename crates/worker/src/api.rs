@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use instep_protocol::worker;
 
-use crate::{Cursor, DType, Epoch, Image, Mismatch, Rank, Samples, Shape, StepNumber};
+use crate::{Cursor, DType, Epoch, Image, Mismatch, Rank, Refusal, Samples, Shape, StepNumber};
 
 pub type UserError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -108,8 +108,10 @@ pub struct Receipt {
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the step was refused; go on with the loop")]
-    Refused,
+    /// From `wait`: the result will never exist.
+    #[error("{0}; go on with the loop")]
+    Refused(Refusal),
+    /// From `wait` or `commit`, on the members for which [`Mismatch::is_raised_on`] holds.
     #[error("{0}")]
     Mismatch(Box<Mismatch>),
     #[error("{0}")]
@@ -129,13 +131,14 @@ pub enum Error {
 impl From<worker::Error> for Error {
     fn from(error: worker::Error) -> Self {
         match error {
-            worker::Error::Refused => Self::Refused,
+            worker::Error::Refused(refusal) => Self::Refused(refusal),
             worker::Error::Mismatch(mismatch) => Self::Mismatch(mismatch),
             worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
             worker::Error::ReplayDiverges(_) | worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
-            worker::Error::NoAttempt | worker::Error::SubmittedAfterCommit(_) | worker::Error::NoSuchRoot { .. } => {
-                Self::Misuse(error.to_string())
-            }
+            worker::Error::NoAttempt
+            | worker::Error::AbortedAfterCommit
+            | worker::Error::SubmittedAfterCommit(_)
+            | worker::Error::NoSuchRoot { .. } => Self::Misuse(error.to_string()),
         }
     }
 }

@@ -21,6 +21,7 @@ mod wait;
 pub use instep_protocol::cursor::{Cursor, Samples};
 pub use instep_protocol::mismatch::{Kind, Mismatch};
 pub use instep_protocol::tensor::{DType, Op, Shape};
+pub use instep_protocol::worker::Refusal;
 pub use instep_protocol::{Epoch, Rank, Step as StepNumber};
 
 pub use self::api::*;

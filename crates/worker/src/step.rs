@@ -5,7 +5,7 @@ use instep_protocol::tensor::{Key, Signature};
 use instep_protocol::worker::{self, Worker};
 
 use crate::shm;
-use crate::{DType, Error, Job, Membership, Op, Receipt, Replica, Tensor};
+use crate::{DType, Error, Job, Membership, Op, Receipt, Refusal, Replica, Tensor};
 
 /// Tensors start on a cache line of their own.
 const TENSOR_ALIGN: u64 = 64;
@@ -98,12 +98,21 @@ impl<R: Replica> Job<R> {
         Ok(self.process.results[&handle.key].clone())
     }
 
-    /// Waits for the verdict. If the step is committed, applies it and returns its receipt.
-    pub fn commit(&mut self) -> Result<Option<Receipt>, Error> {
-        let Some(receipt) = self.wait_until("the verdict on its step", Worker::poll_commit)? else { return Ok(None) };
+    /// Waits for the verdict. If the step is committed, applies it and returns its receipt. Otherwise says why not.
+    pub fn commit(&mut self) -> Result<Result<Receipt, Refusal>, Error> {
+        let receipt = match self.wait_until("the verdict on its step", Worker::poll_commit)? {
+            Ok(receipt) => receipt,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
         let members = self.member_names.of(&receipt.members);
         let AttemptStart { step, epoch, rank, samples, after: cursor, .. } = receipt.start;
-        Ok(Some(Receipt { step, epoch, rank, members, samples, cursor }))
+        Ok(Ok(Receipt { step, epoch, rank, members, samples, cursor }))
+    }
+
+    /// Gives the attempt up, so that the step is offered to every member again. Returns why the step is refused.
+    pub fn abort(&mut self) -> Result<Refusal, Error> {
+        self.fetch_messages()?;
+        self.machine.abort(&mut self.process)
     }
 
     /// Ends a step that the user has walked away from.

@@ -22,6 +22,7 @@ class Record(IntEnum):
     WAITED = 7
     MISMATCH = 8
     ENDED = 9
+    REFUSED_FOR_MISMATCH = 10
 
 
 def _encode(out: bytearray, fields: Sequence[Field]) -> None:

@@ -56,22 +56,34 @@ class Trainer:
         self._history.write(Record.OFFER, step.number, state.depth, digest, number, samples)
         self._gradient.generate(number)
 
-        mistake = None
+        mistake, raised = None, False
         try:
             if orders.mismatches != self._mismatches_made:
                 mistake = self._plan_mistake(step, orders.how)
             self._backward(step, clock, mistake)
             self._commit(step)
         except instep.Refused:
+            # Only `wait` raises it, and `refusal` has the reason.
+            pass
+        except instep.MismatchError as error:
+            self._write_mismatch(Record.MISMATCH, error)
+            # Only a worker that is named may catch the error. The others run a loop that catches none.
+            if self._worker not in error.workers:
+                raise
+            raised = True
+        if isinstance(step.refusal, instep.Refused):
             # The order for a mismatch still stands.
             self._history.write(Record.REFUSED)
             return
-        except instep.MismatchError as error:
-            sizes = [len(ranks) for ranks in error.groups.values()]
-            tie = sizes.count(max(sizes, default=0)) > 1
-            self._history.write(Record.MISMATCH, error.step, error.epoch, error.kind, error.tensor, error.ranks, tie)
+        if step.refusal is not None and not raised:
+            self._write_mismatch(Record.REFUSED_FOR_MISMATCH, step.refusal)
         if mistake:
             self._mismatches_made = orders.mismatches
+
+    def _write_mismatch(self, record: Record, error: instep.MismatchError) -> None:
+        sizes = [len(ranks) for ranks in error.groups.values()]
+        tie = len(sizes) > 1 and sizes[0] == sizes[1] and sum(sizes) == len(error.ranks)
+        self._history.write(record, error.step, error.epoch, error.kind, error.tensor, error.ranks, tie)
 
     def _plan_mistake(self, step: instep.Step, how: str) -> Mistake | None:
         # Only a worker that is wrong asks for its rank, since asking stops its gradients from being carried.
@@ -109,7 +121,7 @@ class Trainer:
         ready = time.monotonic()
         receipt = step.commit()
         if receipt is None:
-            raise instep.Refused
+            return
         roster = self._note_roster(receipt.epoch, receipt.rank, receipt.members)
         identity = receipt.step, receipt.epoch, receipt.rank, roster
         samples = ranges(receipt.samples), receipt.cursor.next, receipt.cursor.owed

@@ -2,7 +2,7 @@
 
 A hook can't know that it is the last: micro-batches and checkpointing fire it again. So a gradient goes early when
 its hook has fired as often as in every earlier step of this many samples. One whose count has varied, or that the
-user edits, waits for the commit. If a gradient does change after it has gone, the attempt is voided and done again.
+user edits, waits for the commit. If a gradient does change after it has gone, the attempt is aborted and done again.
 """
 
 from dataclasses import dataclass, field
@@ -13,7 +13,7 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from .._step import Step
-from ._wire import GRADIENT, REDO, USED
+from ._wire import GRADIENT, USED
 
 
 @dataclass(slots=True)
@@ -68,11 +68,10 @@ class Gradients:
                 gradient.hook.remove()
 
     def finish(self, step: Step) -> None:
-        """Submits what the hooks have not, or voids the attempt if they were too hasty."""
+        """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
         self._redoing = self._learn(len(step.samples))
         if self._redoing:
-            for _ in range(2):
-                step.submit(REDO, 0, "max")
+            step.abort()
         used = np.zeros(len(self._all), np.int32)
         for index, gradient in enumerate(self._all):
             if gradient.parameter.requires_grad and not gradient.sent:
@@ -87,7 +86,7 @@ class Gradients:
             return
         gradient.firings += 1
         gradient.last_seen = parameter.grad, parameter.grad._version
-        # A redo takes no risk, since a worker that voids two attempts running is removed.
+        # A redo takes no risk, since every member pays for an abort.
         risky = gradient.unpredictable or self._redoing
         if not risky and gradient.firings == gradient.usual.get(len(step.samples)):
             gradient.sent = True

@@ -8,13 +8,12 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 
 from .. import _job, _step
-from .._errors import MismatchError, StateMismatch, UsageError
+from .._errors import MismatchError, Refused, StateMismatch, UsageError
 from .._records import Membership, Receipt
 from .._replica import Stateful, Update
 from ._arithmetic import ADVICE
 from ._gradients import Gradients
 from ._training import Training
-from ._wire import REDO
 
 
 class Step:
@@ -25,6 +24,7 @@ class Step:
         self._training = training
         self._gradients = gradients
         self._submitted = False
+        self._aborted = False
         self.number = step.number
         self.samples = step.samples
         self.submit = step.submit
@@ -39,25 +39,38 @@ class Step:
         """Reading it ties this worker's step to that epoch: a resize then refuses it."""
         return self._step.membership
 
+    @property
+    def refusal(self) -> Refused | MismatchError | None:
+        """Why the step was refused, once `wait`, `commit` or `abort` has shown that it was. Otherwise `None`."""
+        return self._step.refusal
+
+    def abort(self) -> None:
+        """Gives the attempt up, so that the step is offered to every member again.
+
+        It leaves no gradients behind, and the buffers are the job's. `commit` need not be called.
+        """
+        self._step.abort()
+        self._aborted = True
+        self._gradients.discard()
+        self._training.buffers.reset()
+
     def commit(self) -> Receipt | None:
         """Averages, saves, clips, and steps the optimizers and the schedulers. `None` if the step is refused.
 
         Either way, it leaves no gradients behind, and the buffers are the job's.
         """
+        if self._aborted:
+            # The loop may have computed more since.
+            self.abort()
         # After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
-        if not self._submitted:
+        elif not self._submitted:
             self._training.guard.check()
             self._gradients.finish(self._step)
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
             self._submitted = True
-        try:
-            with _with_advice():
-                return self._step.commit()
-        except MismatchError as error:
-            if error.tensor != REDO:
-                raise
-            return None
+        with _with_advice():
+            return self._step.commit()
 
 
 class Job:

@@ -11,8 +11,6 @@ USED = "torch/used"
 """One flag a parameter: some worker has a gradient for it."""
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
-REDO = "torch/redo"
-"""Submitted twice, which voids the attempt, by a worker that sent a gradient too early."""
 
 
 def tensor_like(model: torch.Tensor, result: Array) -> torch.Tensor:

@@ -47,7 +47,7 @@ impl<'a> Story<'a> {
             Record::Waited(waited) => self.epoch_seen = Some(waited.epoch),
             Record::Wrong(wrong) => self.epoch_seen = Some(wrong.epoch),
             Record::Receipt(receipt) => self.receipt(receipt, verdict),
-            Record::Refused | Record::Mismatch(_) => self.refusal(verdict),
+            Record::Refused | Record::Mismatch(_) | Record::RefusedForMismatch(_) => self.refusal(verdict),
             Record::Joined { .. } | Record::Roster { .. } | Record::Ended { .. } => {}
         }
     }

@@ -1,6 +1,7 @@
 //! Did every wrong submission, and nothing else, give every member a prompt error that names the rank and the tensor?
+//! Was it raised on the ranks that it names, and only a refusal for the others?
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_workload::How;
 
@@ -14,17 +15,63 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
         for epoch in step.mismatches.iter().map(|error| error.epoch).collect::<BTreeSet<_>>() {
             verdict.coverage.mismatches += 1;
             let culprits: Vec<_> = step.wrongs.iter().filter(|wrong| wrong.epoch == epoch).collect();
-            let members = run.rosters.get(&epoch).map_or(0, |roster| roster.len());
+            let outvoted = culprits_outweigh_the_rest(run, number, epoch, &culprits);
             let lost = |roster: &&[String]| roster.iter().any(|worker| run.may_be_lost(worker, number));
             let uncertain = run.rosters.get(&epoch).map_or(run.circumstances.histories_lost, lost);
             let mut errors = step.mismatches.iter().filter(|error| error.epoch == epoch);
-            match errors.find_map(|error| Some((error.by, flaw(error, &culprits, members)?))) {
+            match errors.find_map(|error| Some((error.by, flaw(error, &culprits, outvoted)?))) {
                 Some(_) if uncertain => verdict.could_not_check(number, "a mismatch: who caused it isn't on record"),
                 Some((by, flaw)) => verdict.broke(Promise::Mismatch, number, format!("{} got {flaw}", run.label(by))),
                 None => reached_all(run, step, epoch, &culprits, verdict),
             }
         }
+        raised_on_the_named(run, number, step, verdict);
     }
+}
+
+/// Members of the step before count first, and then all members. That is all that a runtime can go by.
+fn culprits_outweigh_the_rest(run: &Run, number: u64, epoch: u64, culprits: &[&Seen<Wrong>]) -> bool {
+    let Some(members) = run.rosters.get(&epoch) else { return true };
+    let last_commit = run.steps.get(&number.saturating_sub(1)).and_then(Step::commit);
+    let rosters_since: Vec<_> = match last_commit.filter(|commit| commit.epoch <= epoch) {
+        Some(commit) => run.rosters.range(commit.epoch..=epoch).map(|(_, roster)| *roster).collect(),
+        None => Vec::new(),
+    };
+    let weight = |wrong: bool| {
+        let is_wrong = |rank: u32| culprits.iter().any(|culprit| culprit.rank == rank);
+        let side: Vec<_> = (0..).zip(*members).filter(|(rank, _)| is_wrong(*rank) == wrong).collect();
+        let veterans = side.iter().filter(|(_, worker)| rosters_since.iter().all(|roster| roster.contains(worker)));
+        (veterans.count(), side.len())
+    };
+    weight(true) > weight(false)
+}
+
+fn raised_on_the_named(run: &Run, number: u64, step: &Step, verdict: &mut Verdict) {
+    let is_named = |error: &Seen<Mismatch>| {
+        let (roster, worker) = (run.rosters.get(&error.epoch)?, run.histories[error.by].worker()?);
+        Some(error.ranks.iter().any(|rank| roster.get(*rank as usize).is_some_and(|named| named == worker)))
+    };
+    if let Some(error) = step.not_raised.iter().find(|error| is_named(error) == Some(true)) {
+        let message = format!("{} was named in a mismatch, and the error was not raised on it", run.label(error.by));
+        verdict.broke(Promise::Mismatch, number, message);
+    }
+    let mut unnamed = step.raised.iter().filter(|error| is_named(error) == Some(false));
+    if let Some(error) = unnamed.find(|error| mismatches_up_to(step, error) < 3) {
+        let message = format!("a mismatch was raised on {}, which it doesn't name", run.label(error.by));
+        verdict.broke(Promise::Mismatch, number, message);
+    }
+}
+
+/// How many attempts of the step had ended in a mismatch, this one included. The third may be raised on all.
+fn mismatches_up_to(step: &Step, error: &Seen<Mismatch>) -> usize {
+    let told = |history: usize, epoch: u64| by(&step.mismatches, history).iter().filter(move |it| it.epoch == epoch);
+    let earlier = step.mismatches.iter().filter(|other| other.epoch < error.epoch);
+    let mut most_by_epoch = BTreeMap::new();
+    for other in earlier {
+        let most = most_by_epoch.entry(other.epoch).or_insert(0);
+        *most = told(other.by, other.epoch).count().max(*most);
+    }
+    most_by_epoch.values().sum::<usize>() + told(error.by, error.epoch).filter(|it| it.at_us <= error.at_us).count()
 }
 
 /// If every member makes the same mistake there is no mismatch, except that nobody may use a name twice.
@@ -54,7 +101,7 @@ fn let_through(run: &Run, verdict: &mut Verdict) {
 }
 
 /// What is amiss with one error, given who was really wrong.
-fn flaw(error: &Mismatch, culprits: &[&Seen<Wrong>], members: usize) -> Option<String> {
+fn flaw(error: &Mismatch, culprits: &[&Seen<Wrong>], outvoted: bool) -> Option<String> {
     let Mismatch { kind, tensor, ranks, tie, .. } = error;
     if culprits.is_empty() {
         return Some(format!("a mismatch error ({kind}, {tensor}) although nobody was wrong"));
@@ -64,8 +111,7 @@ fn flaw(error: &Mismatch, culprits: &[&Seen<Wrong>], members: usize) -> Option<S
         return Some(format!("an error about {tensor} ({kind}) for a mistake in {really} ({how})"));
     }
     let guilty = |rank: &u32| culprits.iter().any(|wrong| wrong.rank == *rank);
-    // The runtime can only go by numbers: it names all on a tie, and the innocent if they are the minority.
-    let outvoted = 2 * culprits.len() > members;
+    // The runtime names all on a tie, and the innocent if they are outvoted.
     let fair =
         if *tie { ranks.iter().any(guilty) } else { !ranks.is_empty() && (outvoted || ranks.iter().all(guilty)) };
     (!fair).then(|| format!("an error that blames ranks {ranks:?}, when rank {} was wrong", culprits[0].rank))

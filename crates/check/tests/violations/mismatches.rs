@@ -19,8 +19,16 @@ fn error() -> Mismatch {
 }
 
 fn told(mut fake: Fake, members: usize, error: Mismatch) -> Fake {
-    (0..members).for_each(|member| fake.write(member, Record::Mismatch(error.clone())));
-    fake.offer_again().commit().end().clone()
+    tell(&mut fake, members, &error, &error.ranks).commit().end().clone()
+}
+
+/// Tells this many members of the error, raises it on some ranks, and offers the step again.
+fn tell<'a>(fake: &'a mut Fake, members: usize, error: &Mismatch, raised_on: &[u32]) -> &'a mut Fake {
+    for member in 0..members {
+        let record = if raised_on.contains(&(member as u32)) { Record::Mismatch } else { Record::RefusedForMismatch };
+        fake.write(member, record(error.clone()));
+    }
+    fake.offer_again()
 }
 
 #[test]
@@ -58,4 +66,35 @@ fn the_error_comes_late() {
 #[test]
 fn nobody_provoked_the_error() {
     told(Fake::new(4).offer().clone(), 4, error()).breaks(Promise::Mismatch, "nobody was wrong");
+}
+
+#[test]
+fn the_error_is_raised_on_a_member_that_it_does_not_name() {
+    tell(&mut provoked(), 4, &error(), &[1, 2]).commit().end().breaks(Promise::Mismatch, "raised on w1, which");
+}
+
+#[test]
+fn the_error_is_not_raised_on_the_culprit() {
+    tell(&mut provoked(), 4, &error(), &[]).commit().end().breaks(Promise::Mismatch, "w2 was named");
+}
+
+#[test]
+fn only_the_third_in_a_row_may_be_raised_on_all() {
+    let mut fake = provoked();
+    tell(&mut fake, 4, &error(), &[2]);
+    tell(&mut fake.clone(), 4, &error(), &[0, 1, 2, 3]).commit().end().breaks(Promise::Mismatch, "raised on w0");
+    tell(&mut fake, 4, &error(), &[2]);
+    tell(&mut fake, 4, &error(), &[0, 1, 2, 3]).commit().end().passes();
+}
+
+#[test]
+fn newcomers_are_named_even_if_they_are_the_majority() {
+    let mut fake = Fake::new(1);
+    fake.join(3).offer();
+    for rank in 1..4 {
+        let wrong = Wrong { step: 3, epoch: 2, rank, how: How::Reshape, tensors: vec!["w".into()] };
+        fake.write(rank as usize, Record::Wrong(wrong));
+    }
+    told(fake.clone(), 4, Mismatch { epoch: 2, ranks: vec![1, 2, 3], ..error() }).passes();
+    told(fake, 4, Mismatch { epoch: 2, ranks: vec![0], ..error() }).breaks(Promise::Mismatch, "blames ranks [0]");
 }

@@ -1,7 +1,7 @@
 //! The screen, character for character. After a deliberate change, run these with `INSTA_UPDATE=always`.
 
 use instep_protocol::record::EpochNote;
-use instep_protocol::status::StepTimes;
+use instep_protocol::status::{LastMismatch, StepTimes};
 use instep_protocol::{Epoch, Step, Term};
 
 use super::*;
@@ -109,4 +109,13 @@ fn snapshots_that_keep_failing_are_news_and_one_is_not() {
         screen.contains("3 in a row failed, so the log has grown to 800 steps: it missed its deadline"),
         "{screen}"
     );
+}
+
+#[test]
+fn the_last_mismatch_is_shown_with_its_age() {
+    let message = r#"step 7, epoch 2: "loss" is missing on ranks 0-5 but f32[] on rank 6 (spot-3, pid 41)"#;
+    let last_mismatch = Some(LastMismatch { message: message.into(), ago_ms: 12_300, ..LastMismatch::default() });
+    let shown = screen(&Status { mismatches: 4, last_mismatch, ..fleet(2, 4) });
+    assert!(shown.contains(&format!("\nmismatch     12.3 s ago (the last of 4), in {message}\n")), "{shown}");
+    assert!(!screen(&fleet(2, 4)).contains("mismatch"));
 }

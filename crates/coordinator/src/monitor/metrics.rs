@@ -68,6 +68,10 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals) -> St
         gauge("failed_snapshots", "Snapshots given up since the last that was saved", status.failed_snapshots.into());
         gauge("hosts", "Hosts that are connected", status.hosts.len() as f64);
         gauge("failing_disks", "Hosts that can't write to their disks", failing as f64);
+        if let Some(last) = &status.last_mismatch {
+            gauge("last_mismatch_step", "The step of the newest mismatch", last.step.0 as f64);
+        }
+        registry.register("mismatches", "Mismatches that this leader has found", ConstCounter::new(status.mismatches));
         registry.register("workers", "Workers by what they are doing", workers(status));
     }
     registry.register("samples", "Samples in committed steps", ConstCounter::new(status.samples));

@@ -47,6 +47,8 @@ impl Coordinator {
             snapshot: record.snapshot.as_ref().map(|snapshot| snapshot.step),
             failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
             snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
+            mismatches: leader.map_or(0, |leader| leader.culprits.total()),
+            last_mismatch: leader.and_then(|leader| leader.culprits.last(self.cx.now)),
             samples: record.cursor.next.saturating_sub(record.cursor.owed.len()),
             min_workers: record.limits.min_workers,
             max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),

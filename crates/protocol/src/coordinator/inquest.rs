@@ -18,6 +18,8 @@ const FIRST_ASK: Duration = ms(250);
 /// Once a mismatch is proved, how long late members have to show their hand, so that the blame is right.
 const CONFLICT_GRACE: Duration = ms(300);
 const ABSENCE_GRACE: Duration = ms(2_000);
+/// The same while the late members could still change who is named. Being named usually ends a worker's process.
+const UNSETTLED_GRACE: Duration = ms(2_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct Inquest {
@@ -74,7 +76,8 @@ impl Inquest {
         let membership = &cx.record.membership;
         let Some(testimony) = self.testimony.as_ref().filter(|all| all.len() == membership.crews.len()) else { return };
         let conduct: Vec<&Conduct> = membership.crews.iter().flat_map(|crew| &testimony[&crew.host.id]).collect();
-        let Some(case) = Case::new(cx.record.committed.next(), membership, &conduct, catalogue) else { return };
+        let step = cx.record.committed.next();
+        let Some(case) = Case::new(step, membership, &cx.record.newcomers, &conduct, catalogue) else { return };
         self.ask_at = None;
         if let Some(mismatch) = case.judge() {
             let computing = conduct.iter().any(|member| member.posture == Posture::Computing);
@@ -82,6 +85,7 @@ impl Inquest {
                 Kind::Shape | Kind::DType | Kind::Op | Kind::Twice => (mismatch.covers(conduct.len()), CONFLICT_GRACE),
                 Kind::Name | Kind::Missing | Kind::Extra | Kind::Cycle => (false, ABSENCE_GRACE),
             };
+            let grace = if case.is_settled(&mismatch) { grace } else { UNSETTLED_GRACE };
             if complete || !computing || cx.since(*self.proved.get_or_insert(cx.now)) >= grace {
                 self.mismatch = Some(mismatch);
             }

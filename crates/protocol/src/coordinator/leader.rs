@@ -1,9 +1,10 @@
 //! The leader: hears the hosts, and decides what the ledger's next entry is.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::admission::{self, Admission};
+use super::culprits::{Consequences, Culprits};
 use super::foresight::Foresight;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
@@ -46,8 +47,7 @@ pub struct Leader {
     /// As of the last commit that was decided. Finding it out walks the whole log.
     protection: Option<Protection>,
     census: Census,
-    /// Those blamed for a mismatch since the last commit.
-    wrong: BTreeSet<WorkerId>,
+    pub culprits: Culprits,
     pub last_commit: Time,
     last_chores: Time,
     pub steps: VecDeque<StepTimes>,
@@ -71,7 +71,7 @@ impl Leader {
             salvage: Salvage::default(),
             protection: None,
             census: Census::default(),
-            wrong: BTreeSet::new(),
+            culprits: Culprits::default(),
             last_commit: cx.now,
             last_chores: Time::ZERO,
             steps: VecDeque::new(),
@@ -271,15 +271,12 @@ impl Leader {
     }
 
     fn pronounce(&mut self, cx: &Context, mismatch: Mismatch) -> Body {
-        let workers: Vec<WorkerId> = cx.record.membership.workers().collect();
-        let blamed = mismatch
-            .ranks
-            .iter()
-            .map(|rank| workers[rank.0 as usize])
-            .filter(|_| mismatch.blames_minority(workers.len()));
-        let before = std::mem::replace(&mut self.wrong, blamed.collect());
+        let Consequences { mismatch, remove, suspect_hosts } =
+            self.culprits.handle_mismatch(cx.now, &cx.record, mismatch);
+        // From its third strike on, a host waits ever longer before its workers are admitted.
+        suspect_hosts.into_iter().for_each(|host| self.liveness.strike(cx.now, liveness::whole(host)));
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
-        for &worker in self.wrong.intersection(&before) {
+        for worker in remove {
             proposal.leave.insert(worker);
             proposal.because(format!("{} was wrong twice running", cx.record.membership.whereabouts(worker)));
             // It is likely to be wrong again, so it waits even before its first return.
@@ -343,13 +340,15 @@ impl Leader {
                     self.foresight.learn(std::mem::take(&mut negotiation.hindsight));
                 }
                 self.time_step(cx, commit);
-                self.wrong.clear();
+                self.culprits.handle_commit();
                 self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
             }
             Body::Snapshot { keep_from, .. } => {
                 self.snapshots.handle_recorded(cx.now);
                 cx.out.push_back(Action::TrimStore { before: *keep_from });
             }
+            // The host, which shares this process and its log, reports it.
+            Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.committed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.committed)),
             Body::Term { .. } | Body::Propose(_) => {}

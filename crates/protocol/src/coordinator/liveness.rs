@@ -53,7 +53,8 @@ impl Reputation {
     }
 }
 
-fn whole(host: HostId) -> WorkerId {
+/// The name under which a whole host has its reputation.
+pub fn whole(host: HostId) -> WorkerId {
     WorkerId { host, serial: 0 }
 }
 

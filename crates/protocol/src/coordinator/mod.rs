@@ -6,6 +6,7 @@
 mod action;
 mod admission;
 mod context;
+mod culprits;
 mod doubt;
 mod evidence;
 mod explain;

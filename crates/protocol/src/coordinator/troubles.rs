@@ -36,6 +36,8 @@ impl Complaint {
 pub struct Troubles {
     /// Why the open attempt must be run again, and since when.
     broken: Option<(String, Time)>,
+    /// A member has called `abort` in the open attempt.
+    aborted: bool,
     complaints: Vec<Complaint>,
     most_voted_since: Option<Time>,
 }
@@ -43,6 +45,7 @@ pub struct Troubles {
 impl Troubles {
     pub fn next_attempt(&mut self, now: Time) {
         (self.broken, self.most_voted_since) = (None, None);
+        self.aborted = false;
         self.complaints.retain(|complaint| now < complaint.at + RELAPSE);
     }
 
@@ -54,6 +57,10 @@ impl Troubles {
         let name = cx.fleet.name(host);
         let why = match trouble {
             Trouble::Abandoned => format!("a worker on {name} went on without calling commit"),
+            Trouble::Aborted => {
+                self.aborted = true;
+                format!("a worker on {name} called abort")
+            }
             Trouble::Disk => {
                 cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.beat.disk_failing = true);
                 format!("the disk of {name} is failing")
@@ -102,7 +109,8 @@ impl Troubles {
         {
             return None;
         }
-        Some(Body::Retry { cause: Cause::Trouble(why), proposal: self.separate(cx) })
+        let cause = if self.aborted { Cause::Abort(why) } else { Cause::Trouble(why) };
+        Some(Body::Retry { cause, proposal: self.separate(cx) })
     }
 
     /// Removes one end of every link that has failed twice, the host with the most such links first.

@@ -7,6 +7,7 @@ use super::Host;
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
 use crate::message::{Query, ToLeader};
+use crate::mismatch::Mismatch;
 use crate::piece::{Buffer, PieceKey};
 use crate::record::Record;
 use crate::saved::{Commit, Manifest, RoundPlan};
@@ -51,6 +52,8 @@ pub enum Action {
     },
     /// Then call [`Host::handle_disk_probed`].
     ProbeDisk,
+    /// Most members are not told of a mismatch by an error, so their host says it, once for all of them.
+    LogMismatch(Box<Mismatch>),
     /// If the peer answers, call [`Host::handle_peer_reached`].
     ProbePeer(HostInfo),
     /// The job keeps its pieces in this store too.

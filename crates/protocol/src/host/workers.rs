@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::attempt::{Attempt, Scribble};
 use super::supply::{self, Feed};
-use super::{Context, Host};
+use super::{Action, Context, Host};
 use crate::clock::ms;
 use crate::local::{Crews, Introduction, ToAgent, ToWorker};
 use crate::membership::Member;
@@ -155,9 +155,10 @@ impl Host {
                 }
                 return;
             }
-            ToAgent::Abandon(id) => {
+            ToAgent::Abandon(id) | ToAgent::Abort(id) => {
+                let trouble = if message == ToAgent::Abort(id) { Trouble::Aborted } else { Trouble::Abandoned };
                 if let (Some(_), Some(attempt)) = (seated(id), attempt) {
-                    attempt.complain(cx, Trouble::Abandoned);
+                    attempt.complain(cx, trouble);
                 }
             }
             ToAgent::Copied { snapshot, place, state_bytes, model, hashes } => {
@@ -235,6 +236,10 @@ impl Host {
             }
             _ => None,
         };
+        if let Some(mismatch) = &mismatch {
+            cx.out.push_back(Action::LogMismatch(mismatch.clone()));
+        }
+        let may_carry = mismatch.is_none() && !matches!(cx.record.cause, Some(Cause::Abort(_)));
         if let (Verdict::Committed, Some(seal)) = (verdict, over.results()) {
             supply.hold(seal.clone());
         }
@@ -251,7 +256,7 @@ impl Host {
                 (Verdict::Committed, None) => continue,
                 (Verdict::Forgotten, _) => cx.tell(serial, ToWorker::Forgotten(over.id)),
                 // The next opening says it, and lets the worker carry its gradients.
-                _ if goes_on && mismatch.is_none() && worker.sent.is_some() => {}
+                _ if goes_on && may_carry && worker.sent.is_some() => {}
                 _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use super::{Error, Process, StepResults, Worker};
+use super::{Error, Process, Refusal, StepResults, Worker};
 use crate::WorkerId;
 use crate::local::{AttemptStart, ToAgent, ToWorker};
 use crate::message::Rest;
-use crate::mismatch::Mismatch;
 use crate::tensor::{Key, Op};
 
 /// What became of an attempt.
@@ -15,8 +14,7 @@ use crate::tensor::{Key, Op};
 pub enum Outcome<B> {
     /// It was committed, with these rounds of results.
     Committed(Vec<B>),
-    /// It was aborted, possibly because of a mismatch.
-    Aborted(Option<Box<Mismatch>>),
+    Aborted(Refusal),
     /// It ended so long ago that nobody knows how.
     Forgotten,
 }
@@ -42,6 +40,8 @@ pub struct LocalAttempt<B> {
     tied: bool,
     phase: Phase,
     outcome: Option<Outcome<B>>,
+    /// A call of the user's has failed with the attempt's mismatch.
+    raised: bool,
 }
 
 /// A step that this worker took part in, and that is committed and applied.
@@ -71,6 +71,16 @@ impl<B> LocalAttempt<B> {
         self.outcome.as_ref()
     }
 
+    /// Fails, once, if the attempt was aborted for a mismatch that is raised on this worker.
+    fn raise_mismatch(&mut self) -> Result<(), Error> {
+        let Some(Outcome::Aborted(Refusal::Mismatch(mismatch))) = &self.outcome else { return Ok(()) };
+        if self.raised || !mismatch.is_raised_on(self.start.rank) {
+            return Ok(());
+        }
+        self.raised = true;
+        Err(Error::Mismatch(mismatch.clone()))
+    }
+
     /// Whether what was submitted for this attempt, which is aborted, may count for `next`.
     ///
     /// The worker alone decides this, between two of the user's calls, so looking and carrying can't race.
@@ -92,8 +102,14 @@ impl<B> Worker<B> {
         outcome: Option<Outcome<B>>,
     ) -> Result<(), P::Error> {
         assert!(self.attempt.is_none() && self.replica.is_ready_for(start.step), "step {} is not next", start.step);
-        let attempt =
-            LocalAttempt { start, members: self.members.clone(), tied: false, phase: Phase::Computing, outcome };
+        let attempt = LocalAttempt {
+            start,
+            members: self.members.clone(),
+            tied: false,
+            phase: Phase::Computing,
+            outcome,
+            raised: false,
+        };
         process.start_audit(&attempt)?;
         process.begin_attempt(&attempt);
         self.attempt = Some(attempt);
@@ -127,12 +143,14 @@ impl<B> Worker<B> {
             ToWorker::Apply { attempt, rounds, .. } if attempt == ours => {
                 local.outcome = Some(Outcome::Committed(rounds));
             }
-            ToWorker::Void { attempt, mismatch } if attempt == ours => local.outcome = Some(Outcome::Aborted(mismatch)),
+            ToWorker::Void { attempt, mismatch } if attempt == ours => {
+                local.outcome = Some(Outcome::Aborted(mismatch.map_or(Refusal::ByJob, Refusal::Mismatch)));
+            }
             ToWorker::Forgotten(attempt) if attempt == ours => local.outcome = Some(Outcome::Forgotten),
             ToWorker::Result { attempt, round } if attempt == ours => process.keep_results(attempt, round)?,
             // The job has moved on without this attempt.
             ToWorker::Open(_) | ToWorker::Apply { .. } | ToWorker::Load { .. } => {
-                local.outcome = Some(Outcome::Aborted(None));
+                local.outcome = Some(Outcome::Aborted(Refusal::ByJob));
                 self.inbox.push_front(message);
             }
             other => self.handle_anytime(process, other)?,
@@ -187,11 +205,10 @@ impl<B> Worker<B> {
     pub fn poll_result<P: Process<Buffer = B>>(&mut self, process: &mut P, key: Key) -> Result<Poll<()>, P::Error> {
         let attempt = self.update_attempt(process)?;
         attempt.tied = true;
-        match &mut attempt.outcome {
-            Some(Outcome::Aborted(mismatch)) => {
-                return Err(mismatch.take().map_or(Error::Refused, Error::Mismatch).into());
-            }
-            Some(Outcome::Forgotten) => return Err(Error::Refused.into()),
+        attempt.raise_mismatch()?;
+        match &attempt.outcome {
+            Some(Outcome::Aborted(refusal)) => return Err(Error::Refused(refusal.clone()).into()),
+            Some(Outcome::Forgotten) => return Err(Error::Refused(Refusal::ByJob).into()),
             Some(Outcome::Committed(_)) => return Err(Error::NoAttempt.into()),
             None if process.has_result(key) => return Ok(Poll::Ready(())),
             None => {}
@@ -205,8 +222,11 @@ impl<B> Worker<B> {
         Ok(Poll::Pending)
     }
 
-    /// Closes the attempt and waits for its outcome. A committed step is applied; a refused one has no receipt.
-    pub fn poll_commit<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<Option<Receipt>>, P::Error> {
+    /// Closes the attempt and waits for its outcome. A committed step is applied; a refused one says why.
+    pub fn poll_commit<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+    ) -> Result<Poll<Result<Receipt, Refusal>>, P::Error> {
         let until = self.until;
         let attempt = self.update_attempt(process)?;
         if attempt.outcome.is_some() {
@@ -226,9 +246,10 @@ impl<B> Worker<B> {
         Ok(Poll::Pending)
     }
 
-    fn conclude<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Option<Receipt>, P::Error> {
-        let local = self.attempt.take().ok_or(Error::NoAttempt)?;
+    fn conclude<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Result<Receipt, Refusal>, P::Error> {
+        let mut local = self.attempt.take().ok_or(Error::NoAttempt)?;
         process.end_attempt(&local);
+        local.raise_mismatch()?;
         let closed = local.is_closed();
         let LocalAttempt { start, members, phase, outcome, .. } = local;
         match outcome {
@@ -238,12 +259,30 @@ impl<B> Worker<B> {
                 if phase == (Phase::Closed { last: true }) && process.has_notice() {
                     self.ending = Some(Rest::Noticed);
                 }
-                Ok(Some(Receipt { start, members }))
+                Ok(Ok(Receipt { start, members }))
             }
-            Some(Outcome::Aborted(Some(mismatch))) => Err(Error::Mismatch(mismatch).into()),
+            Some(Outcome::Aborted(refusal)) => Ok(Err(refusal)),
             // An attempt that this worker never closed can't have been committed.
             Some(Outcome::Forgotten) if closed => Err(Error::OutcomeUnknown(start.step).into()),
-            Some(Outcome::Aborted(None) | Outcome::Forgotten) | None => Ok(None),
+            Some(Outcome::Forgotten) | None => Ok(Err(Refusal::ByJob)),
+        }
+    }
+
+    /// Gives the attempt up, so that every member computes the step again. Returns why the step is refused, which is
+    /// another reason if the job has aborted it already.
+    ///
+    /// The user's remaining calls in this step behave as in any that is refused.
+    pub fn abort<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Refusal, P::Error> {
+        let attempt = self.update_attempt(process)?;
+        match &attempt.outcome {
+            Some(Outcome::Aborted(refusal)) => Ok(refusal.clone()),
+            _ if attempt.is_closed() => Err(Error::AbortedAfterCommit.into()),
+            Some(Outcome::Forgotten | Outcome::Committed(_)) => Ok(Refusal::ByJob),
+            None => {
+                attempt.outcome = Some(Outcome::Aborted(Refusal::ByUser));
+                process.send(ToAgent::Abort(attempt.start.attempt))?;
+                Ok(Refusal::ByUser)
+            }
         }
     }
 

@@ -5,11 +5,32 @@ use std::fmt;
 use crate::mismatch::Mismatch;
 use crate::{Rank, Step};
 
+/// Why an attempt has no receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Refusal {
+    /// The job has aborted it, as after a change of membership, a fault, or another member's `abort`.
+    ByJob,
+    /// This worker has called `abort`.
+    ByUser,
+    Mismatch(Box<Mismatch>),
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ByJob => f.write_str("the step was refused after a change of membership, a fault or an abort"),
+            Self::ByUser => f.write_str("this worker aborted the step"),
+            Self::Mismatch(mismatch) => write!(f, "the step was refused after a mismatch in {mismatch}"),
+        }
+    }
+}
+
 /// Why a call of the user's fails, apart from failures of the [`super::Process`] itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Error {
     /// The attempt was aborted, so the result that the user waits for will never exist.
-    Refused,
+    Refused(Refusal),
+    /// The attempt was aborted for a mismatch that is raised on this worker.
     Mismatch(Box<Mismatch>),
     /// The worker had called `commit` for this step, and nobody remembers whether the attempt was committed.
     OutcomeUnknown(Step),
@@ -21,17 +42,16 @@ pub enum Error {
     NoAttempt,
     /// The tensor of this name came too late.
     SubmittedAfterCommit(String),
+    /// The worker has called `commit`, so the step may be committed whatever it does now.
+    AbortedAfterCommit,
     /// The root of a broadcast is not a member.
-    NoSuchRoot {
-        root: Rank,
-        members: usize,
-    },
+    NoSuchRoot { root: Rank, members: usize },
 }
 
 impl fmt::Display for Error {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Refused => f.write_str("the step was refused; go on with the loop"),
+            Self::Refused(refusal) => write!(f, "{refusal}; go on with the loop"),
             Self::Mismatch(mismatch) => mismatch.fmt(f),
             Self::OutcomeUnknown(step) => {
                 write!(f, "this worker was away so long that the verdict on step {step} is unknown")
@@ -44,6 +64,9 @@ impl fmt::Display for Error {
             Self::Incompatible(why) => f.write_str(why),
             Self::NoAttempt => f.write_str("no step is open: it has been committed, or the loop has moved on"),
             Self::SubmittedAfterCommit(name) => write!(f, "{name:?} was submitted after commit"),
+            Self::AbortedAfterCommit => {
+                f.write_str("a step can't be aborted after `commit`; call `commit` again to learn the verdict")
+            }
             Self::NoSuchRoot { root, members } => write!(f, "can't broadcast from rank {root} among {members} members"),
         }
     }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 pub use self::attempt::{LocalAttempt, Outcome, Receipt};
-pub use self::error::Error;
+pub use self::error::{Error, Refusal};
 pub use self::process::{Process, Snapshot, StepResults};
 use self::replica::Replica;
 use crate::local::{AttemptStart, ToAgent, ToWorker};
@@ -230,8 +230,8 @@ impl<B> Worker<B> {
             ToWorker::Void { attempt, mismatch } => {
                 let offer = self.offer.take_if(|offer| offer.attempt == attempt);
                 // Every member hears of a mismatch, even one that had not begun the step.
-                if let (Some(start), Some(_)) = (offer, &mismatch) {
-                    self.begin(process, start, Some(Outcome::Aborted(mismatch)))?;
+                if let (Some(start), Some(mismatch)) = (offer, mismatch) {
+                    self.begin(process, start, Some(Outcome::Aborted(Refusal::Mismatch(mismatch))))?;
                 }
             }
             ToWorker::Forgotten(_) => self.offer = None,

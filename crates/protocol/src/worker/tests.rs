@@ -8,6 +8,8 @@ use crate::audit::{Duty, Hashes};
 use crate::cursor::Cursor;
 use crate::local::Chore;
 use crate::message::Holdup;
+use crate::mismatch::Mismatch;
+use crate::mismatch::tests::judge;
 use crate::tensor::{Key, Op};
 use crate::{AttemptId, Epoch, HostId, Rank};
 
@@ -34,6 +36,7 @@ impl Process for Recorder {
             ToAgent::Close { attempt, last: false, .. } => format!("send close #{}", attempt.index),
             ToAgent::Close { attempt, last: true, .. } => format!("send last close #{}", attempt.index),
             ToAgent::Abandon(attempt) => format!("send abandon #{}", attempt.index),
+            ToAgent::Abort(attempt) => format!("send abort #{}", attempt.index),
             other => format!("send {other:?}"),
         });
         Ok(())
@@ -138,7 +141,15 @@ impl Script {
     /// The attempt that the receipt is for.
     fn commit(&mut self) -> Result<Poll<Option<u64>>, Error> {
         let polled = self.worker.poll_commit(&mut self.process)?;
-        Ok(polled.map(|receipt| receipt.map(|receipt| receipt.start.attempt.index)))
+        Ok(polled.map(|receipt| receipt.ok().map(|receipt| receipt.start.attempt.index)))
+    }
+
+    /// Why `commit` gives no receipt.
+    fn refusal(&mut self) -> Result<Refusal, Error> {
+        match self.worker.poll_commit(&mut self.process)? {
+            Poll::Ready(Err(refusal)) => Ok(refusal),
+            other => panic!("the step is not refused: {other:?}"),
+        }
     }
 
     fn wait(&mut self, key: u64) -> Result<Poll<()>, Error> {
@@ -226,7 +237,7 @@ fn a_wait_gets_only_results_of_its_own_attempt() {
     assert_eq!(script.wait(9), Ok(Poll::Pending));
     assert_eq!(script.hear([ToWorker::Result { attempt: id(0), round: Key(9) }]).wait(9), Ok(Poll::Pending));
     assert_eq!(script.hear([ToWorker::Result { attempt: id(1), round: Key(9) }]).wait(9), Ok(Poll::Ready(())));
-    assert_eq!(script.hear([ToWorker::Open(start(2, 5))]).wait(9), Err(Error::Refused));
+    assert_eq!(script.hear([ToWorker::Open(start(2, 5))]).wait(9), Err(Error::Refused(Refusal::ByJob)));
     script.expect(&["send wait #1 for 9"]);
 }
 
@@ -323,4 +334,56 @@ fn a_loop_that_has_ended_helps_with_the_last_snapshot_and_may_start_again() {
     assert_eq!(script.next_step(None), Ok(Next::Pending));
     script.expect(&["load 4", "send Rest(Ended)", "copy 4", "replay 5", "send reached 5"]);
     assert!(!script.worker.has_ended());
+}
+
+fn void(mismatch: &Mismatch) -> [ToWorker<Key>; 1] {
+    [ToWorker::Void { attempt: id(1), mismatch: Some(Box::new(mismatch.clone())) }]
+}
+
+#[test]
+fn a_mismatch_is_only_a_refusal_for_a_member_that_it_does_not_name() {
+    let (mismatch, _) = judge("AAB");
+    let refusal = Refusal::Mismatch(Box::new(mismatch.clone()));
+    let mut script = Script::computing();
+    assert_eq!(script.hear(void(&mismatch)).wait(9), Err(Error::Refused(refusal.clone())));
+    assert_eq!(script.refusal(), Ok(refusal.clone()));
+
+    let mut late = Script::default();
+    assert_eq!(
+        late.hear([load(4, false), ToWorker::Open(start(1, 5))]).hear(void(&mismatch)).next_step(None),
+        Ok(Next::Step)
+    );
+    assert_eq!(late.refusal(), Ok(refusal));
+}
+
+#[test]
+fn a_mismatch_is_raised_once_on_a_member_that_it_names_or_if_it_is_for_all() {
+    let (mut for_all, _) = judge("AAB");
+    for_all.raised_on_all = true;
+    for mismatch in [judge("BAA").0, for_all] {
+        let error = Error::Mismatch(Box::new(mismatch.clone()));
+        assert_eq!(Script::computing().hear(void(&mismatch)).refusal(), Err(error.clone()));
+        let mut script = Script::computing();
+        assert_eq!(script.hear(void(&mismatch)).wait(9), Err(error));
+        assert_eq!(script.refusal(), Ok(Refusal::Mismatch(Box::new(mismatch))));
+    }
+}
+
+#[test]
+fn an_aborted_step_is_never_closed_or_carried() {
+    let mut script = Script::computing();
+    for _ in 0..2 {
+        assert_eq!(script.worker.abort(&mut script.process), Ok(Refusal::ByUser));
+    }
+    assert_eq!(script.hear([ToWorker::Open(start(2, 5))]).refusal(), Ok(Refusal::ByUser));
+    assert_eq!(script.next_step(None), Ok(Next::Step));
+    script.expect(&["send abort #1", "begin #2"]);
+}
+
+#[test]
+fn a_step_that_may_be_committed_cannot_be_aborted() {
+    let mut script = Script::computing();
+    assert_eq!(script.commit(), Ok(Poll::Pending));
+    assert_eq!(script.worker.abort(&mut script.process), Err(Error::AbortedAfterCommit));
+    assert_eq!(script.hear([apply(1, 5, WINDOW)]).commit(), Ok(Poll::Ready(Some(1))));
 }

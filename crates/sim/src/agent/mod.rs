@@ -312,6 +312,7 @@ impl Agent {
                 }
             }
             Action::UseStore(_) => {}
+            Action::LogMismatch(mismatch) => trace!(world, Story, "a{} logs {mismatch}", self.pid),
             Action::Exit(None) => self.exited = true,
             Action::Exit(Some(why)) => {
                 // Before its first step a job has nothing to lose, and an empty ledger may found another.

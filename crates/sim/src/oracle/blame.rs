@@ -1,9 +1,11 @@
-//! Promise 4: a mismatch is named alike to all, and only where there is one. `progress` bounds how long that takes.
+//! Promise 4: a mismatch is named alike to all, only where there is one, and is raised only on those whom it names.
+//! `progress` bounds how long that takes.
 
 use instep_protocol::mismatch::Mismatch;
-use instep_protocol::{AttemptId, Rank};
+use instep_protocol::{AttemptId, Epoch, Rank, WorkerId};
 
 use super::{Oracle, Seen, Violation, demand};
+use crate::worker::name;
 
 impl Seen {
     fn culprits(&self) -> Vec<Rank> {
@@ -17,26 +19,64 @@ impl Oracle {
         self.attempts.get(&attempt).is_some_and(|seen| !seen.culprits().is_empty())
     }
 
-    /// A worker is told that its attempt is void.
-    pub fn is_refused(&mut self, attempt: AttemptId, mismatch: Option<Box<Mismatch>>) -> Result<(), Violation> {
+    /// A worker is told that its attempt is aborted.
+    pub fn is_refused(&mut self, attempt: AttemptId) -> Result<(), Violation> {
         let Some(seen) = self.attempts.get_mut(&attempt) else { return Ok(()) };
         let step = seen.step;
         seen.refused = true;
         let committed = self.log.get(step.0 as usize - 1).is_some_and(|applied| applied.attempt == attempt);
         demand!(!committed, Saved, "a member is refused step {step}, which its attempt committed");
-
-        let Some(mismatch) = mismatch else { return Ok(()) };
-        let (culprits, members) = (seen.culprits(), seen.members.len());
-        demand!((mismatch.step, mismatch.epoch) == (step, seen.epoch), Blame, "step {step} gets the error {mismatch}");
-        let mut named = mismatch.groups.iter().flat_map(|(_, ranks)| ranks);
-        demand!(named.any(|rank| culprits.contains(rank)), Blame, "nobody named is wrong in {mismatch}");
-        let plain = culprits.len() == 1 && members > 2 && mismatch.covers(members);
-        demand!(!plain || mismatch.ranks == culprits, Blame, "rank {} is wrong, but {mismatch}", culprits[0]);
-        demand!(
-            *seen.mismatch.get_or_insert(mismatch.clone()) == mismatch,
-            Blame,
-            "members' errors differ: {mismatch}"
-        );
         Ok(())
+    }
+
+    /// A worker learns of a mismatch: as an error of its call if `raised`, or else as the reason for a refusal.
+    pub fn is_told(
+        &mut self,
+        attempt: AttemptId,
+        worker: WorkerId,
+        mismatch: Box<Mismatch>,
+        raised: bool,
+    ) -> Result<(), Violation> {
+        let Some(seen) = self.attempts.get(&attempt) else { return Ok(()) };
+        let (step, culprits) = (seen.step, seen.culprits());
+        demand!((mismatch.step, mismatch.epoch) == (step, seen.epoch), Blame, "step {step} gets the error {mismatch}");
+        let mut involved = mismatch.groups.iter().flat_map(|(_, ranks)| ranks);
+        demand!(involved.any(|rank| culprits.contains(rank)), Blame, "nobody named is wrong in {mismatch}");
+        if let [culprit] = culprits[..]
+            && mismatch.covers(seen.members.len())
+            && self.is_outweighed(seen, seen.members[culprit.0 as usize])
+        {
+            demand!(mismatch.ranks == culprits, Blame, "rank {culprit} is wrong, but {mismatch}");
+        }
+
+        let named: Vec<WorkerId> = mismatch.ranks.iter().map(|rank| seen.members[rank.0 as usize]).collect();
+        demand!(mismatch.workers == named, Blame, "the workers are not those of the ranks in {mismatch}");
+        let due = named.contains(&worker) || mismatch.raised_on_all;
+        demand!(raised == due, Blame, "raised is {raised} on {} for {mismatch}", name(&worker));
+        if mismatch.raised_on_all {
+            let wrong = self.attempts.values().filter(|other| other.step == step && !other.culprits().is_empty());
+            demand!(wrong.count() >= 3, Blame, "all get an error that is not the third: {mismatch}");
+        }
+
+        let first = self.attempts.get_mut(&attempt).map(|seen| &*seen.mismatch.get_or_insert(mismatch.clone()));
+        demand!(first == Some(&mismatch), Blame, "members' errors differ: {mismatch}");
+        Ok(())
+    }
+
+    /// Whether the other members surely count for more than this one. Members of the step before count first.
+    fn is_outweighed(&self, seen: &Seen, culprit: WorkerId) -> bool {
+        let before = (seen.step.0 as usize).checked_sub(2).and_then(|index| self.log.get(index));
+        let Some(before) = before.and_then(|applied| self.attempts.get(&applied.attempt)) else {
+            return seen.members.len() > 2;
+        };
+        // In an epoch that no worker saw, anyone may have been away, and so have come back as a newcomer.
+        let has_stayed = |worker: &WorkerId| {
+            let was_in =
+                |epoch| self.epochs.get(&Epoch(epoch)).is_some_and(|all| all.iter().all(|it| it.contains(worker)));
+            before.members.contains(worker) && (before.epoch.0 + 1..seen.epoch.0).all(was_in)
+        };
+        let has_veteran_rival = seen.members.iter().any(|worker| *worker != culprit && has_stayed(worker));
+        let is_newcomer = !before.members.contains(&culprit);
+        if seen.members.len() > 2 { has_veteran_rival || is_newcomer } else { has_veteran_rival && is_newcomer }
     }
 }

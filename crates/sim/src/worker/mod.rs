@@ -160,6 +160,7 @@ impl Worker {
     fn fail(&mut self, world: &mut World, error: Error) {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
+            Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
             Error::Incompatible(_) if world.accepts_data_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
@@ -214,14 +215,26 @@ impl Worker {
                 process.user.step.tied = true;
                 polled
             }
-            Move::Commit => machine.poll_commit(process).map(|polled| polled.map(drop)),
+            Move::Commit => machine.poll_commit(process).map(|polled| {
+                polled.map(|verdict| verdict.map_or_else(|refusal| process.report_refusal(refusal), drop))
+            }),
+            Move::Abort => {
+                process.world.count("steps aborted");
+                machine.abort(process).map(|_| Poll::Ready(()))
+            }
             Move::Abandon => machine.poll_abandon(process),
         };
         let polled = match polled {
-            // The loop catches these, and goes on to its next step.
-            Err(Error::Refused) => machine.poll_abandon(process)?,
+            Err(Error::Refused(refusal)) => {
+                process.report_refusal(refusal);
+                machine.poll_abandon(process)?
+            }
             Err(Error::Mismatch(mismatch)) => {
-                process.report_mismatch(mismatch);
+                process.report_mismatch(mismatch.clone(), true);
+                // One loop in three has no `try`, so its process ends.
+                if process.user.pid.is_multiple_of(3) {
+                    return Err(Error::Mismatch(mismatch));
+                }
                 machine.poll_abandon(process)?
             }
             other => other?,

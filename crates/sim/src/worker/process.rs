@@ -10,7 +10,7 @@ use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::Key;
-use instep_protocol::worker::{Error, LocalAttempt, Outcome, Process, Snapshot, StepResults};
+use instep_protocol::worker::{Error, LocalAttempt, Outcome, Process, Refusal, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step, WorkerId};
 
 use super::script::{self, Move};
@@ -39,11 +39,20 @@ impl<'a> Simulated<'a> {
         self.world.after(time, Event::Worker(self.user.pid, Input::Wake));
     }
 
-    /// A call of the user's has failed with this error.
-    pub fn report_mismatch(&mut self, mismatch: Box<Mismatch>) {
-        self.world.count("mismatch errors");
-        let judged = self.world.oracle.is_refused(self.user.step.attempt, Some(mismatch));
+    /// A call of the user's has failed with this error if `raised`, or else has been refused because of it.
+    pub fn report_mismatch(&mut self, mismatch: Box<Mismatch>, raised: bool) {
+        self.world.count(if raised { "mismatch errors" } else { "mismatch refusals" });
+        if mismatch.raised_on_all {
+            self.world.count("mismatch errors for all");
+        }
+        let judged = self.world.oracle.is_told(self.user.step.attempt, self.id, mismatch, raised);
         self.world.check(judged);
+    }
+
+    pub fn report_refusal(&mut self, refusal: Refusal) {
+        if let Refusal::Mismatch(mismatch) = refusal {
+            self.report_mismatch(mismatch, false);
+        }
     }
 
     fn send_after(&mut self, delay: Duration, message: ToAgent) {
@@ -187,7 +196,11 @@ impl Process for Simulated<'_> {
         let mut script = script::write(world, attempt.start().step, mistake);
         match whim {
             Some(Whim::Dawdle(time)) => script.push_front(Move::Compute(time)),
-            Some(Whim::Abandon) => script.insert(world.rng.usize(..script.len()), Move::Abandon),
+            Some(Whim::Abandon) => {
+                // The script goes on after an abort, and ends with `commit` as usual.
+                let way = if user.pid.is_multiple_of(2) { Move::Abandon } else { Move::Abort };
+                script.insert(world.rng.usize(..script.len()), way);
+            }
             Some(Whim::Aside(_)) => {
                 user.whim = whim;
                 if world.one_in(2) {
@@ -203,7 +216,7 @@ impl Process for Simulated<'_> {
 
     fn carry_attempt(&mut self, from: AttemptId, into: &LocalAttempt<Bytes>) {
         self.world.count("turns carried");
-        let judged = self.world.oracle.is_refused(from, None);
+        let judged = self.world.oracle.is_refused(from);
         self.world.check(judged);
         self.user.step.results.clear();
         self.enter(into.start(), into.members());
@@ -214,7 +227,7 @@ impl Process for Simulated<'_> {
         let AttemptStart { attempt, step, .. } = *attempt.start();
         trace!(self.world, Story, "{} is refused step {step} by #{}", name(&self.id), attempt.index);
         self.world.count("turns refused");
-        let judged = self.world.oracle.is_refused(attempt, None);
+        let judged = self.world.oracle.is_refused(attempt);
         self.world.check(judged);
     }
 

@@ -22,6 +22,7 @@ pub enum Move {
     Commit,
     /// Go on with the loop without `commit`.
     Abandon,
+    Abort,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

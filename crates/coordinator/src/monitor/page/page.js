@@ -26,6 +26,12 @@ function condition(status, figures) {
   return usual ? ["running", "good"] : ["waiting", "warn"];
 }
 
+function lastMismatch({ last_mismatch: last, mismatches, leading }) {
+  if (!last) return leading ? "none" : "only the leader knows";
+  const of = mismatches > 1 ? ` (the last of ${number(mismatches)})` : "";
+  return `${number(last.ago_ms / 1000, 1)} s ago${of}, in ${last.message}`;
+}
+
 function tiles(status, figures) {
   const tile = (title, value, note) =>
     html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
@@ -70,6 +76,7 @@ function render({ status, figures, history }) {
   show("where", `leader ${status.leader ?? "unknown"}, term ${status.term}, ${snapshot}`);
   show("waiting", status.waiting_for ?? (status.leading ? "nothing" : "only the leader knows: open its page"));
   show("survives", status.leading ? status.survives : "only the leader knows");
+  show("mismatch", lastMismatch(status));
   show("tiles", ...tiles(status, figures));
   show("goodput", ...goodputChart(history.goodput, history.every_ms));
   show("steps", ...stepChart(history.steps));

@@ -1,0 +1,79 @@
+//! Who is named when members disagree.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::HostId;
+use crate::membership::{Crew, HostInfo, Member};
+use crate::record::Record;
+use crate::tensor::{DType, Op};
+
+/// A job with one host for each letter. A small letter is a newcomer.
+pub fn record(members: &str) -> Record {
+    let crew = |disk| Crew {
+        host: HostInfo { id: HostId { disk, boot: 0 }, address: String::new(), name: format!("host-{disk}") },
+        members: vec![Member { serial: 1, pid: 0, batch: 1 }],
+    };
+    let membership = Membership { epoch: Epoch(1), crews: (0..members.len() as u32).map(crew).collect() };
+    let letters = membership.workers().zip(members.chars());
+    let newcomers = letters.filter(|(_, letter)| letter.is_lowercase()).map(|(worker, _)| worker).collect();
+    Record { membership: Arc::new(membership), newcomers, ..Record::default() }
+}
+
+/// Each letter is a member, as in [`record`], and stands for the shape that it has submitted. But `x` has submitted
+/// shape `a` and an extra tensor, and `z` is late. Returns the mismatch, and whether it is settled.
+pub fn judge(members: &str) -> (Mismatch, bool) {
+    let mut catalogue = Catalogue::default();
+    let mut submit = |name: &str, letter: char| {
+        let signature =
+            Signature { name: name.into(), dtype: DType::F32, op: Op::Sum, shape: vec![letter as u64].into() };
+        catalogue.insert(Arc::new(signature.clone()));
+        signature.key()
+    };
+    let act = |letter| match letter {
+        'z' => Conduct::default(),
+        'x' => Conduct { submitted: vec![submit("w", 'a'), submit("loss", 'a')], posture: Posture::Closed },
+        _ => Conduct { submitted: vec![submit("w", letter)], posture: Posture::Closed },
+    };
+    let conduct: Vec<Conduct> = members.to_lowercase().chars().map(act).collect();
+    let record = record(members);
+    let conduct: Vec<&Conduct> = conduct.iter().collect();
+    let case = Case::new(Step(1), &record.membership, &record.newcomers, &conduct, &catalogue).unwrap();
+    let mismatch = case.judge().unwrap();
+    let settled = case.is_settled(&mismatch);
+    (mismatch, settled)
+}
+
+#[test]
+fn veterans_outweigh_newcomers_and_then_numbers_decide() {
+    let table = [
+        ("AAB", "2"),
+        ("aab", "2"),
+        ("AB", "0-1"),
+        ("ab", "0-1"),
+        ("Ab", "1"),
+        ("bbbA", "0-2"),
+        ("ABb", "0"),
+        ("AABbb", "2-4"),
+        ("ABc", "0-2"),
+        ("ABZZ", "0-1"),
+        ("Axxx", "1-3"),
+    ];
+    for (members, named) in table {
+        let (mismatch, _) = judge(members);
+        assert_eq!(spans(&mismatch.ranks), named, "{members}");
+        assert!(mismatch.workers.iter().map(|worker| Rank(worker.host.disk)).eq(mismatch.ranks), "{members}");
+    }
+}
+
+#[test]
+fn the_kind_is_told_from_the_side_of_the_leading_group() {
+    assert_eq!([judge("Axxx").0.kind, judge("Xaaa").0.kind], [Kind::Extra, Kind::Missing]);
+}
+
+#[test]
+fn the_blame_is_settled_once_the_late_members_cannot_change_it() {
+    for (members, settled) in [("AAABZ", true), ("AABZ", false), ("ABZ", false), ("Abzz", true), ("aabZ", false)] {
+        assert_eq!(judge(members).1, settled, "{members}");
+    }
+}

@@ -1,0 +1,71 @@
+# Whom a mismatch hurts
+
+## The problem
+A mismatch used to be raised on every member. The README's loop catches nothing, so one worker with an old script that
+also submitted `"loss"` ended every healthy worker. All were restarted, the stale one did it again, and soon every host
+had used up its restarts. An independent review found this from outside.
+
+Our own tests missed it because every worker in them caught the error: the test programs, both stand-ins and the
+simulator's loop. They showed that the error was right, and never ran the loop that the README tells people to write.
+
+## The rule
+The error is raised only on the ranks that it names. For the others the step is refused, and the error is their
+`step.refusal`. The leader decides who is named, and each worker compares that with its own rank
+(`worker/attempt.rs`). Being named now usually ends a process, so four questions became important.
+
+### Who is named?
+| option | verdict |
+| --- | --- |
+| whoever differs from the largest group, as before | One stale worker ties with one healthy worker, and a stale host with three workers ends a job of one. |
+| newcomers, whenever there are any | This blames healthy joiners when one old member goes wrong in the step that admits them. |
+| veterans count first, and then all members | Chosen. A veteran was a member of the last committed step. The audit of the state already weighs members so. |
+
+A real tie remains: two veterans that differ, or two workers at a job's start. Nothing tells them apart, and both are
+named. The price of the rule is that a lone veteran that goes wrong outvotes its joiners.
+
+### How long may late members take?
+A proved conflict waited 300 ms for members that were still computing. If only the culprit and one other member had
+arrived by then, that was a tie, and the innocent one was named too. This was harmless while all got the error. In a
+test with two of four members 1.2 s late, it named ranks 0 and 1 where only rank 1 was wrong. The leader now waits up to
+2 s for as long as the late members could change who is named. It can't wait longer, since the error is promised in
+bounded time; so a tie is still declared if all but two members are more than 2 s late.
+
+### When does everyone get the error?
+If the script lets rank 0 submit one tensor more, there is always another rank 0, and the job would lose its workers
+one by one. If the job needs the culprit to reach `--min-workers`, the others would be refused for ever without an error.
+So the third mismatch with no commit in between is raised on all.
+
+Counting every mismatch would bring the old failure back: six joiners with six different extra tensors are named two
+at a time, and the third pair would end the job. A mismatch therefore does not count if it names only newcomers,
+veterans remain, and the job has enough members without the culprits. Such a series must end, because nobody joins a job
+that can step until it commits. The count starts again after the error for all, so that workers that are restarted with a
+corrected script don't all fail on the next stale one.
+
+### What about a culprit that is restarted for ever?
+Each of its returns costs the job one attempt and two epochs, and each process has a new identity, so holding anything
+against the worker is useless. A mismatch that names only newcomers is now held against their host, like a removal: from the
+third on, its workers wait 1 s, 2 s and so on up to 64 s. With a shell loop that restarts the worker at once, the job had 74
+mismatches in 40 s without this, and 8 with it. The launcher's own back-off can't replace it, since workers may be
+started by something else.
+
+## `step.abort()`
+Going on without `commit` already ended an attempt, but the other members then carry their submissions and never see
+the step again. `abort` promises that the step is offered to all, so it has its own cause in the ledger, and hosts
+then forbid carrying. The PyTorch adapter used to provoke a mismatch to get this effect. That would now show in
+`status` and count towards the three, so it calls `abort`.
+
+## Can the checks fail?
+The stand-ins catch only an error that names them. In the simulator one loop in three catches none. Both checkers
+demand that the error is raised on exactly the named ranks, and on others only as the third of a step. With each of
+these broken on purpose, 2,000 seeds were run:
+
+| broken | seeds that failed |
+| --- | --- |
+| the error is raised on every member | 231 |
+| it is not raised on the culprit | 265 |
+| veterans count for no more than newcomers | 12 |
+| the second in a row is raised on all | 74 |
+
+## What is left
+The count of three and `last_mismatch` are in the leader's memory, so a takeover clears them. A worker that calls `abort`
+in every attempt keeps the job from committing, as one that never calls `commit` does; the coordinator logs each time.
