@@ -135,6 +135,7 @@ impl Process for Simulated<'_> {
         if std::mem::take(&mut user.drifts) {
             user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
             user.drifted = Some(step);
+            user.wrong_applies += 1;
         }
         let shards = rounds.iter().map(shards_of).sum();
         let application = Application { attempt, step, epoch, shards, tensors: &tensors, update };
