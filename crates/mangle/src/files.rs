@@ -98,7 +98,7 @@ pub fn image(input: &[u8]) {
 }
 
 pub fn images() -> Vec<Vec<u8>> {
-    let header = encode(&("{}", vec![("weight", "F32", vec![2u64, 3], 24u64), ("count", "U8", vec![], 1)]));
+    let header = encode(&("{}", "", vec![("weight", "F32", vec![2u64, 3], 24u64), ("count", "U8", vec![], 1)]));
     let image = [&(header.len() as u64).to_le_bytes()[..], &header, &[1; 64]].concat();
     assert!(Image::parse(&image).is_some_and(|image| image.arrays.len() == 2), "the format has changed");
     vec![image]
