@@ -262,6 +262,7 @@ impl Control {
             Action::UseStore(url) => self.uploader.use_store(url),
             Action::CheckStore { fence, probe } => self.uploader.check(fence, probe),
             Action::Warn(warning) => tracing::warn!("{warning}"),
+            Action::LogMismatch(mismatch) => tracing::warn!("a mismatch in {mismatch}"),
             Action::Exit(why) => self.exit(why),
         }
     }

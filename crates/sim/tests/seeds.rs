@@ -25,6 +25,8 @@ fn the_promises_hold_under_every_kind_of_fault() {
         "ledger calls that crossed a restore",
         "mismatch errors",
         "steps given up by an operator",
+        "mismatch refusals",
+        "steps aborted",
         "steps replayed",
         "store requests that took effect after an error",
         "stores changed",

@@ -33,12 +33,15 @@ impl Complaint {
 pub struct Troubles {
     /// Why the open attempt must be run again, and since when.
     broken: Option<(String, Time)>,
+    /// A member has called `abort` in the open attempt.
+    aborted: bool,
     complaints: Vec<Complaint>,
 }
 
 impl Troubles {
     pub fn next_attempt(&mut self, now: Time) {
         self.broken = None;
+        self.aborted = false;
         self.complaints.retain(|complaint| now < complaint.at + RELAPSE);
     }
 
@@ -50,6 +53,10 @@ impl Troubles {
         let name = cx.fleet.name(host);
         let why = match trouble {
             Trouble::Abandoned => format!("a worker on {name} went on without calling commit"),
+            Trouble::Aborted => {
+                self.aborted = true;
+                format!("a worker on {name} called abort")
+            }
             Trouble::Peer(about) => {
                 // A host that the leader can't hear either is not behind a bad link.
                 if cx.fleet.awake(cx.now).any(|(peer, _)| peer.info().id == about) {
@@ -73,7 +80,8 @@ impl Troubles {
         if !members().all(|peer| peer.is_some_and(|peer| awake.contains(&peer.info().id))) {
             return None;
         }
-        Some(Body::Retry { cause: Cause::Trouble(why), proposal: self.separate(cx) })
+        let cause = if self.aborted { Cause::Abort(why) } else { Cause::Trouble(why) };
+        Some(Body::Retry { cause, proposal: self.separate(cx) })
     }
 
     /// Removes one end of every link that has failed twice, the host with the most such links first.

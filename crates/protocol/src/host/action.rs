@@ -9,6 +9,7 @@ use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
 use crate::message::ToLeader;
+use crate::mismatch::Mismatch;
 use crate::piece::{Buffer, Location, ObjectName, PieceKey};
 use crate::saved::{AgreedStep, Extent, Manifest};
 use crate::tensor::Signature;
@@ -52,6 +53,8 @@ pub enum Action {
     ListPieces(Link),
     /// Then call [`Host::handle_disk_probed`].
     ProbeDisk,
+    /// Most members are not told of a mismatch by an error, so their host says it, once for all of them.
+    LogMismatch(Box<Mismatch>),
     /// If the peer answers, call [`Host::handle_peer_reached`].
     ProbePeer(HostInfo),
     /// The job keeps its pieces in this store too.

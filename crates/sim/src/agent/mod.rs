@@ -358,6 +358,7 @@ impl Agent {
                     self.host.handle_peer_reached(peer.id);
                 }
             }
+            Action::LogMismatch(mismatch) => trace!(world, Story, "a{} logs {mismatch}", self.pid),
             Action::UseStore(url) => self.use_store(world, url.as_deref()),
             Action::CheckStore { fence, probe } => self.check_store(world, fence, probe),
             Action::Warn(warning) => trace!(world, Story, "a{}: {warning}", self.pid),
