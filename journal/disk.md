@@ -75,6 +75,8 @@ holds the record twice, and any sound copy counts. The copy with the highest wri
 back. A slot that can't be read at the start may hold a higher count, so nothing is saved until it has been read. Slots
 start at 64 KiB and are kept at least twice as large as their contents; a record that outgrows that on a full disk fails.
 
+The promise to refuse older leaders has a pair of slots of its own, so that giving one never rewrites a record.
+
 ## Bad disks
 - A segment has no header or index to lose. `open` reads and verifies everything, and steps over damage a sector at a
   time, so `keys` promises only what can be read. It syncs what it finds, since a killed process leaves unsynced pages.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use instep_net::{Frame, Listener, Outbox, Security};
-use instep_protocol::host::{Action, Host, Keep, Link, Round, Source, Team, Wanted, Write};
+use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Round, Source, Team, Wanted, Write};
 use instep_protocol::local::{ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Greeting, Sink};
@@ -74,8 +74,10 @@ impl Control {
         let server =
             peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
         data.spawn(server.run(listener));
+        let contents =
+            DiskContents { record: disk.record(), promised: disk.promise(), has_pieces: !disk.keys().is_empty() };
         Ok(Self {
-            machine: Host::new(host, disk.record(), !disk.keys().is_empty()),
+            machine: Host::new(host, contents),
             origin: Instant::now(),
             uploader: Uploader::new(data.clone(), desk.clone()),
             disk_writer: DiskWriter::new(disk.clone(), gate.clone(), desk.clone())
@@ -85,7 +87,7 @@ impl Control {
             locals: BTreeMap::new(),
             restart_policy: match options.source {
                 crate::Source::Launch { policy, .. } => Some(policy),
-                crate::Source::Attach { .. } => None,
+                crate::Source::Attach { .. } | crate::Source::Absent => None,
             },
             unproven: BTreeMap::new(),
             job_ended: false,
@@ -213,6 +215,7 @@ impl Control {
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
             Event::Written(id, sink, outcome) => self.machine.handle_written(id, sink, outcome),
             Event::RecordSaved(id, saved) => self.machine.handle_record_saved(id, saved),
+            Event::PromiseSaved(ballot) => self.machine.handle_promise_saved(ballot),
             Event::StoreChecked(probe, outcome) => self.machine.handle_store_checked(probe, outcome),
             Event::DiskProbed(works) => self.machine.handle_disk_probed(works),
             Event::Fetched(id, what, outcome) => {
@@ -248,6 +251,7 @@ impl Control {
             Action::Withdraw(round) => self.plane.post(Input::Withdraw(round)),
             Action::Write(write) => self.write(write),
             Action::SaveRecord(record) => self.disk_writer.save_record(record),
+            Action::SavePromise(ballot) => self.disk_writer.save_promise(ballot),
             Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),
             Action::Keep(keep) => self.keep(keep),
             Action::Trim { before } => self.disk_writer.trim(before),

@@ -3,6 +3,7 @@
 use instep_net::{Frame, Outbox};
 use instep_protocol::commit::RecordId;
 use instep_protocol::host::{Link, Wanted, WriteId};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::message::{Sink, ToHost};
 use instep_protocol::piece::ObjectName;
@@ -31,6 +32,7 @@ pub enum Event {
     PeerReached(HostId),
     Written(WriteId, Sink, Result<(), String>),
     RecordSaved(RecordId, bool),
+    PromiseSaved(Ballot),
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
     Fetched(tokio::task::Id, Wanted, Result<(), String>),

@@ -1,7 +1,7 @@
 //! The threads that change the host's disk. A disk that hangs holds up these four, and nothing else.
 //!
-//! The log, the slices of snapshots and the commit record each have a thread, so that none waits for another's sync. The
-//! fourth trims, probes and lists.
+//! The log, the slices of snapshots and the witness's commit record and promise each have a thread, so that none waits
+//! for another's sync. The fourth trims, probes and lists.
 
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
@@ -11,6 +11,7 @@ use instep_net::Frame;
 use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Link, WriteId};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
 use instep_storage::Disk;
 
@@ -29,11 +30,16 @@ const MAX_MAINTENANCE: usize = 64;
 pub struct DiskWriter {
     log: LaneHandle,
     slices: LaneHandle,
-    /// The machine has one in flight at a time.
-    records: mpsc::Sender<Arc<CommitRecord>>,
+    /// The machine has one of each in flight at a time.
+    witness: mpsc::Sender<WitnessWrite>,
     maintenance: mpsc::SyncSender<Maintenance>,
     gate: Arc<Gate>,
     desk: Desk,
+}
+
+enum WitnessWrite {
+    Record(Arc<CommitRecord>),
+    Promise(Ballot),
 }
 
 enum Maintenance {
@@ -71,14 +77,14 @@ impl DiskWriter {
         let log = start_lane("instep-log", Lane::write_log)?;
         let slices = start_lane("instep-slices", Lane::write_slices)?;
 
-        let (records, queue) = mpsc::channel();
+        let (witness, queue) = mpsc::channel();
         let (its_disk, its_desk) = (disk.clone(), desk.clone());
-        spawn("instep-record", move || save_records(&its_disk, &its_desk, queue))?;
+        spawn("instep-witness", move || write_for_witness(&its_disk, &its_desk, queue))?;
 
         let (maintenance, queue) = mpsc::sync_channel(MAX_MAINTENANCE);
         let its_desk = desk.clone();
         spawn("instep-disk", move || maintain(&disk, &its_desk, queue))?;
-        Ok(Self { log, slices, records, maintenance, gate, desk })
+        Ok(Self { log, slices, witness, maintenance, gate, desk })
     }
 
     pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
@@ -95,7 +101,11 @@ impl DiskWriter {
     }
 
     pub fn save_record(&self, record: Arc<CommitRecord>) {
-        self.records.send(record).ok();
+        self.witness.send(WitnessWrite::Record(record)).ok();
+    }
+
+    pub fn save_promise(&self, ballot: Ballot) {
+        self.witness.send(WitnessWrite::Promise(ballot)).ok();
     }
 
     /// If this is dropped, the next one makes up for it.
@@ -119,15 +129,21 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     std::thread::Builder::new().name(name.into()).spawn(work).map(drop)
 }
 
-fn save_records(disk: &Disk, desk: &Desk, records: mpsc::Receiver<Arc<CommitRecord>>) {
+fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWrite>) {
     let mut was_saved = true;
-    for record in records {
-        let outcome = disk.save_record(&record);
+    for write in writes {
+        let outcome = match &write {
+            WitnessWrite::Record(record) => disk.save_record(record),
+            WitnessWrite::Promise(ballot) => disk.save_promise(*ballot),
+        };
         if let (Err(error), true) = (&outcome, was_saved) {
             tracing::warn!("{error}");
         }
         was_saved = outcome.is_ok();
-        desk.post(Event::RecordSaved(record.id, was_saved));
+        desk.post(match write {
+            WitnessWrite::Record(record) => Event::RecordSaved(record.id, was_saved),
+            WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot),
+        });
     }
 }
 

@@ -9,6 +9,7 @@ use instep_protocol::message::{Answer, Command};
 use instep_protocol::{HostId, decode, encode};
 use instep_storage::{Appended, Ledger, Store};
 use rustc_hash::FxHashMap;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::MissedTickBehavior;
@@ -32,7 +33,7 @@ pub struct Shell {
     /// Operators are told at once, since a job on one machine takes its coordinator along when it stops.
     held: Vec<(Demand, Instant, oneshot::Sender<Answer>)>,
     embedded: bool,
-    origin: Instant,
+    origin: Duration,
     page: Option<String>,
 }
 
@@ -49,7 +50,7 @@ impl Shell {
             events,
             pulsing: None,
             held: Vec::new(),
-            origin: Instant::now(),
+            origin: since_boot(),
             page: None,
         }
     }
@@ -83,6 +84,10 @@ impl Shell {
         }
     }
 
+    fn now(&self) -> Duration {
+        since_boot().saturating_sub(self.origin)
+    }
+
     fn answer_held(&mut self) {
         let met = |demand: &Demand| self.machine.is_leader() && demand.is_met(self.machine.record());
         for (demand, _, reply) in self.held.extract_if(.., |(demand, since, _)| met(demand) || since.elapsed() > HOLD) {
@@ -95,12 +100,12 @@ impl Shell {
         while let Ok(event) = self.events.try_recv() {
             self.handle(event)?;
         }
-        self.machine.handle_tick(self.origin.elapsed());
+        self.machine.handle_tick(self.now());
         Ok(())
     }
 
     fn handle(&mut self, event: Event) -> Result<(), Error> {
-        let now = self.origin.elapsed();
+        let now = self.now();
         let is_current = |host, number| self.links.get(&host).is_some_and(|link| link.number == number);
         match event {
             Event::Hello(hello, link) => {
@@ -197,6 +202,11 @@ impl Shell {
         self.stores.insert(url, store.clone());
         Ok(store)
     }
+}
+
+/// Unlike `Instant`, this goes on while the machine is suspended, so a leader that wakes knows that it was out of touch.
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 fn spawn(work: impl Future<Output = ()> + Send + 'static) {

@@ -1,31 +1,30 @@
-//! The envelope around a saved commit record, on a disk or in a store: a format version, a number and a checksum.
+//! The envelope around a saved commit record or promise: a format version, a number and a checksum.
 
-use std::sync::Arc;
-
-use instep_protocol::commit::CommitRecord;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"instepcr");
-/// Raise this with every change to the encoding of [`CommitRecord`]. The envelope itself never changes.
+/// Raise this with every change to the encoding of either. The envelope itself never changes.
 const VERSION: u64 = 1;
 /// Five little-endian words: magic, the checksum of all that follows it, version, number, the body's length.
 const HEADER: usize = 40;
 const CHECKED_FROM: usize = 16;
 
 /// What some bytes turned out to be.
-pub enum Contents {
-    Record {
+pub enum Contents<T> {
+    Sound {
         /// In a store, the sequence number that it was put at. On a disk, the count of writes.
         number: u64,
-        record: Arc<CommitRecord>,
+        value: T,
     },
     /// The checksum is right, so this is not damage, and must not be repaired or overwritten.
     OtherVersion,
     Damaged,
 }
 
-pub fn encode(number: u64, record: &CommitRecord) -> Vec<u8> {
-    wrap(VERSION, number, &instep_protocol::encode(record))
+pub fn encode(number: u64, value: &impl Serialize) -> Vec<u8> {
+    wrap(VERSION, number, &instep_protocol::encode(value))
 }
 
 fn wrap(version: u64, number: u64, body: &[u8]) -> Vec<u8> {
@@ -37,7 +36,7 @@ fn wrap(version: u64, number: u64, body: &[u8]) -> Vec<u8> {
 }
 
 /// Reads the envelope at the start of `bytes`, which may be anything.
-pub fn decode(bytes: &[u8]) -> Contents {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Contents<T> {
     let Some(&words) = bytes.as_chunks::<8>().0.first_chunk() else { return Contents::Damaged };
     let [magic, checksum, version, number, len] = words.map(u64::from_le_bytes);
     if magic != MAGIC || len > (bytes.len() - HEADER) as u64 {
@@ -48,19 +47,22 @@ pub fn decode(bytes: &[u8]) -> Contents {
         return Contents::Damaged;
     }
     match instep_protocol::decode(&bytes[HEADER..]) {
-        Ok(record) if version == VERSION => Contents::Record { number, record },
+        Ok(value) if version == VERSION => Contents::Sound { number, value },
         _ => Contents::OtherVersion,
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use instep_protocol::commit::CommitRecord;
+
     use super::*;
 
     #[test]
     fn every_flipped_bit_and_every_cut_is_damage_but_another_version_is_not() {
+        let decode = decode::<CommitRecord>;
         let sound = encode(7, &CommitRecord::default());
-        assert!(matches!(decode(&sound), Contents::Record { number: 7, .. }));
+        assert!(matches!(decode(&sound), Contents::Sound { number: 7, .. }));
         for bit in 0..sound.len() * 8 {
             let mut bytes = sound.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);

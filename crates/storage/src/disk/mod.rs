@@ -1,5 +1,5 @@
 //! A host's share of the log and of snapshots, as checksummed records in segment files, and the newest commit
-//! record that it was told of.
+//! record that it was told of, and its promise to refuse older leaders.
 
 mod direct;
 mod index;
@@ -17,6 +17,7 @@ use bytes::Bytes;
 use index::Index;
 use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use segment::{Lane, Name, Place};
 use slots::Slots;
@@ -27,6 +28,9 @@ use crate::{files, lock, record};
 
 /// Enough that the crumbs left on a full disk don't pass for room.
 const PROBE_BYTES: usize = 256 << 10;
+/// The room that is set aside in each slot, for use on a full disk.
+const RECORD_SLOT_BYTES: u64 = 64 << 10;
+const PROMISE_SLOT_BYTES: u64 = 16 << 10;
 
 /// The pieces in one directory. Every method blocks, and any thread may call any of them at any time.
 pub struct Disk {
@@ -36,9 +40,9 @@ pub struct Disk {
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
     claim: Mutex<Claim>,
-    /// Held for a whole write, sync included.
-    slots: Mutex<Slots>,
-    record: Mutex<Option<Arc<CommitRecord>>>,
+    /// Each is held for a whole write, sync included.
+    record: Mutex<Slots<Arc<CommitRecord>>>,
+    promise: Mutex<Slots<Ballot>>,
 }
 
 /// How far we are in making the directory ours. A full disk can put either step off until the first write.
@@ -64,7 +68,7 @@ impl Disk {
         let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
         disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir, lane, next_serial)));
         disk.claim = Mutex::new(Claim { lock: held, id_saved: false });
-        if let Err(error) = disk.writable().and_then(|_| lock(&disk.slots).prepare()) {
+        if let Err(error) = disk.writable().and_then(|_| disk.prepare_slots()) {
             tracing::warn!("{error}");
         }
         disk.recycle(&empty);
@@ -79,7 +83,8 @@ impl Disk {
 
     /// Also returns the segments that hold nothing.
     fn load(dir: &Path, names: &[String], sync: bool) -> Result<(Self, Vec<Name>)> {
-        let (slots, record) = Slots::load(dir, sync)?;
+        let record = Slots::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
+        let promise = Slots::load(dir, "promise", PROMISE_SLOT_BYTES, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
         let (mut index, mut empty) = (Index::default(), Vec::new());
@@ -105,7 +110,7 @@ impl Disk {
             index: Mutex::new(index),
             writers: None,
             claim: Mutex::default(),
-            slots: Mutex::new(slots),
+            promise: Mutex::new(promise),
             record: Mutex::new(record),
         };
         Ok((disk, empty))
@@ -118,19 +123,25 @@ impl Disk {
 
     /// The commit record that was saved last.
     pub fn record(&self) -> Option<Arc<CommitRecord>> {
-        lock(&self.record).clone()
+        lock(&self.record).newest()
     }
 
     /// Returns once `record` would survive a power loss. After an error the next start finds either it or the one
     /// before. It never waits for a write of pieces.
     pub fn save_record(&self, record: &Arc<CommitRecord>) -> Result<()> {
         self.writable()?;
-        self.with_all_space(|| {
-            let mut slots = lock(&self.slots);
-            slots.save(record)?;
-            *lock(&self.record) = Some(record.clone());
-            Ok(())
-        })
+        self.with_all_space(|| lock(&self.record).save(record))
+    }
+
+    /// The promise that was saved last.
+    pub fn promise(&self) -> Option<Ballot> {
+        lock(&self.promise).newest()
+    }
+
+    /// As [`Self::save_record`], for the ballot that the host has promised.
+    pub fn save_promise(&self, ballot: Ballot) -> Result<()> {
+        self.writable()?;
+        self.with_all_space(|| lock(&self.promise).save(&ballot))
     }
 
     /// Returns once all of `pieces` would survive a power loss. After an error none of them counts.
@@ -202,7 +213,7 @@ impl Disk {
         self.writable()?;
         let path = self.dir.join("probe");
         self.with_all_space(|| {
-            lock(&self.slots).prepare()?;
+            self.prepare_slots()?;
             let outcome = files::open(File::options().write(true).create(true), &path).and_then(|mut file| {
                 file.write_all(&vec![1; PROBE_BYTES])?;
                 file.sync_data()
@@ -211,6 +222,11 @@ impl Disk {
             let _ = fs::remove_file(&path);
             outcome.doing("write", &path)
         })
+    }
+
+    fn prepare_slots(&self) -> Result<()> {
+        let promise = lock(&self.promise).prepare();
+        lock(&self.record).prepare().and(promise)
     }
 
     fn writable(&self) -> Result<&[Writer; 2]> {

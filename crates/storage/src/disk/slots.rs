@@ -1,33 +1,33 @@
-//! The newest commit record on a host's disk, in two slot files that are overwritten in turn.
+//! One value on a host's disk, such as its newest commit record, in two slot files that are overwritten in turn.
 //!
-//! Writing in place needs no free space, and a torn write leaves the other slot. A slot holds its record twice, each copy
-//! starting on a page, so that one flipped bit doesn't pass for a torn write and bring the older record back. The copy
-//! with the highest write count wins, whatever the records' ids.
+//! Writing in place needs no free space, and a torn write leaves the other slot. A slot holds its value twice, each copy
+//! starting on a page, so that one flipped bit doesn't pass for a torn write and bring the older value back. The copy
+//! with the highest write count wins.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use instep_protocol::commit::CommitRecord;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::segment::PAGE;
 use crate::envelope::{self, Contents};
 use crate::error::{Doing, Error, Result};
 use crate::files;
 
-/// A slot starts at this size, and is kept at least twice as large as its contents, so that a record can go on growing
-/// for a while after the disk has filled.
-const MIN_SLOT_BYTES: u64 = 64 << 10;
-
-pub struct Slots {
+pub struct Slots<T> {
     dir: PathBuf,
     slots: [Slot; 2],
     /// The highest write count that either slot may hold.
     writes: u64,
-    /// The slot that doesn't hold the newest record.
+    /// The slot that doesn't hold the newest value.
     next: usize,
+    /// A slot starts at this size, and is kept at least twice as large as its contents, so that a value can go on growing
+    /// for a while after the disk has filled.
+    min_bytes: u64,
+    newest: Option<T>,
 }
 
 struct Slot {
@@ -38,40 +38,41 @@ struct Slot {
     file: Option<File>,
 }
 
-impl Slots {
-    /// Also returns the newest record. A slot that can't be read is left out.
-    pub fn load(dir: &Path, sync: bool) -> Result<(Self, Option<Arc<CommitRecord>>)> {
-        let slots = ["record-0", "record-1"].map(|name| Slot { path: dir.join(name), is_read: false, file: None });
-        let mut slots = Self { dir: dir.into(), slots, writes: 0, next: 0 };
-        let mut newest = None;
+impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
+    /// Reads the files `NAME-0` and `NAME-1`. A slot that can't be read is left out.
+    pub fn load(dir: &Path, name: &str, min_bytes: u64, sync: bool) -> Result<Self> {
+        let slots = [0, 1].map(|index| Slot { path: dir.join(format!("{name}-{index}")), is_read: false, file: None });
+        let mut slots = Self { dir: dir.into(), slots, writes: 0, next: 0, min_bytes, newest: None };
         for index in 0..2 {
             match slots.read(index, sync) {
-                Ok(newer) => newest = newer.or(newest),
+                Ok(()) => {}
                 Err(error @ Error::Version(_)) => return Err(error),
                 Err(error) => tracing::warn!("{error}"),
             }
         }
-        Ok((slots, newest))
+        Ok(slots)
     }
 
-    /// The record in a slot, if it is newer than any that was read before.
-    fn read(&mut self, index: usize, sync: bool) -> Result<Option<Arc<CommitRecord>>> {
+    pub fn newest(&self) -> Option<T> {
+        self.newest.clone()
+    }
+
+    fn read(&mut self, index: usize, sync: bool) -> Result<()> {
         let path = &self.slots[index].path;
         let bytes = read_file(path, sync).doing("read", path)?;
-        let mut newest = None;
         for start in (0..bytes.len()).step_by(PAGE as usize) {
             match envelope::decode(&bytes[start..]) {
-                Contents::Record { number, record } if number > self.writes => {
+                Contents::Sound { number, value } if number > self.writes => {
                     self.writes = number;
                     self.next = 1 - index;
-                    newest = Some(record);
+                    self.newest = Some(value);
                 }
                 Contents::OtherVersion => return Err(Error::Version(path.display().to_string())),
-                Contents::Record { .. } | Contents::Damaged => {}
+                Contents::Sound { .. } | Contents::Damaged => {}
             }
         }
         self.slots[index].is_read = true;
-        Ok(newest)
+        Ok(())
     }
 
     /// Makes sure that both slots have been read, and are open for writing.
@@ -84,7 +85,7 @@ impl Slots {
             if slot.file.is_none() {
                 let file =
                     files::open(File::options().write(true).create(true), &slot.path).doing("open", &slot.path)?;
-                reserve(&file, 0);
+                reserve(&file, self.min_bytes);
                 files::sync_dir(&self.dir)?;
                 slot.file = Some(file);
             }
@@ -92,11 +93,11 @@ impl Slots {
         Ok(())
     }
 
-    pub fn save(&mut self, record: &CommitRecord) -> Result<()> {
+    pub fn save(&mut self, value: &T) -> Result<()> {
         self.prepare()?;
         // A write that fails may still land, so its count is never used again.
         self.writes += 1;
-        let mut bytes = envelope::encode(self.writes, record);
+        let mut bytes = envelope::encode(self.writes, value);
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
         bytes.extend_from_within(..);
 
@@ -105,6 +106,7 @@ impl Slots {
         write_file(&file, &bytes).doing("write", &slot.path)?;
         slot.file = Some(file);
         self.next = 1 - self.next;
+        self.newest = Some(value.clone());
         Ok(())
     }
 }
@@ -127,14 +129,13 @@ fn read_file(path: &Path, sync: bool) -> io::Result<Vec<u8>> {
 
 fn write_file(file: &File, bytes: &[u8]) -> io::Result<()> {
     file.write_all_at(bytes, 0)?;
-    reserve(file, bytes.len() as u64);
+    reserve(file, (2 * bytes.len() as u64).next_power_of_two());
     file.sync_data()?;
     files::check_not_deleted(&file.metadata()?)
 }
 
-/// Adds zeros for later records to overwrite. On a nearly full disk, the record matters and the zeros don't.
-fn reserve(file: &File, used: u64) {
-    let wanted = (2 * used).next_power_of_two().max(MIN_SLOT_BYTES);
+/// Adds zeros for later values to overwrite. On a nearly full disk, the value matters and the zeros don't.
+fn reserve(file: &File, wanted: u64) {
     if let Some(len) = file.metadata().ok().map(|metadata| metadata.len()).filter(|len| *len < wanted) {
         let _ = file.write_all_at(&vec![0; (wanted - len) as usize], len);
     }

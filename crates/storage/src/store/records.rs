@@ -101,8 +101,8 @@ impl Store {
             return Ok(StoreAnswer::Absent);
         };
         match compute(bytes.len(), move || envelope::decode(&bytes)).await? {
-            Contents::Record { number, record } if number == sequence => Ok(StoreAnswer::Record(record)),
-            Contents::Record { .. } | Contents::Damaged => Ok(StoreAnswer::Damaged),
+            Contents::Sound { number, value } if number == sequence => Ok(StoreAnswer::Record(value)),
+            Contents::Sound { .. } | Contents::Damaged => Ok(StoreAnswer::Damaged),
             Contents::OtherVersion => Err(Error::Version(path).into()),
         }
     }

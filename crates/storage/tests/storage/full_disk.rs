@@ -4,9 +4,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use instep_protocol::Step;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::PieceKind::Slice;
+use instep_protocol::{Step, Term};
 use instep_storage::{Appended, Disk, Ledger, Store};
 
 use crate::disk::{assert_holds, write};
@@ -121,7 +122,7 @@ async fn a_full_store_lists_nothing_of_a_refused_put() {
 }
 
 #[test]
-fn commit_records_are_saved_on_a_full_disk_until_they_outgrow_their_slots() {
+fn promises_and_commit_records_are_saved_on_a_full_disk_until_they_outgrow_their_slots() {
     let Some(dir) = small_disk() else { return };
     drop(Disk::open(&dir.join("host")).unwrap());
     fill(&dir);
@@ -130,6 +131,9 @@ fn commit_records_are_saved_on_a_full_disk_until_they_outgrow_their_slots() {
     for _ in 0..3 {
         assert!(disk.save_record(&sized(6, 1 << 20)).unwrap_err().is_disk_full());
     }
+    let ballot = |term| Ballot { term: Term(term), nonce: 7 };
+    [3, 4, 2].into_iter().for_each(|term| disk.save_promise(ballot(term)).unwrap());
     drop(disk);
-    assert_eq!(Disk::open(&dir.join("host")).unwrap().record(), Some(sized(5, 25_000)));
+    let disk = Disk::open(&dir.join("host")).unwrap();
+    assert_eq!((disk.record(), disk.promise()), (Some(sized(5, 25_000)), Some(ballot(2))));
 }
