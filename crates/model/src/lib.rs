@@ -8,13 +8,16 @@ mod control;
 mod keyed;
 mod ledger;
 mod oracle;
+pub mod quorum;
 mod scenario;
+mod search;
 mod site;
 mod worker;
 mod world;
 
 pub use oracle::{Rule, Sight};
 pub use scenario::{Checked, Faults, Flaw, Scenario};
+pub use search::{Search, Violation};
 pub use world::Move;
 
 /// How many coordinators there are, and how many hosts.

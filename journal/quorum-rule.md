@@ -1,0 +1,132 @@
+# The quorum rule for a job without a store
+
+## The problem
+Without a store, the ledger says what is committed, and it may be restored from a backup or come back empty. A rolled-back
+ledger whose later members are away looks exactly like a sound one whose members have died. The first design told them apart
+with timers, and redid confirmed steps. Only intersecting quorums can tell them apart, so we chose a rule with the model
+checker, against these requirements:
+
+- **Safety.** No step with a receipt is redone if the ledger is intact, whatever else happens. Nor is one redone after one
+  rollback plus one stale host, whether that host was killed, was paused or has an old disk.
+- **Progress.** The job goes on unaided when any hosts but one are lost while the leader lives, when the leader is lost with
+  a third of the hosts, and when a blackout loses k - 1 disks. For a set of n hosts, k = min(`copies`, n / 2 rounded up).
+
+## The rule
+1. A commit record is appended to the ledger, then synced by **all** hosts of its witness set. Only then are there receipts.
+2. A record also lists the *earlier sets*: that of the leader's last committed record, or, until its fence is committed, all
+   sets of the record that it adopted. The witness set shares a host with each of them.
+3. A starting leader asks the hosts for their records, and for a promise to refuse lower terms. A host syncs the promise before
+   it answers. One whose disk is full promises in memory, but each set needs one promise that is on a disk.
+4. The leader adopts the newest record among its ledger's and the answers. From each of that record's sets it needs all but
+   k - 1 promises. A majority is enough if their processes never restarted, and no answer shows a record that the ledger lacks.
+5. A new job has the empty witness set. A record that lists it, even as an earlier set, has no steps, and is adopted only from
+   the ledger.
+6. A leader that was out of touch for as long as a takeover takes must prove that it still leads, also if it was only starting.
+   Two ways are safe: it runs recovery again, or it keeps a majority of each earlier set until a record that it appended
+   afterwards is committed.
+
+## The model
+`crates/model/src/quorum` has a ledger, up to four leaders and up to five hosts, and no clock. Pauses, kills and restarts may
+come anywhere and in any number. The ledger may go back to any earlier point or to empty, and a disk to any earlier content.
+Its one assumption about time is that of clause 6.
+
+A host counts as *stale* if it has an old or a full disk, or if a committed record from before the rollback dropped it. Hosts
+that are merely slow to answer don't count, and after the rollback any number may be dropped. So the requirement is read
+strictly: the new leader may hear the stale host first and alone.
+
+Progress is checked from every reachable state. The check inflicts each loss that must be survived, and drives the survivors,
+with the model's own moves, until a new step is committed. "A third" and "k - 1" are of each set that the newest record lists.
+Losing the leader and a third is checked with an intact ledger only, since a ledger that is behind switches the majority rule off.
+
+Unless a row says otherwise, there are three hosts, three copies, one takeover, two set changes, one rollback and one stale host.
+The counts are after merging states that differ only in the hosts' names, and vary slightly between runs.
+
+| safety | states | | progress | states |
+| --- | --- | --- | --- | --- |
+| a dropped host; other hosts write records too | 774,000 | | an intact ledger, from 0 to 3 witnesses | 209,000 |
+| an old disk | 3,363,000 | | a rollback | 356,000 |
+| a full disk, with 3 witnesses and with 1 | 781,000; 1,910,000 | | one copy, so that the majority rule applies | 363,000 |
+| growing from 1 witness and from 2 | 625,000; 830,000 | | four hosts, one change | 61,000 |
+| two takeovers, one change, skipped terms | 2,077,000 | | five hosts, two copies, one change, no rollback | 658,000 |
+| one copy, so that the majority rule applies | 2,481,000 | | | |
+| four hosts, two of them stale | 2,718,000 | | | |
+| a new job whose ledger is emptied | 314,000 | | | |
+| an intact ledger, all hosts stale, two old disks (`--ignored`) | 23,506,000 | | | |
+| two takeovers (`--ignored`) | 10,803,000 | | | |
+| three takeovers, one change (`--ignored`) | 11,027,000 | | | |
+| two takeovers, two rollbacks, one change (`--ignored`) | 2,240,000 | | | |
+| five hosts, two copies, two stale, one change (`--ignored`) | 5,369,000 | | | |
+
+`cargo test -p instep-model --test quorum -- --nocapture` prints these counts, and every counterexample below as a list of moves.
+
+## What each clause is for
+A is the old leader, B the new one, and a, b and c are hosts. "Restored" means that the ledger goes back to before the step.
+
+| removed | counterexample |
+| --- | --- |
+| the quorum's size | b is dropped, a and c commit. Restored. B hears only b. |
+| all witnesses sync | a and b commit, c is slow. Restored, and a has an old disk. B hears a and c. |
+| receipts wait for the ledger | a commits alone, and the append never lands. B hears b and c. This needs no rollback. |
+| the ledger comes before the witnesses | Safe, but a host may hold a record that an intact ledger lacks. The majority rule is then off, and the job waits after losing the leader and a third. |
+| overlap | The set changes from {a} to {b, c}, which commit. Restored. B hears a. |
+| earlier sets in the quorum | A appends {a}, gives that up, and commits with {b, c}. The ledger is restored to {a}. B hears a. |
+| the promise | A has a step in flight. Restored. b and c answer B, then sync A's record, then B's fence. |
+| the promise is on disk | The same, with b and c restarting after they answer. No host is stale. |
+| one promise of each set is on disk | The same with one witness, whose disk is full only while it answers. |
+| clause 5 | A appends the first set {a}, gives that up, and commits with {b, c}. The ledger is emptied. B hears a. |
+| clause 6 | A is paused. B drops c and commits. The ledger is restored to where A left it. A shrinks to {c}. |
+| clause 6 for a starting leader | The same, with A paused between its promises and its fence. |
+| the majority rule | Safe, but a large fleet waits after losing the leader and a third. |
+| the majority never restarted | b and c are killed, and a commits. Restored. b and c return. **Two stale hosts.** |
+| the majority agrees with the ledger | b and c are paused, and a commits. The ledger is emptied. b and c wake. **Two stale hosts.** |
+
+The last three rows use one copy. A majority of three hosts is then fewer than all but k - 1, as in any fleet of more than
+twice `copies` hosts.
+
+## The options
+| rule | one rollback and one stale host | progress | beyond the requirements |
+| --- | --- | --- | --- |
+| wait for all hosts | safe, even with two stale (411,000 states) | **fails**: one lost host and the leader stop the job | |
+| only k hosts sync a record, with the quorum of clause 4 | **fails** with one old disk. Where the majority rule applies, it fails with no stale host at all, since a majority may have missed the step | | |
+| all sync, and a plain majority answers | safe (291,000) | holds (356,000) | redoes a step once a majority is stale |
+| all sync, and the quorum of clause 4 | safe | holds | survives a stale majority if it was killed (2,213,000), or if the ledger is empty (828,000) |
+
+The second row was the design's first candidate.
+
+**A plain majority meets every requirement, and is simpler.** It needs neither of the two conditions, and would let the ledger's
+append run while the witnesses sync (safe in 2,109,000 states). We kept clause 4 because a fleet of spot machines does lose most
+of its hosts at once, and a ledger is usually restored after a blackout, when every process has restarted. The rule then
+tolerates n - k stale hosts instead of half. The price is that a blackout which loses k or more disks waits for an operator.
+
+## Wrong guesses
+- **A promise in memory is enough**, since a restart also ends the host's connections. But the old leader connects again.
+- **A record with no witnesses is harmless.** It is a quorum of nobody, and every host writes it. Our first fix, to distrust only
+  that record, failed too: the first real set overlaps nothing, so an abandoned one is as bad.
+- **A leader that was out of touch is safe again once it commits a record.** It may commit the record that was in flight, from
+  acknowledgements that waited in its sockets through the whole takeover.
+- **Earlier sets are not needed in the quorum.** The first model said so, because it counted a host as stale as soon as a record
+  without it was appended. Counting it only when such a record is committed showed the counterexample.
+
+## The limits
+Each row has two histories that leave the ledger and every host that answers in the same state. Going on is right in the first, and
+redoes a step in the second. So any design must wait in the first or fail in the second. `crates/model/src/quorum/limits.rs` plays
+both, compares the states, and checks what instep does.
+
+| first history | second history | instep |
+| --- | --- | --- |
+| The leader and a minority die. | A majority is paused and dropped. The rest commit and die. Restored. | goes on |
+| A blackout loses a's disk. | b and c are killed. a commits and is lost. Restored. | goes on |
+| The ledger is emptied, and a is lost. | b and c are dropped. a commits and is lost. The ledger is emptied. | goes on |
+| b restarts. The leader and a die. | c is dropped. a and b commit. Restored, b has an old disk, and a is away. | goes on |
+| A job of one host restarts. | It grew and committed. That host's disk and the ledger are both restored, and the others are away. | goes on |
+| A new job's first host arrives. | a and b committed and are away. The ledger is restored to the job's creation, and a new host arrives. | goes on |
+| a and b die under a live leader. | The leader is frozen together with its clock. B drops c and commits. The ledger is restored to where the frozen leader left it, and that leader reaches only c. | goes on |
+| Of two hosts, a dies with the leader. | b is paused. a commits and dies. Restored. | waits |
+| {a, b} is growing to {a, b, c}. The leader and a die. | The leader went on with a alone. Restored. | waits |
+| A blackout loses k disks. | The other hosts were killed. Those k committed and are lost. Restored. | waits |
+
+The fifth to seventh rows have at most one stale host, so no design meets the safety requirement to the letter without giving up
+progress. The seventh is the only place where safety rests on a clock, and the reason to restore etcd with the coordinators stopped.
+
+Not modelled: the data of steps, generations, a second job, and a host's refusal of a leader that lacks steps which the host knows to
+be committed. That refusal is a second line of defence. The news of a commit may reach only one host, so the rule must be safe without it.
