@@ -3,7 +3,8 @@
 ## The problem
 The simulator samples schedules. The rules for commits, fencing and the cursor fail in windows one message wide, which
 a sample can miss. `crates/model` tries every order in a small cluster, with stateright, on the real `Coordinator`,
-`Host` and `Record`. A separate specification would check what we meant, not what we wrote.
+`Host` and `Record`. A separate specification would check what we meant, not what we wrote, so only
+[recovery](#two-abstract-models-for-recovery), which is too large for this, has one.
 
 ## The model
 Two coordinators share a ledger; two hosts have a worker each. The job starts in one fixed order up to step 1. After
@@ -37,7 +38,7 @@ Three things keep it small. None was measured against its absence.
 | a silence and a broken connection | 1 | 3,057,772 |
 | a silence and a takeover | 1 | 15,592,024 |
 
-`cargo test -p instep-model` took 29 s pinned to four cores of a busy machine; the last two rows need `--ignored`.
+`cargo test -p instep-model --test rules` took 29 s pinned to four cores of a busy machine; the last two rows need `--ignored`.
 Counts move whenever the machines do. A takeover with a lost host did not end in 240 s, nor one with a broken
 connection in 330 s. Neither had found anything, and neither is kept.
 
@@ -72,6 +73,45 @@ No rule is broken under one fault. Two guarantees are narrower than they sound:
 
 Not modelled: the store, compaction, old host disks, mismatches, more than one round or one worker a host, a last
 round that is announced beforehand, what follows a blackout's survey, and the shells. The worker is the real machine.
+
+## Two abstract models, for recovery
+Recovery's faults need three to five hosts, several leaders and a rollback in one history. The real machines exhaust
+the checker with two hosts and two faults, so the design of recovery has two small models of its own. They check what we
+meant, and the simulator checks what we wrote. The one for a job without a store is in [quorum-rule.md](quorum-rule.md).
+
+`crates/model/src/fence` is for a job with a store. A leader may pause between any two requests, and never learns from
+its ledger that it was deposed. Its term comes from a shared ledger or a fresh one. A put whose outcome is unknown may land
+at any later time, and so may a delete. A listing is not a snapshot: it visits one sequence number at a time. Three
+properties hold in every state: all receipts lie on one chain, the newest record has every step with a receipt, and the
+newest record's data is in the store.
+
+| leaders | takeovers | steps | unknown outcomes | states |
+| --- | --- | --- | --- | --- |
+| 2 | 1 | 4 | 1 | 429,202 |
+| 3 | 2 | 3 | 1 | 962,559 |
+| 3 | 3 | 2 | 2 | 3,411,871 (`--ignored`) |
+| 3 | 2 | 4 | 1 | 18,183,021 (`--ignored`) |
+
+Each clause has a test that removes it. A is the old leader, and B the new one.
+
+| clause | what happens without it |
+| --- | --- |
+| the second listing | B reads record 0 and pauses. A writes on and deletes records 1 and 2. B fences at 1 and commits at 2. |
+| that listing ascends | B's listing passes number 3, A writes 3 and deletes 2, and the listing passes 2. B sees nothing higher. |
+| fences are never deleted | B deletes its fence, and A commits at that number. |
+| the newest record is never deleted | B fences where A's last record was, and redoes its step. |
+| put-if-absent | A overwrites B's fence. |
+| data of a later term is never deleted | A deletes B's data, which A's own last record doesn't name. |
+| B's term is above the adopted record's | B has a low term from a fresh ledger, so the previous clause doesn't protect it. |
+| data in flight is never deleted | A leader deletes the data of the record that it then commits. |
+| an unknown outcome is retried | The leader deletes the data of a record that has landed. |
+| a leader deletes nothing after a conflict | A's put lands unseen, B adopts it and deletes the record, and a third leader's late fence fills the gap. A's retry meets that fence, and A deletes data that B needs. |
+
+The second, the seventh and the last row were not in the design before it was modelled. The second matters in practice: S3 lists
+keys in ascending order, but `readdir` has no order, and keys that sort newest first would break it on S3 too.
+
+Not modelled: a store that loses or rolls back objects, generations, and the wait before taking over from a leader on
+another ledger, which serves progress and not safety.
 
 ## An independent review
 The runtime was read against the design by someone who had not written it, with most care for the races between an

@@ -3,8 +3,12 @@
 //! Two real coordinators share a ledger, and two real hosts have a worker each. Everything between them is a
 //! [`Move`] that may come at any moment or never: a message, an append, its answer, a sync, a timeout, a fault.
 //! The simulator samples large clusters with real timing; this leaves no order untried in a small one.
+//!
+//! Two abstract models check the design of recovery, in clusters too large for the real machines: [`fence`] for a job
+//! with an object store, and [`quorum`] for a job without one.
 
 mod control;
+pub mod fence;
 mod keyed;
 mod ledger;
 mod oracle;
