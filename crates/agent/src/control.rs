@@ -215,7 +215,7 @@ impl Control {
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
             Event::Written(id, sink, outcome) => self.machine.handle_written(id, sink, outcome),
             Event::RecordSaved(id, saved) => self.machine.handle_record_saved(id, saved),
-            Event::PromiseSaved(ballot) => self.machine.handle_promise_saved(ballot),
+            Event::PromiseSaved(ballot, saved) => self.machine.handle_promise_saved(ballot, saved),
             Event::StoreChecked(probe, outcome) => self.machine.handle_store_checked(probe, outcome),
             Event::DiskProbed(works) => self.machine.handle_disk_probed(works),
             Event::Fetched(id, what, outcome) => {

@@ -32,7 +32,7 @@ pub enum Event {
     PeerReached(HostId),
     Written(WriteId, Sink, Result<(), String>),
     RecordSaved(RecordId, bool),
-    PromiseSaved(Ballot),
+    PromiseSaved(Ballot, bool),
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
     Fetched(tokio::task::Id, Wanted, Result<(), String>),

@@ -142,7 +142,7 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
         was_saved = outcome.is_ok();
         desk.post(match write {
             WitnessWrite::Record(record) => Event::RecordSaved(record.id, was_saved),
-            WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot),
+            WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot, was_saved),
         });
     }
 }

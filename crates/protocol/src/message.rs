@@ -267,13 +267,12 @@ pub struct Inquiry {
     pub attempt: AttemptId,
 }
 
-/// A host's answer to an [`Inquiry`]. It comes from memory at once, and again when the promise is binding.
+/// A host's answer to an [`Inquiry`]. It comes from memory at once, and again when the promise is written.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inventory {
     /// The highest ballot that it has promised. It is the inquiry's if the promise was given.
     pub promised: Ballot,
-    /// The promise is synced, so that a restart can't undo it; or the disk is past taking it.
-    pub is_binding: bool,
+    pub promise: Promise,
     /// The term of that inquiry.
     pub asked: Term,
     pub job: Option<JobId>,
@@ -291,6 +290,16 @@ pub struct Inventory {
     pub held: Vec<AttemptId>,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
+}
+
+/// How far a host has got with writing its promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Promise {
+    #[default]
+    Writing,
+    /// The disk has failed or hangs, so a restart would undo the promise.
+    InMemory,
+    Synced,
 }
 
 /// A host's share in saving a segment.

@@ -63,7 +63,7 @@ pub struct Host {
     witness: Witness,
     /// The disk had pieces when the agent started.
     had_pieces: bool,
-    /// The inquiry that was last given a promise, until that promise is binding.
+    /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
     /// Since when some workers have been ready to join while others were still catching up.
@@ -223,9 +223,9 @@ impl Host {
         }
     }
 
-    /// The promise is synced, or could not be. Either way, waiting longer would not make it more binding.
-    pub fn handle_promise_saved(&mut self, ballot: Ballot) {
-        self.witness.handle_promise_saved(&mut self.cx, ballot);
+    /// The promise is synced, or could not be.
+    pub fn handle_promise_saved(&mut self, ballot: Ballot, saved: bool) {
+        self.witness.handle_promise_saved(&mut self.cx, ballot, saved);
         if let Some((link, inquiry)) = self.inquiry.take_if(|(_, inquiry)| inquiry.ballot == ballot) {
             self.answer_inquiry(link, &inquiry);
         }

@@ -7,7 +7,7 @@ use super::{Action, Context, DiskContents};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::lineage::Ballot;
-use crate::message::{Inquiry, Inventory, ToLeader};
+use crate::message::{Inquiry, Inventory, Promise, ToLeader};
 use crate::{JobId, Step, Time};
 
 /// A disk that has not taken a promise by then doesn't hold up a starting leader. It then counts as an old disk would.
@@ -19,8 +19,9 @@ pub struct Witness {
     /// The newest step of that record's history that is known to be committed.
     committed: Option<Step>,
     promised: Ballot,
-    /// The promise that the disk has, or could not take; and since when one is being written.
-    settled_promise: Ballot,
+    /// The promises that the disk has, and that it last failed to take; and since when one is being written.
+    synced_promise: Ballot,
+    failed_promise: Ballot,
     promising_since: Option<Time>,
     /// The record that is on the disk.
     synced: Option<RecordId>,
@@ -34,7 +35,7 @@ impl Witness {
         Self {
             committed: disk.record.as_ref().and_then(|record| record.confirmed),
             promised,
-            settled_promise: promised,
+            synced_promise: promised,
             synced: disk.record.as_ref().map(|record| record.id),
             newest: disk.record,
             ..Self::default()
@@ -109,15 +110,30 @@ impl Witness {
     }
 
     fn save_promise(&mut self, cx: &mut Context) {
-        if self.settled_promise != self.promised && self.promising_since.is_none() {
+        if self.synced_promise != self.promised && self.promising_since.is_none() {
             self.promising_since = Some(cx.now);
             cx.out.push_back(Action::SavePromise(self.promised));
         }
     }
 
-    pub fn handle_promise_saved(&mut self, cx: &mut Context, ballot: Ballot) {
-        (self.settled_promise, self.promising_since) = (ballot, None);
-        self.save_promise(cx);
+    /// A promise that failed is written again at the next inquiry.
+    pub fn handle_promise_saved(&mut self, cx: &mut Context, ballot: Ballot, saved: bool) {
+        self.promising_since = None;
+        *(if saved { &mut self.synced_promise } else { &mut self.failed_promise }) = ballot;
+        if ballot != self.promised {
+            self.save_promise(cx);
+        }
+    }
+
+    fn promise_state(&self, cx: &Context) -> Promise {
+        let is_hung = self.promising_since.is_some_and(|since| cx.since(since) >= PROMISE_WAIT);
+        if self.synced_promise == self.promised {
+            Promise::Synced
+        } else if self.failed_promise == self.promised || is_hung {
+            Promise::InMemory
+        } else {
+            Promise::Writing
+        }
     }
 
     /// The witness's part of the answer to an inquiry.
@@ -128,8 +144,7 @@ impl Witness {
         };
         Inventory {
             promised: self.promised,
-            is_binding: self.settled_promise == self.promised
-                || self.promising_since.is_some_and(|since| cx.since(since) >= PROMISE_WAIT),
+            promise: self.promise_state(cx),
             asked: inquiry.ballot.term,
             job: self.job(),
             newest: self.newest.as_ref().map(|newest| newest.id),

@@ -131,7 +131,7 @@ impl Agent {
             Unsynced::Object(id, _) => self.host.handle_written(id, Sink::Store, outcome),
             Unsynced::Impossible(id, sink) => self.host.handle_written(id, sink, outcome),
             Unsynced::Record(record) => self.host.handle_record_saved(record.id, outcome.is_ok()),
-            Unsynced::Promise(ballot) => self.host.handle_promise_saved(ballot),
+            Unsynced::Promise(ballot) => self.host.handle_promise_saved(ballot, outcome.is_ok()),
             Unsynced::Probe(_, put) => self.host.handle_store_checked(put.name, outcome),
         }
     }

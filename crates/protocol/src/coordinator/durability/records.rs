@@ -108,7 +108,8 @@ impl RecordWriter {
                 .filter(|it| awaited.contains(&it.info().id.disk))
                 .for_each(|it| it.shunned_until = until);
         }
-        !awaited.is_subset(&self.witnesses(cx))
+        // With none awaited, it is a fence that can't be committed, since it lacks the overlap.
+        awaited.is_empty() || !awaited.is_subset(&self.witnesses(cx))
     }
 
     /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap.
@@ -238,7 +239,8 @@ impl RecordWriter {
 
     fn commit_if_witnessed(&mut self, cx: &mut Context) -> bool {
         let commit: Arc<CommitRecord> = cx.record.commit.clone();
-        let is_witnessed = self.awaited().is_some_and(Witnesses::is_empty);
+        let overlaps = cx.config.store.is_some() || self.unmet(&commit.quorums.witnesses).is_none();
+        let is_witnessed = overlaps && self.awaited().is_some_and(Witnesses::is_empty);
         if !is_witnessed || (cx.config.store.is_none() && self.may_be_replaced(cx, &commit.quorums.witnesses)) {
             return false;
         }

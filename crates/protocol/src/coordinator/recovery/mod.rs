@@ -21,7 +21,7 @@ use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::lineage::Ballot;
-use crate::message::{Holdup, Inquiry, Inventory, ToHost};
+use crate::message::{Holdup, Inquiry, Inventory, Promise, ToHost};
 use crate::piece::PieceKey;
 use crate::record::Record;
 use crate::{AttemptId, HostId, Time};
@@ -138,7 +138,7 @@ impl Recovery {
     }
 
     fn is_promised(&self, answer: &Inventory) -> bool {
-        answer.promised == self.ballot && answer.is_binding
+        answer.promised == self.ballot && answer.promise != Promise::Writing
     }
 
     pub fn handle_out_of_touch(&mut self) {
@@ -205,7 +205,9 @@ impl Recovery {
         self.answers.retain(|host, _| cx.fleet.get(*host).is_some());
         if cx.since(self.last_asked) >= ASK_EVERY {
             self.last_asked = cx.now;
-            let has_promised = |host: &HostId| self.answers.get(host).is_some_and(|it| self.is_promised(it));
+            let has_promised = |host: &HostId| {
+                self.answers.get(host).is_some_and(|it| self.is_promised(it) && it.promise == Promise::Synced)
+            };
             self.ask(cx, cx.fleet.ids().filter(|host| !has_promised(host)).collect());
         }
         match self.plan(cx) {

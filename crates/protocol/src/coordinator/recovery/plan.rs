@@ -25,7 +25,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
 use crate::coordinator::store_scan::Listing;
 use crate::lineage::Fence;
-use crate::message::{Answer, Decision, DecisionKind, Holdup, Inventory};
+use crate::message::{Answer, Decision, DecisionKind, Holdup, Inventory, Promise};
 use crate::record::Record;
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term};
 
@@ -298,7 +298,9 @@ impl Recovery {
         let is_ledger_newest = cx.record.commit.id == commit.id
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
         let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed && is_ledger_newest);
+        let synced = self.promises(commit.job).filter(|(_, answer)| answer.promise == Promise::Synced);
         let heard = Heard {
+            synced: synced.map(|(host, _)| host.disk).collect(),
             promised: self.promises(commit.job).map(|(host, _)| host.disk).collect(),
             uninterrupted: uninterrupted.map(|(host, _)| host.disk).collect(),
         };
@@ -308,6 +310,9 @@ impl Recovery {
                 continue;
             }
             let present = set.intersection(&heard.promised).count();
+            if present > 0 && set.is_disjoint(&heard.synced) {
+                return wait("a disk that works: none of the last hosts that are here can write");
+            }
             let why = if commit.store.is_some() { "the store lacks the newest commit record, and " } else { "" };
             let reason = format!(
                 "{needed} more of the last {} hosts, with their disks: {why}they may have steps after {}. {IF_GONE}",

@@ -14,6 +14,8 @@ use crate::commit::Witnesses;
 #[derive(Clone, Debug, Default)]
 pub struct Heard {
     pub promised: BTreeSet<DiskId>,
+    /// Those of them that have the promise on the disk, where a restart can't undo it.
+    pub synced: BTreeSet<DiskId>,
     /// Those of them whose processes have followed the job without a restart. It is empty if any host knows something
     /// that the ledger lacks.
     pub uninterrupted: BTreeSet<DiskId>,
@@ -21,12 +23,13 @@ pub struct Heard {
 
 /// How many more hosts of `set` must answer. Zero means that there is a quorum.
 pub fn shortfall(set: &Witnesses, copies: u32, heard: &Heard) -> usize {
+    let least = usize::from(set.is_disjoint(&heard.synced));
     if is_majority(set, &heard.uninterrupted) {
-        return 0;
+        return least;
     }
     let k = (copies as usize).min(set.len().div_ceil(2)).max(1);
     let away = set.difference(&heard.promised).count();
-    away.saturating_sub(k - 1)
+    away.saturating_sub(k - 1).max(least)
 }
 
 pub fn is_majority(set: &Witnesses, disks: &BTreeSet<DiskId>) -> bool {
@@ -36,6 +39,17 @@ pub fn is_majority(set: &Witnesses, disks: &BTreeSet<DiskId>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_promise_must_be_on_a_disk() {
+        let set: Witnesses = [1, 2, 3].into();
+        let heard = |synced: &[DiskId]| Heard {
+            promised: set.clone(),
+            uninterrupted: set.clone(),
+            synced: synced.iter().copied().collect(),
+        };
+        assert_eq!([shortfall(&set, 3, &heard(&[])), shortfall(&set, 3, &heard(&[2]))], [1, 0]);
+    }
 
     #[test]
     fn each_row_of_the_rule() {
@@ -56,6 +70,7 @@ mod tests {
         ];
         for [size, restarted, uninterrupted, needed] in rows {
             let heard = Heard {
+                synced: (0..restarted + uninterrupted).collect(),
                 promised: (0..restarted + uninterrupted).collect(),
                 uninterrupted: (0..uninterrupted).collect(),
             };
