@@ -21,6 +21,8 @@ const GATHERING_EMBEDDED: Duration = ms(60_000);
 const OPERATOR_WAIT: Duration = ms(2_000);
 /// How long members with notice wait for a step that is computed and can't be saved.
 const NOTICE_WAIT: Duration = ms(3_000);
+/// How long no member's host may be able to save anything before a learner is admitted for that alone.
+const WRITER_WAIT: Duration = ms(2_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct Admission {
@@ -34,6 +36,8 @@ pub struct Admission {
     detained: Option<(Step, Time)>,
     /// How many members have been swapped for spares since the last commit.
     swaps: u32,
+    /// Since when no member's host has been able to write where steps are saved.
+    unable_since: Option<Time>,
 }
 
 impl Admission {
@@ -116,9 +120,27 @@ impl Admission {
             self.add_joins(cx, liveness, &mut proposal, |_| true);
         }
         if proposal.is_empty() {
-            return self.relieve_stall(cx, liveness);
+            return self.add_writer(cx, liveness).or_else(|| self.relieve_stall(cx, liveness));
         }
         Some(proposal)
+    }
+
+    /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.
+    fn add_writer(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+        let membership = &cx.record.membership;
+        let can_write = |host: &HostInfo| cx.fleet.get(host.id).is_some_and(|peer| peer.can_write(cx.sink()));
+        let is_stuck = cx.record.can_step() && !membership.crews.iter().any(|crew| can_write(&crew.host));
+        self.unable_since = is_stuck.then(|| self.unable_since.unwrap_or(cx.now));
+        if cx.since(self.unable_since?) < WRITER_WAIT {
+            return None;
+        }
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        proposal.because("no member's host can save a step");
+        if membership.len() >= cx.record.limits.max_workers as usize {
+            proposal.leave.extend(membership.workers().last());
+        }
+        self.add_joins(cx, liveness, &mut proposal, can_write);
+        (!proposal.join.is_empty()).then_some(proposal)
     }
 
     /// Lets learners try a first step that no member finishes. See [`super::first_step`].

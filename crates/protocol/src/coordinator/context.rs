@@ -28,6 +28,8 @@ pub struct Context {
     pub is_moving: bool,
     pub store_health: StoreHealth,
     pub store_calls: StoreCalls,
+    /// The nonce of the last fence that this process sent to a store, which a ledger may have lost.
+    pub last_fence: Option<u64>,
     pub decisions: Decisions,
     pub fleet: Fleet,
     /// Set by any part of the leader that finds that this term can't go on.

@@ -131,7 +131,7 @@ impl Coordinator {
         let host = hello.host.id;
         self.cx.fleet.connect(self.cx.now, hello);
         match &mut self.role {
-            Role::Recovering(recovery) => recovery.ask(&mut self.cx, vec![host]),
+            Role::Recovering(recovery) => recovery.handle_hello(&mut self.cx, host),
             Role::Leading(_) => self.welcome(vec![host], true),
             Role::Standby(_) | Role::Claiming => {}
         }

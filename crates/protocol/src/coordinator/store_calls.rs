@@ -70,6 +70,11 @@ impl StoreCalls {
         self.calls.values().any(|call| test(&call.request))
     }
 
+    /// Whether a request has been answered with errors for a while.
+    pub fn is_failing(&self, now: Time) -> bool {
+        self.calls.values().any(|call| call.failure.is_some() && now.saturating_sub(call.since) > SLOW)
+    }
+
     /// What is wrong with the store, if a request has been failing or hanging for a while.
     pub fn trouble(&self, now: Time) -> Option<String> {
         // A large object may rightly take long to read.

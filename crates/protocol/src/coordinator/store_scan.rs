@@ -14,6 +14,8 @@ const REPEAT_EVERY: Duration = ms(500);
 /// What one listing of a store found.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
+    /// The store's folders exist.
+    pub is_prepared: bool,
     /// The highest sequence number that is filled.
     pub highest: Option<u64>,
     /// The newest record that can be read. It is an older one if that at `highest` is damaged.
@@ -38,6 +40,7 @@ pub struct StoreScan {
     progress: Progress,
     /// When the listing in progress was asked for.
     asked: Time,
+    is_prepared: bool,
     highest: Option<u64>,
     /// When that number was first seen.
     highest_since: Option<Time>,
@@ -51,6 +54,7 @@ impl StoreScan {
             url: url.into(),
             progress: Progress::Preparing,
             asked: cx.now,
+            is_prepared: false,
             highest: None,
             highest_since: None,
             result: None,
@@ -92,6 +96,7 @@ impl StoreScan {
             }
             (Progress::Preparing, StoreRequest::Prepare, _) => self.list(cx),
             (Progress::Listing, StoreRequest::ListRecords, answer) => {
+                self.is_prepared = matches!(answer, StoreAnswer::Records(_));
                 let numbers = if let StoreAnswer::Records(numbers) = answer { numbers } else { Vec::new() };
                 if self.highest != numbers.last().copied() || self.highest_since.is_none() {
                     (self.highest, self.highest_since) = (numbers.last().copied(), Some(cx.now));
@@ -119,7 +124,7 @@ impl StoreScan {
 
     fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>) {
         let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));
-        self.result = Some(Listing { highest: self.highest, record, unchanged_for });
+        self.result = Some(Listing { is_prepared: self.is_prepared, highest: self.highest, record, unchanged_for });
         self.progress = Progress::Idle(cx.now);
     }
 }

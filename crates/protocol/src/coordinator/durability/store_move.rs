@@ -47,7 +47,7 @@ impl StoreMove {
     pub fn describe(&self) -> &'static str {
         match self.stage {
             Stage::Checking(_) => "the new store, to be tested",
-            Stage::Draining => "the last steps to be committed, before the store is changed",
+            Stage::Draining => "running members, and the last steps to be committed, before the store is changed",
             Stage::Snapshotting => "running members to save a snapshot, before the store is changed",
             Stage::Closing => "the closing record, to change the store",
         }
@@ -71,6 +71,14 @@ impl StoreMove {
         if decision.accept_data_loss && self.pauses_steps() && is_stuck {
             cx.restart = Some(Restart { why: "an operator has given up the store".into(), is_trusted: true });
         }
+        // Hosts use one store at a time. So learners can't load the state while members save it to the new one.
+        let mut members = cx
+            .fleet
+            .awake(cx.now)
+            .filter_map(|(peer, roster)| Some((cx.record.membership.crew(peer.info().id)?, roster)));
+        let has_members = members.any(|(crew, roster)| crew.members.iter().any(|it| roster.alive.contains(&it.serial)));
+        let can_save = has_members || cx.record.commit.snapshot.is_none();
+        drop(members);
         match &self.stage {
             Stage::Checking(scan) => match judge(cx, scan) {
                 Some(Ok(())) => self.stage = Stage::Draining,
@@ -80,12 +88,16 @@ impl StoreMove {
                 }
                 None => {}
             },
-            Stage::Draining if is_drained => {
+            Stage::Draining if is_drained && can_save => {
                 snapshots.cancel();
                 cx.data_store.clone_from(&self.url);
                 cx.is_moving = true;
                 cx.fleet.iter_mut().for_each(|peer| peer.store = StoreAccess::Unchecked);
                 self.stage = Stage::Snapshotting;
+            }
+            Stage::Snapshotting if !can_save => {
+                let why = "the members were lost during the change of the store".into();
+                cx.restart = Some(Restart { why, is_trusted: true });
             }
             Stage::Snapshotting if cx.record.commit.snapshot.is_some() => snapshots.order_from_members(cx),
             Stage::Draining | Stage::Snapshotting | Stage::Closing => {}

@@ -24,7 +24,7 @@ use crate::lineage::Ballot;
 use crate::message::{Holdup, Inquiry, Inventory, Promise, ToHost};
 use crate::piece::PieceKey;
 use crate::record::Record;
-use crate::{AttemptId, HostId, Time};
+use crate::{AttemptId, HostId, JobId, Time};
 
 /// How often the answers are judged, and how often hosts that have not promised are asked again.
 const JUDGE_EVERY: Duration = ms(10);
@@ -67,6 +67,8 @@ pub struct Recovery {
     /// It has since been out of touch for long enough to have been replaced.
     pub was_out_of_touch: bool,
     sightings: Sightings,
+    /// The job that the ledger had before it was rolled back.
+    remembered_job: Option<JobId>,
     /// What the hosts, and this process before its ledger was rolled back, had agreed. By open attempt.
     states: BTreeMap<AttemptId, Record>,
     answers: BTreeMap<HostId, Inventory>,
@@ -92,6 +94,7 @@ impl Recovery {
             is_trusted,
             was_out_of_touch: false,
             sightings: Sightings::default(),
+            remembered_job: remembered.as_ref().and_then(|state| state.job),
             states: BTreeMap::new(),
             answers: BTreeMap::new(),
             scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
@@ -112,12 +115,19 @@ impl Recovery {
         recovery
     }
 
-    pub fn ask(&self, cx: &mut Context, hosts: Vec<HostId>) {
+    fn ask(&self, cx: &mut Context, hosts: Vec<HostId>) {
         let record = &cx.record;
         let deposed = record.claims.iter().copied().chain(record.job.map(|_| record.commit.ballot().nonce)).collect();
         let (newest, attempt) = (record.commit.id, record.attempt);
         let inquiry = Inquiry { ballot: self.ballot, job: record.job, deposed, newest, attempt };
         cx.out.push_back(super::Action::Send(hosts, ToHost::Inquiry(inquiry)));
+    }
+
+    pub fn handle_hello(&self, cx: &mut Context, host: HostId) {
+        self.ask(cx, vec![host]);
+        if let Some(salvage) = &self.salvage {
+            salvage.handle_reconnected(cx, host);
+        }
     }
 
     pub fn handle_inventory(&mut self, cx: &Context, host: HostId, mut inventory: Inventory) {
@@ -198,6 +208,15 @@ impl Recovery {
         if let Phase::Ready(start) = &self.phase {
             return Some(start.state.clone());
         }
+        // The store may have been emptied, or an operator may have given it up. The fence may still land.
+        if let Phase::Fencing(start) | Phase::Confirming(start) = &self.phase
+            && cx.store_calls.is_failing(cx.now)
+        {
+            let term = start.state.term;
+            cx.store_calls.abandon();
+            (self.phase, self.scan, self.salvage, self.is_prepared) = (Phase::Gathering, None, None, false);
+            self.raise_term(cx, term);
+        }
         if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {
             return None;
         }
@@ -224,6 +243,7 @@ impl Recovery {
                     return self.advance(cx);
                 };
                 let record = start.state.commit.clone();
+                cx.last_fence = Some(self.ballot.nonce);
                 cx.call_store(url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
                 self.holdup = Holdup { reason: "the store, to take the fence".into(), data_lost: false };
                 self.phase = Phase::Fencing(start);

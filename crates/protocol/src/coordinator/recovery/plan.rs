@@ -31,6 +31,8 @@ use crate::{AttemptId, Epoch, HostId, JobId, Step, Term};
 
 /// How long a coordinator that has just started gives running hosts to connect. They redial several times a second.
 const ARRIVAL: Duration = ms(700);
+/// Hosts ping a starting leader twice a second, so one that was heard within this time is alive.
+const ALIVE: Duration = ms(600);
 /// How long a connected host that is alive gets to answer.
 const ANSWER: Duration = ms(250);
 /// How long hosts get to answer before agreed steps that none of the others holds are given up.
@@ -113,6 +115,7 @@ impl Recovery {
         let mut outcome = None;
         let mut is_new_generation = abandons_store;
         if let Some(decision) = recovering {
+            self.check_all_have_promised(cx, job)?;
             let kept = self.salvage(cx, &commit, store.as_deref())?;
             let report = describe_loss(commit.state(), kept, &doubts, decision.accept_data_loss);
             if !decision.accept_data_loss {
@@ -170,8 +173,12 @@ impl Recovery {
         if !cx.config.embedded && cx.now < ARRIVAL || self.is_any_answer_due(cx) {
             return wait("the hosts, to say whether they hold a job");
         }
-        let remembered = self.states.values().filter_map(|state| state.job);
-        let jobs: BTreeSet<JobId> = self.answers.values().filter_map(|answer| answer.job).chain(remembered).collect();
+        let mut jobs: BTreeSet<JobId> =
+            self.answers.values().filter_map(|it| it.job).chain(self.remembered_job).collect();
+        // A host that has left still shows that there is a job, but stopping it must settle which one it is.
+        if jobs.is_empty() {
+            jobs.extend(self.states.values().find_map(|state| state.job));
+        }
         if jobs.len() <= 1 {
             return Ok(jobs.first().copied());
         }
@@ -201,7 +208,12 @@ impl Recovery {
                 cx.decisions.conclude(id, Answer::Refused(why.clone()));
                 return wait(why);
             }
-            (None, Some(why)) => return wait(format!("a host that has the job's commit record: {why}")),
+            (None, Some(why)) => {
+                return wait(format!(
+                    "a host that has the job's commit record: {why}. If there is none, the job is lost. To begin \
+                     again, run `instep init` with empty directories and an empty store"
+                ));
+            }
             (Some(Decision { kind: DecisionKind::Init, id, .. }), None) => JobId(id),
             (Some(Decision { id, .. }), None) => {
                 cx.decisions.conclude(id, Answer::Refused("the ledger, the store and the hosts hold no job".into()));
@@ -251,10 +263,12 @@ impl Recovery {
             ));
         }
         match (listing, ours) {
-            (Some(Listing { highest: None, .. }), Some(name)) if !commit.is_closing => wait(format!(
-                "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
+            (Some(Listing { highest: None, is_prepared, .. }), Some(name)) if !(commit.is_closing && *is_prepared) => {
+                wait(format!(
+                    "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
                  `instep store {name} --accept-data-loss`"
-            )),
+                ))
+            }
             _ => Ok(()),
         }
     }
@@ -266,7 +280,8 @@ impl Recovery {
         };
         let nonce = stored.ballot().nonce;
         let fenced = cx.record.commit.lineage.fences().map(|fence| fence.ballot.nonce);
-        let is_deposed = cx.record.claims.iter().copied().chain(fenced).any(|known| known == nonce);
+        let is_deposed =
+            cx.record.claims.iter().copied().chain(fenced).chain(cx.last_fence).any(|known| known == nonce);
         if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
             return Ok(());
         }
@@ -325,10 +340,23 @@ impl Recovery {
         Ok(())
     }
 
+    /// An operator gives up only what is away. A host that is here and has not promised may be committing steps.
+    fn check_all_have_promised(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
+        let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < ALIVE);
+        let mut ours = self.answers.iter().filter(|(host, answer)| answer.job == Some(job) && is_alive(**host));
+        match ours.find(|(_, answer)| !self.is_promised(answer)) {
+            Some((host, answer)) if answer.promised != self.ballot => {
+                wait(format!("another leader to stop: {} follows one on another ledger", cx.fleet.name(*host)))
+            }
+            Some((host, _)) => wait(format!("the disk of {}, to take its promise", cx.fleet.name(*host))),
+            None => Ok(()),
+        }
+    }
+
     /// Whether a host that is alive has been asked only a moment ago, and has yet to answer.
     fn is_any_answer_due(&self, cx: &Context) -> bool {
         let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot.term);
-        let mut alive = cx.fleet.iter().filter(|peer| cx.since(peer.heard) < ms(600));
+        let mut alive = cx.fleet.iter().filter(|peer| cx.since(peer.heard) < ALIVE);
         cx.since(self.asked) < ANSWER && alive.any(|peer| !has_answered(peer.info().id))
     }
 

@@ -45,6 +45,13 @@ impl Salvage {
         self.found.extend(pieces);
     }
 
+    /// The question or its answer may have been lost with the host's old link.
+    pub fn handle_reconnected(&self, cx: &mut Context, host: HostId) {
+        if self.unanswered.contains(&host) {
+            cx.send(host, ToHost::ListPieces);
+        }
+    }
+
     pub fn handle_object(&mut self, object: ObjectName, pieces: Vec<PieceKey>) {
         self.unread.remove(&object);
         self.found.extend(pieces);
@@ -60,7 +67,9 @@ impl Salvage {
                 cx.send(host, ToHost::ListPieces);
             }
         }
-        self.unanswered.retain(|host| cx.fleet.get(*host).is_some() && cx.now < self.deadline);
+        // A member that died without closing its link stays in the fleet.
+        let is_alive = |host: &HostId| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL);
+        self.unanswered.retain(|host| is_alive(host) && cx.now < self.deadline);
         let has_waited = !arriving || (cx.config.embedded && !self.asked.is_empty());
         has_waited && self.unanswered.is_empty() && self.unread.is_empty()
     }
