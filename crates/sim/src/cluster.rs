@@ -175,7 +175,7 @@ impl Cluster {
             return;
         }
         match turned_away {
-            Some(why) => self.tend_rejected_disk(machine, &why),
+            Some(_) => self.tend_rejected_disk(machine),
             None => self.progress.has_exited(machine, &self.world),
         }
         self.world.within(ms(1_000), Event::Boot(machine));

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, TICK};
 use instep_protocol::message::{Command, Decision, Hello, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Time, encode};
 
+use crate::Promise;
 use crate::ledger::{Call, Request};
-use crate::oracle::{HostKnowledge, LeaderKnowledge};
+use crate::oracle::{HostKnowledge, LeaderKnowledge, broken};
 use crate::storage::{StoreCall, StoreId};
 use crate::world::{Event, Pid, StoreMistake, World, trace};
 
@@ -74,7 +77,13 @@ impl Control {
             seed: world.rng.u64(..),
             ..Config::default()
         });
-        world.knowledge.push(LeaderKnowledge { ledger, heard: BTreeMap::new(), accepted: None });
+        world.knowledge.push(LeaderKnowledge {
+            ledger,
+            claimed: world.now,
+            heard: BTreeMap::new(),
+            remembered: None,
+            accepted: None,
+        });
         world.within(TICK, Event::Control(pid, Input::Tick));
         Self { pid, seat, machine, store, links: BTreeMap::new() }
     }
@@ -105,6 +114,13 @@ impl Control {
                 world.hear_answer(id, answer);
             }
         }
+        let (record, remembered) = (self.machine.record(), &mut world.knowledge[self.pid].remembered);
+        let is_leading = self.machine.is_leader() && !record.recovering;
+        let is_newer =
+            |old: &Arc<CommitRecord>| record.commit.id > old.id || (is_leading && record.commit.id != old.id);
+        if record.job.is_some() && remembered.as_ref().is_none_or(is_newer) {
+            *remembered = Some(record.commit.clone());
+        }
         while let Some(action) = self.machine.poll() {
             self.perform(world, action);
         }
@@ -130,9 +146,21 @@ impl Control {
             }
             Packet::Closed if current => {
                 self.links.remove(&host);
+                world.knowledge[self.pid].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
                 self.machine.handle_closed(world.now, host);
             }
             _ => {}
+        }
+    }
+
+    /// Only a coordinator whose ledger or store has another job may turn away a host that has ours.
+    fn check_rejection(&self, world: &mut World, hosts: &[HostId], why: &str) {
+        let stored = self.store.and_then(|store| world.storage.store(store).contents.newest());
+        let job = self.machine.record().job.or(stored.map(|slot| slot.record.job));
+        let mut machines = hosts.iter().filter_map(|host| world.machine_of(*host));
+        let has_it = machines.any(|machine| job.is_some() && world.storage.disks[machine].contents.job() == job);
+        if has_it {
+            world.check(broken(Promise::Saved, format!("a host that has the job is turned away: {why}")));
         }
     }
 
@@ -145,6 +173,7 @@ impl Control {
             Action::Send(hosts, message) => {
                 match &message {
                     ToHost::Committed(_) => world.oracle.commits_in(self.machine.record().commit.ballot()),
+                    ToHost::TurnedAway(why) => self.check_rejection(world, &hosts, why),
                     ToHost::Welcome { .. } | ToHost::Save(_) | ToHost::Order(_) => {
                         world.check_size("a message to a host", encode(&message).len());
                     }
@@ -160,6 +189,7 @@ impl Control {
             Action::Append { position, after, item } => {
                 if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                     world.knowledge[control].heard.clear();
+                    world.knowledge[control].claimed = world.now;
                 }
                 call(world, Request::Append(position, after, Rc::new(item)));
             }

@@ -80,6 +80,10 @@ impl Ledger {
         self.items.len() - self.first
     }
 
+    pub fn was_restored(&self) -> bool {
+        self.restored > Time::ZERO
+    }
+
     pub fn newest_record(&self) -> Option<&Arc<CommitRecord>> {
         self.state.job.map(|_| &self.state.commit)
     }
@@ -155,7 +159,7 @@ impl World {
     pub fn serve_ledger(&mut self, call: Call) {
         let id = self.ledger_of(call.seat);
         let orphan = self.seats[call.seat].process != Some(call.control);
-        let was_restored = call.sent <= self.ledgers[id.0].restored && self.ledgers[id.0].restored > Time::ZERO;
+        let was_restored = call.sent <= self.ledgers[id.0].restored && self.ledgers[id.0].was_restored();
         if orphan && !self.is_shared(id) && (self.seats[call.seat].process.is_some() || was_restored) {
             // A file takes no more writes from a dead process once it is replaced, or a successor has locked it.
             return;

@@ -45,6 +45,8 @@ pub struct Progress {
     interventions: u32,
     /// When the job was last seen to be short of workers.
     understaffed: Time,
+    /// When a mismatch last had to wait for a leader that was rightly still in recovery.
+    held_in_recovery: Time,
     inspections: u64,
 }
 
@@ -66,11 +68,25 @@ impl Cluster {
         self.world.after(ms(100), Event::Inspect);
     }
 
-    fn check_workers(&self) -> Result<(), Violation> {
+    /// Whether the leader is in a recovery that may rightly be long: its ledger may not know the store's last leader,
+    /// or it needs the operator.
+    fn is_held_in_recovery(&self) -> bool {
+        let [fleet, others @ ..] = &self.world.ledgers;
+        let may_meet_stranger = fleet.was_restored() || others.iter().any(|ledger| ledger.end() > 0);
+        let has_store = self.fleet_controls().any(|control| control.store.is_some());
+        fleet.state.recovering && ((has_store && may_meet_stranger) || !self.necessary_waits(None, true).is_empty())
+    }
+
+    fn check_workers(&mut self) -> Result<(), Violation> {
+        let mut awaited = self.workers.iter().flatten().filter_map(|worker| worker.awaits());
+        if awaited.any(|(attempt, _)| self.world.oracle.has_culprit(attempt)) && self.is_held_in_recovery() {
+            self.progress.held_in_recovery = self.world.now;
+        }
         let World { now, oracle, scenario, .. } = &self.world;
         for worker in self.workers.iter().flatten() {
             if let Some((attempt, since)) = worker.awaits() {
-                let overdue = *now > since.max(self.nemesis.troubled_until) + BLAME_WITHIN;
+                let overdue =
+                    *now > since.max(self.nemesis.troubled_until).max(self.progress.held_in_recovery) + BLAME_WITHIN;
                 demand!(!overdue || !oracle.has_culprit(attempt), Blame, "{} gets no error", name(&worker.id));
             }
             let unnoticed = worker.user.drifted.is_some_and(|at| worker.applied().0 > at.0 + scenario.words);
@@ -135,11 +151,15 @@ impl Cluster {
     }
 
     fn check_recovery(&mut self) -> Result<(), Violation> {
-        let World { now, oracle, scenario, .. } = &self.world;
-        let (now, calm) = (*now, self.nemesis.troubled_until.max(scenario.storm));
+        let (now, calm) = (self.world.now, self.nemesis.troubled_until.max(self.world.scenario.storm));
         if now < calm {
             return Ok(());
         }
+        let job = self.world.ledgers[LedgerId::FLEET.0].state.job;
+        if job.is_some() && job == self.world.job {
+            self.clear_hosts(|disk| disk.job().is_some_and(|other| Some(other) != job));
+        }
+        let World { oracle, scenario, .. } = &self.world;
         let limits = self.leader().map_or(scenario.limits, |leader| leader.machine.record().limits);
         let staff = self.workers.iter().flatten().count().min(limits.max_workers as usize);
         let recent = oracle.log().last_chunk::<STEADY>();
@@ -166,12 +186,17 @@ impl Cluster {
         let status = self.status().unwrap_or_default();
         let waits = self.necessary_waits(None, status.recovering || !status.leading);
         let named = waits.iter().copied().find(|wait| wait.is_named_by(&status));
-        let before = self.progress.waiting.filter(|(wait, _)| Some(*wait) == named);
+        // Coordinators with the wrong store take turns in office, and each is silent about it for a moment.
+        let is_between_turns =
+            |wait: &Wait| matches!(wait, Wait::OtherStore(_)) && named.is_none() && waits.contains(wait);
+        let before = self.progress.waiting.filter(|(wait, _)| Some(*wait) == named || is_between_turns(wait));
         self.progress.waiting = before.or(named.map(|wait| (wait, now)));
-        if let Some((wait, _)) = self.progress.waiting.take_if(|(_, since)| now > *since + STEADY_WAIT) {
+        if let Some((wait, _)) =
+            self.progress.waiting.take_if(|(_, since)| named.is_some() && now > *since + STEADY_WAIT)
+        {
             self.progress.interventions += 1;
             demand!(self.progress.interventions <= MOST_INTERVENTIONS, Progress, "no command ends the wait {wait:?}");
-            self.end_wait(wait);
+            self.end_wait(wait, &status);
             return Ok(());
         }
         let why = status.waiting_for.unwrap_or(if status.leading { "nothing" } else { "a leader" }.into());

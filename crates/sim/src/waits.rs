@@ -15,15 +15,15 @@ use rustc_hash::FxHashSet;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
 use crate::oracle::{Authority, has_quorum, rebuildable};
-use crate::storage::{FOREIGN_JOB, StoreId};
+use crate::storage::{DiskContents, FOREIGN_JOB, StoreId};
 use crate::world::{Event, ms, trace};
 
 /// A reason for which the design lets a job stand still.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
-    /// No trace of a job is left anywhere.
+    /// No commit record of the job can be read anywhere.
     NoJob,
-    /// The ledger was empty and has adopted another job.
+    /// The ledger was empty, and has adopted another job or has one in sight.
     OtherJob,
     /// A coordinator's `--store` is not this one, which is the job's.
     OtherStore(Option<StoreId>),
@@ -33,6 +33,10 @@ pub enum Wait {
     NoQuorum,
     /// The store's newest record is damaged, and nobody has a copy.
     RecordLost,
+    /// The job's store has no record at all, just like a share that is not mounted.
+    StoreEmptied(StoreId),
+    /// Only hosts remember the job, and only from before it had witnesses.
+    OnlyStart,
     /// Two terms have gone their own ways, for this reason.
     TwoHistories(&'static str),
 }
@@ -42,10 +46,11 @@ impl Wait {
         let says = |words: &str| status.waiting_for.as_ref().is_some_and(|reason| reason.contains(words));
         match self {
             Self::NoJob => says("instep init"),
-            Self::OtherJob => status.job == Some(FOREIGN_JOB.to_string()),
+            Self::OtherJob => status.job.as_ref().is_none_or(|job| *job == FOREIGN_JOB.to_string()),
             Self::OtherStore(_) => says("--store"),
             Self::DataLost => status.data_lost && says("instep recover"),
-            Self::NoQuorum | Self::RecordLost => says("instep recover"),
+            Self::NoQuorum | Self::RecordLost | Self::OnlyStart => says("instep recover"),
+            Self::StoreEmptied(_) => says("instep store") && says("--accept-data-loss"),
             Self::TwoHistories(_) => says("histories"),
         }
     }
@@ -58,6 +63,8 @@ impl Wait {
             Self::DataLost => "waits: data lost",
             Self::NoQuorum => "waits: no quorum of witnesses",
             Self::RecordLost => "waits: the newest record is lost",
+            Self::StoreEmptied(_) => "waits: the store is empty",
+            Self::OnlyStart => "waits: only records from before the first witnesses",
             Self::TwoHistories(_) => "waits: two histories",
         }
     }
@@ -73,18 +80,24 @@ impl Cluster {
             return vec![Wait::OtherJob];
         }
         let machines = || world.fleet().filter(move |machine| Some(*machine) != absent);
-        let Some(newest) = self.newest_record(machines()) else {
-            let is_damaged =
-                world.operator.store.is_some_and(|store| world.storage.store(store).contents.newest().is_some());
-            return vec![if is_damaged { Wait::RecordLost } else { Wait::NoJob }];
-        };
-        let mut waits: Vec<Wait> =
-            world.oracle.records.excuse_for_any_fork().map(Wait::TwoHistories).into_iter().collect();
-        let store = StoreId::of(&newest);
-        if self.fleet_controls().any(|control| control.store != store) {
-            waits.push(Wait::OtherStore(store));
+        let with_hosts: Vec<_> = machines().flat_map(|machine| self.records_on(machine)).collect();
+        let mut waits = Vec::new();
+        let is_foreign = |record: &Arc<CommitRecord>| record.job == FOREIGN_JOB;
+        if ledger.state.job.is_none() && with_hosts.iter().chain(self.leaders_memory()).any(is_foreign) {
+            waits.push(Wait::OtherJob);
         }
+        // A leader may or may not remember hosts that have left.
+        waits.extend(self.newest_record(with_hosts.iter()).is_none().then_some(Wait::NoJob));
+        let Some(in_sight) = self.newest_record(with_hosts.iter().chain(self.leaders_memory())) else { return waits };
+        waits.extend(world.oracle.records.excuse_for_any_fork().map(Wait::TwoHistories));
+        if self.fleet_controls().any(|control| control.store != StoreId::of(&in_sight)) {
+            waits.push(Wait::OtherStore(StoreId::of(&in_sight)));
+        }
+        let newer = |record: &Arc<CommitRecord>| self.newest_in(StoreId::of(record)?).filter(|it| it.id > record.id);
+        let newest = std::iter::successors(Some(in_sight), newer).last().expect("it starts with one");
+        let store = StoreId::of(&newest);
 
+        trace!(world, Messages, "the newest in sight is {}", crate::ledger::describe_record(&newest));
         let contents = store.map(|store| &world.storage.store(store).contents);
         let on_disks = machines().flat_map(|machine| world.storage.disks[machine].contents.pieces.keys().copied());
         let pieces: FxHashSet<PieceKey> = on_disks.chain(contents.into_iter().flat_map(|it| it.pieces())).collect();
@@ -102,27 +115,45 @@ impl Cluster {
         if in_store.is_some_and(|slot| slot.is_damaged && slot.record.id > newest.id) {
             waits.push(Wait::RecordLost);
         }
+        if let Some(store) = store.filter(|store| in_store.is_none() && world.storage.store(*store).was_emptied) {
+            waits.push(Wait::StoreEmptied(store));
+        }
         let needs_hosts = in_store.is_none_or(|slot| slot.record.id < newest.id);
         if needs_hosts && !self.has_witnesses(&newest, machines(), is_recovering) {
             waits.push(Wait::NoQuorum);
         }
+        let is_early = newest.quorums.earlier.iter().chain([&newest.quorums.witnesses]).any(BTreeSet::is_empty);
+        if needs_hosts && is_early && ledger.state.commit.id != newest.id {
+            waits.push(Wait::OnlyStart);
+        }
         waits
     }
 
-    /// The job's newest record that can be read from the ledger, the stores or these machines.
-    fn newest_record(&self, machines: impl Iterator<Item = usize>) -> Option<Arc<CommitRecord>> {
-        let world = &self.world;
-        let mut records: Vec<_> = world.ledgers[LedgerId::FLEET.0].newest_record().into_iter().cloned().collect();
-        for store in world.storage.own_stores() {
-            records.extend(world.storage.store(store).contents.sound_records().last().cloned());
+    /// The records that the leader's process has had from its ledger or from hosts.
+    fn leaders_memory(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
+        let knowledge = self.leader().map(|leader| &self.world.knowledge[leader.pid]);
+        knowledge.into_iter().flat_map(|it| it.heard.values().flat_map(|host| &host.records).chain(&it.remembered))
+    }
+
+    /// The records on a machine's disk and in its agent's memory.
+    fn records_on(&self, machine: usize) -> Vec<Arc<CommitRecord>> {
+        match self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref()) {
+            Some(agent) => agent.knowledge(&self.world).records,
+            None => self.world.storage.disks[machine].contents.record.iter().cloned().collect(),
         }
-        for machine in machines {
-            records.extend(world.storage.disks[machine].contents.record.clone());
-            if let Some(agent) = world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref()) {
-                records.extend(agent.knowledge(world).records);
-            }
-        }
-        records.into_iter().filter(|record| Some(record.job) == world.job).max_by_key(|record| record.id)
+    }
+
+    fn newest_in(&self, store: StoreId) -> Option<Arc<CommitRecord>> {
+        let newest = self.world.storage.store(store).contents.sound_records().last();
+        newest.filter(|record| Some(record.job) == self.world.job).cloned()
+    }
+
+    /// The job's newest record among these, the ledger's, and those of the store that the leader was started with.
+    fn newest_record<'a>(&'a self, known: impl Iterator<Item = &'a Arc<CommitRecord>>) -> Option<Arc<CommitRecord>> {
+        let in_ledger = self.world.ledgers[LedgerId::FLEET.0].newest_record();
+        let store = self.leader().map_or(self.world.operator.store, |leader| leader.store);
+        let records = known.chain(in_ledger).cloned().chain(store.and_then(|store| self.newest_in(store)));
+        records.filter(|record| Some(record.job) == self.world.job).max_by_key(|record| record.id)
     }
 
     /// A starting leader needs a quorum of each set. One that is running needs only one disk of each.
@@ -150,13 +181,32 @@ impl Cluster {
     }
 
     /// The job has rightly waited, and the operator does what it asks for.
-    pub fn end_wait(&mut self, wait: Wait) {
+    pub fn end_wait(&mut self, wait: Wait, status: &Status) {
         trace!(self.world, Story, "the job rightly waits: {wait:?}");
         self.world.count(wait.name());
         self.nemesis.troubled_until = self.world.now;
         match wait {
-            Wait::NoJob => self.world.decide(DecisionKind::Init, false),
+            Wait::NoJob => {
+                self.clear_hosts(|disk| !disk.is_empty());
+                if self.world.operator.store.is_some_and(|it| self.world.storage.store(it).contents.newest().is_some())
+                {
+                    self.world.operator.store = Some(self.world.storage.add_store());
+                    self.restart_coordinators();
+                }
+                self.world.decide(DecisionKind::Init, false);
+            }
+            Wait::StoreEmptied(store) => {
+                let may_stay = status.waiting_for.as_ref().is_some_and(|reason| !reason.contains("another URL"));
+                let store = match self.world.rng.u32(..4) {
+                    0 | 1 if may_stay => Some(store),
+                    2 => None,
+                    _ => Some(self.world.storage.add_store()),
+                };
+                self.world.decide(DecisionKind::Store(store.map(StoreId::url)), true);
+                self.renew_storm();
+            }
             Wait::OtherJob => {
+                self.clear_hosts(|disk| disk.job() == Some(FOREIGN_JOB));
                 self.restart_coordinators();
                 self.world.restore_ledger(LedgerId::FLEET, 0, Duration::ZERO);
             }
@@ -164,11 +214,24 @@ impl Cluster {
                 self.world.operator.store = store;
                 self.restart_coordinators();
             }
-            Wait::DataLost | Wait::NoQuorum | Wait::RecordLost => {
+            Wait::DataLost | Wait::NoQuorum | Wait::RecordLost | Wait::OnlyStart => {
                 self.world.decide(DecisionKind::Recover, true);
                 self.renew_storm();
             }
             Wait::TwoHistories(excuse) => self.world.oracle.fork = Some(excuse),
+        }
+    }
+
+    /// Restarts, with empty directories, the hosts whose disks are picked and those that follow the foreign job.
+    pub fn clear_hosts(&mut self, is_picked: impl Fn(&DiskContents) -> bool) {
+        for machine in self.world.fleet() {
+            let agent = self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref());
+            let disk = &self.world.storage.disks[machine].contents;
+            let is_lured = agent.is_some_and(|agent| agent.host.job() == Some(FOREIGN_JOB));
+            if is_picked(disk) || is_lured {
+                self.restart_machine(machine);
+                self.replace_disk(machine, DiskContents::default());
+            }
         }
     }
 

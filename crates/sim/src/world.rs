@@ -116,7 +116,7 @@ pub struct World {
 
     /// The job that was last created.
     pub job: Option<JobId>,
-    pub has_adopted_foreign_job: bool,
+    pub job_created: Time,
     pub operator: Operator,
 
     pub oracle: Oracle,
@@ -149,7 +149,7 @@ impl World {
             storage,
             unsettled_until: Time::ZERO,
             job: None,
-            has_adopted_foreign_job: false,
+            job_created: Time::ZERO,
             operator,
             oracle: Oracle::new(&scenario),
             violation: None,

@@ -262,7 +262,11 @@ impl Agent {
     pub fn knowledge(&self, world: &World) -> HostKnowledge {
         let followed = self.host.record().job.map(|_| self.host.record().commit.clone());
         let on_disk = world.storage.disks[self.machine].contents.record.clone();
-        HostKnowledge { has_followed: followed.is_some(), records: followed.into_iter().chain(on_disk).collect() }
+        HostKnowledge {
+            has_left: false,
+            has_followed: followed.is_some(),
+            records: followed.into_iter().chain(on_disk).collect(),
+        }
     }
 
     fn send(&self, world: &mut World, connection: usize, message: ToLeader) {

@@ -82,7 +82,7 @@ impl Cluster {
     }
 
     /// The machine is down. A disk that comes back empty has a new id.
-    pub(super) fn replace_disk(&mut self, machine: usize, rest: DiskContents) {
+    pub fn replace_disk(&mut self, machine: usize, rest: DiskContents) {
         let (id, storage) = (self.world.rng.u32(100..), &mut self.world.storage);
         storage.destroyed.extend(storage.last_copies(machine, &rest));
         if rest.is_empty() {
@@ -141,6 +141,7 @@ impl Cluster {
         let store = self.world.storage.store_mut(id);
         let newest = rest.newest().map(|slot| slot.record.id);
         self.world.oracle.records.loses(Authority::Store(id), |record| Some(record) > newest);
+        store.was_emptied |= rest.records.is_empty();
         store.destroyed.extend(lost);
         store.contents = rest;
         Some(())

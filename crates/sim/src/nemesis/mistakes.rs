@@ -6,10 +6,8 @@ use instep_protocol::Time;
 use instep_protocol::message::DecisionKind;
 
 use super::{Victim, pause};
-use crate::Promise;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
-use crate::oracle::broken;
 use crate::storage::{Disk, DiskContents, FOREIGN_JOB, FOREIGN_STORE, Piece, StoreId, foreign_record};
 use crate::world::{Event, StoreMistake, ms, trace};
 
@@ -125,7 +123,7 @@ impl Cluster {
         Some(Victim::machine(machine, if is_blank { "a blank disk" } else { "another job's disk" }))
     }
 
-    fn restart_machine(&mut self, machine: usize) {
+    pub fn restart_machine(&mut self, machine: usize) {
         self.kill_machine(machine, false);
         self.world.within(ms(10), Event::Boot(machine));
     }
@@ -174,15 +172,12 @@ impl Cluster {
     }
 
     /// A host was turned away. The operator empties its directory, unless that has our job or will be swapped back.
-    pub fn tend_rejected_disk(&mut self, machine: usize, why: &str) {
+    pub fn tend_rejected_disk(&mut self, machine: usize) {
         let world = &mut self.world;
         world.count("hosts turned away");
         let job = world.storage.disks[machine].contents.job();
-        if job.is_some() && job == world.job {
-            if !world.has_adopted_foreign_job {
-                world.check(broken(Promise::Saved, format!("m{machine} has the job, and is turned away: {why}")));
-            }
-        } else if job != Some(FOREIGN_JOB) || world.storage.unmounted.iter().all(|(other, _)| *other != machine) {
+        let is_swapped = job == Some(FOREIGN_JOB) && world.storage.unmounted.iter().any(|(other, _)| *other == machine);
+        if (job.is_none() || job != world.job) && !is_swapped {
             self.replace_disk(machine, DiskContents::default());
         }
     }

@@ -26,7 +26,7 @@ pub struct Landing {
     /// The ledger of the leader that wrote it.
     ledger: LedgerId,
     id: RecordId,
-    ballot: Ballot,
+    pub ballot: Ballot,
     pub witnesses: Witnesses,
     /// The store that it names. It is not the authority if the record closes that.
     pub store: Option<StoreId>,

@@ -39,6 +39,8 @@ pub struct Applied {
 #[derive(Clone, Copy)]
 pub struct Loss {
     ballot: Ballot,
+    /// The last step in the fence, and the last agreed one that its term carries on.
+    recorded: Option<Step>,
     kept: Option<Step>,
     /// The fence is committed. Until then it may be lost, and the old history go on.
     is_final: bool,
@@ -180,9 +182,26 @@ impl Oracle {
         Ok(entrants.len())
     }
 
-    /// An operator lets the term of `ballot` go back, which voids the promise for the later steps alone.
-    pub fn may_give_up(&mut self, ballot: Ballot, kept: Option<Step>) {
-        self.losses.push(Loss { ballot, kept, is_final: false });
+    /// An operator lets the job go back at this fence, which voids the promise for the later steps alone.
+    pub fn may_give_up(&mut self, fence: &CommitRecord) {
+        let (ballot, kept) = (fence.ballot(), fence.lineage.current().kept);
+        self.losses.push(Loss { ballot, recorded: fence.state(), kept, is_final: false });
+    }
+
+    /// A loss may keep steps that were only agreed, as far as its leader knew. A later fence may give those up, if no
+    /// record has named them since.
+    pub fn may_drop_carried_steps(&mut self, fence: &CommitRecord) {
+        let (ballot, kept) = (fence.ballot(), fence.lineage.current().kept);
+        let is_named_since = |loss: &Loss| {
+            let next = self.log.get(kept.map_or(0, |kept| kept.0 as usize));
+            next.is_some_and(|it| {
+                self.records.namings(it.attempt).any(|it| self.records.descends(it.ballot, loss.ballot))
+            })
+        };
+        let mut losses = self.losses.iter().filter(|loss| self.records.descends(ballot, loss.ballot));
+        if losses.next_back().is_some_and(|loss| kept < loss.kept && kept >= loss.recorded && !is_named_since(loss)) {
+            self.may_give_up(fence);
+        }
     }
 
     /// A record of this term is committed, and with it every loss that the term builds on.

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use super::records::{Takeover, has_quorum};
 use super::{Authority, Violation, demand};
 use crate::ledger::LedgerId;
-use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, is_fence};
+use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
 use crate::world::{Pid, World, ms, trace};
 
 /// How long a machine must have been left alone to count as reachable. A link may take 2.6 s to come back.
@@ -24,13 +24,19 @@ pub struct HostKnowledge {
     pub records: Vec<Arc<CommitRecord>>,
     /// The process had followed a leader.
     pub has_followed: bool,
+    /// Its link has closed since.
+    pub has_left: bool,
 }
 
 /// What has reached one coordinator process.
 pub struct LeaderKnowledge {
     pub ledger: LedgerId,
-    /// The hosts whose answers it has had since it last claimed the ledger.
+    /// When it last claimed that.
+    pub claimed: Time,
+    /// The hosts whose answers it has had since.
     pub heard: BTreeMap<DiskId, HostKnowledge>,
+    /// The newest record that it has had since it last led.
+    pub remembered: Option<Arc<CommitRecord>>,
     /// When the operator made the newest decision to accept a loss that it was told of.
     pub accepted: Option<Time>,
 }
@@ -49,6 +55,9 @@ impl World {
     pub fn note_record(&mut self, authority: Authority, control: Pid, record: &Arc<CommitRecord>) {
         let ledger = self.knowledge[control].ledger;
         if record.job == FOREIGN_JOB {
+            if record.id.generation > foreign_record(None, 0).id.generation {
+                self.oracle.fork = Some("excused: an operator made the other job go on");
+            }
             let judged = self.judge_adoption(authority, control);
             return self.check(judged);
         }
@@ -69,12 +78,16 @@ impl World {
     ) -> Result<(), Violation> {
         let leader = &self.knowledge[control];
         let in_ledger = self.ledgers[leader.ledger.0].newest_record();
-        let in_store = match authority {
-            Authority::Store(store) => self.storage.store(store).contents.newest().map(|slot| &slot.record),
+        let stored = match authority {
+            Authority::Store(store) => Some(&self.storage.store(store).contents),
             Authority::Ledger(_) => None,
         };
+        // A damaged record tells that there was one, so it leaves no excuse. But nothing can be rebuilt from it.
+        let damaged = stored.and_then(|it| it.newest()).filter(|slot| slot.is_damaged).map(|slot| slot.record.clone());
+        let in_store = stored.and_then(|it| it.sound_records().last());
         let with_hosts = leader.heard.values().flat_map(|host| &host.records);
-        let evidence: Vec<_> = in_ledger.into_iter().chain(in_store).chain(with_hosts).cloned().collect();
+        let mut evidence: Vec<_> =
+            in_ledger.into_iter().chain(in_store).chain(&leader.remembered).chain(with_hosts).cloned().collect();
         let newest = evidence.iter().filter(|known| known.job == record.job).max_by_key(|known| known.id).cloned();
         let had_quorum = newest.as_ref().is_none_or(|newest| {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
@@ -86,19 +99,27 @@ impl World {
         let accepted =
             leader.accepted.filter(|_| newest.as_ref().is_some_and(|it| record.id.generation > it.id.generation));
         let is_stray = leader.ledger == LedgerId::STRAY;
-        let knew_a_job = evidence.iter().any(|known| known.job != FOREIGN_JOB);
+        let present = leader.heard.values().filter(|host| !host.has_left).flat_map(|host| &host.records);
+        let knew_a_job = in_ledger.into_iter().chain(in_store).chain(present).any(|known| known.job != FOREIGN_JOB);
 
+        let stored_nothing = stored.is_some_and(|it| it.newest().is_none());
+        let is_overtaken = leader.claimed < self.job_created && knew_a_job;
+
+        evidence.extend(damaged);
         let lineage = record.lineage.fences().map(|fence| fence.ballot).collect();
         let takeover = Takeover { lineage, evidence, had_quorum: had_quorum || accepted.is_some(), fence };
         self.oracle.records.begins(record.ballot(), takeover);
-        if is_new_job {
+        if is_new_job && is_overtaken && stored_nothing && self.job != Some(record.job) {
+            self.oracle.fork = Some("excused: a late put created a job in an emptied store");
+        } else if is_new_job {
             demand!(!knew_a_job, Saved, "a job is created although another is in sight");
             self.count("jobs created");
             if is_stray {
                 self.oracle.fork = Some("excused: a stray run created a job in an emptied store");
             } else if self.job.replace(record.job) != Some(record.job) {
-                self.forget_backups();
-                self.oracle.may_give_up(record.ballot(), None);
+                self.job_created = self.now;
+                self.forget_old_job(StoreId::of(record));
+                self.oracle.may_give_up(record);
             }
         } else if let (Some(since), Some(newest)) = (accepted, newest) {
             trace!(self, Story, "a loss is accepted, and {:?} kept", record.state());
@@ -106,7 +127,9 @@ impl World {
             let possible = self.reachable_state(control, since, newest, StoreId::of(record));
             let kept = record.state();
             demand!(kept >= possible, Saved, "steps after {kept:?} are given up, though {possible:?} can be rebuilt");
-            self.oracle.may_give_up(record.ballot(), kept);
+            self.oracle.may_give_up(record);
+        } else {
+            self.oracle.may_drop_carried_steps(record);
         }
         Ok(())
     }
@@ -147,25 +170,34 @@ impl World {
             return Ok(());
         }
         demand!(job.is_none(), Saved, "a coordinator leaves the job in its ledger for another");
-        let heard: BTreeSet<DiskId> = leader.heard.keys().copied().collect();
-        let ours = leader.heard.values().flat_map(|host| &host.records).filter(|record| record.job != FOREIGN_JOB);
+        let heard: BTreeSet<DiskId> =
+            leader.heard.iter().filter(|(_, host)| !host.has_left).map(|(disk, _)| *disk).collect();
+        let ours = leader
+            .heard
+            .values()
+            .filter(|host| !host.has_left)
+            .flat_map(|host| &host.records)
+            .filter(|record| record.job != FOREIGN_JOB);
         let ours = ours.max_by_key(|record| record.id).filter(|record| record.store.is_none());
         let is_there =
             ours.is_some_and(|record| has_quorum(&record.quorums, self.scenario.copies, &heard, &BTreeSet::new()));
         let has_cause = authority == Authority::Store(FOREIGN_STORE) || !is_there;
         demand!(has_cause, Saved, "another job is adopted although our hosts make a quorum");
-        self.has_adopted_foreign_job = true;
         self.count("excused: an empty ledger adopted the only job in sight");
         Ok(())
     }
 
-    /// A backup from before the job was created would bring back another job, which the oracle doesn't follow.
-    fn forget_backups(&mut self) {
+    /// Backups and stores from before the job was created would bring back one that the oracle no longer follows.
+    fn forget_old_job(&mut self, new_store: Option<StoreId>) {
         for disk in &mut self.storage.disks {
             disk.backup = Default::default();
         }
-        for store in &mut self.storage.stores {
+        for id in self.storage.own_stores() {
+            let store = self.storage.store_mut(id);
             store.backup = Default::default();
+            if Some(id) != new_store && store.contents.newest().is_some() {
+                store.contents = Default::default();
+            }
         }
     }
 }

@@ -95,6 +95,8 @@ pub struct Store {
     pub down_until: Time,
     /// Until then, half of all requests are answered with an error, whatever becomes of them.
     pub flaky_until: Time,
+    /// A fault has left it without any record.
+    pub was_emptied: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
 }
