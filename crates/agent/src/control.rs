@@ -267,6 +267,9 @@ impl Control {
             Action::CheckStore { fence, probe } => self.uploader.check(fence, probe),
             Action::Warn(warning) => tracing::warn!("{warning}"),
             Action::LogMismatch(mismatch) => tracing::warn!("a mismatch in {mismatch}"),
+            Action::GiveUp { launch } => {
+                self.tidings.send(Tiding::GivenUp(launch)).ok();
+            }
             Action::Exit(why) => self.exit(why),
         }
     }

@@ -52,6 +52,15 @@ pub struct CommitRecord {
     pub log: VecDeque<Arc<Segment>>,
     /// Whatever belongs to steps before this one is released, and is never used again.
     pub keep_from: Step,
+    /// Each step has the hash of the state before it. This is the newest of a state after one, to check the last by.
+    pub result_hash: Option<ResultHash>,
+}
+
+/// The hash of the whole state after an agreed attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResultHash {
+    pub attempt: AttemptId,
+    pub hash: u64,
 }
 
 /// The hosts that a starting leader must hear from when no store can say where the job stands.
@@ -96,6 +105,7 @@ pub struct CommitUpdate {
     pub quorums: Option<Quorums>,
     pub epoch_limit: Epoch,
     pub confirmed: Option<Step>,
+    pub result_hash: Option<ResultHash>,
     pub store: StoreChange,
 }
 
@@ -187,6 +197,7 @@ impl CommitRecord {
         next.id.hash = XxHash3_64::oneshot(&encode(&(self.id, update)));
         next.epoch_limit = update.epoch_limit;
         next.confirmed = update.confirmed;
+        next.result_hash = update.result_hash.or(self.result_hash);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);
         }

@@ -231,6 +231,7 @@ impl World {
             self.note_record(Authority::Ledger(id), call.control, record);
         }
         self.tally.add("snapshots", u64::from(is_new && record.snapshot != before.snapshot));
+        self.tally.add("hashes saved ahead of a commit", u64::from(is_new && record.result_hash != before.result_hash));
         self.tally.add("stores changed", u64::from(is_new && record.is_closing));
         self.oracle.records.opens(&state);
         let is_routine = match item {

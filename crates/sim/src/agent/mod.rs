@@ -363,6 +363,8 @@ impl Agent {
                 }
             }
             Action::LogMismatch(mismatch) => trace!(world, Story, "a{} logs {mismatch}", self.pid),
+            // The worker exits, and the simulator starts another in its place.
+            Action::GiveUp { .. } => {}
             Action::UseStore(url) => self.use_store(world, url.as_deref()),
             Action::CheckStore { fence, probe } => self.check_store(world, fence, probe),
             Action::Warn(warning) => trace!(world, Story, "a{}: {warning}", self.pid),

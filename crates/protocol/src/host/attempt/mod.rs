@@ -55,8 +55,8 @@ pub struct Attempt {
     announced: Option<(Vec<Key>, Extent)>,
     declined: bool,
     digest: u64,
-    /// The leader has said that there will be no more rounds.
-    prepared: bool,
+    /// The hash of the state before the step, once the leader has said that there will be no more rounds.
+    prepared: Option<u64>,
     /// The step that this host has voted for.
     voted: Option<Arc<AgreedStep>>,
     severed: bool,
@@ -115,7 +115,7 @@ impl Attempt {
             announced: None,
             declined: false,
             digest: 0,
-            prepared: false,
+            prepared: None,
             voted: None,
             severed: false,
             complaints: Vec::new(),
@@ -214,7 +214,7 @@ impl Attempt {
             return;
         }
         seat.last = last;
-        self.audit.add(WorkerId { host: cx.id(), serial: seat.serial }, seat.duty, hashes);
+        self.audit.add(WorkerId { host: cx.id(), serial: seat.serial }, hashes);
         if self.seats.iter().all(|seat| seat.posture == Posture::Closed) {
             self.urgent = true;
             self.closed = self.tally.is_uniform();
@@ -246,15 +246,17 @@ impl Attempt {
         }
     }
 
-    pub fn handle_prepare(&mut self, cx: &mut Context) {
-        self.prepared |= self.closed && self.tally.is_all_in_rounds() && self.announced.is_none();
+    pub fn handle_prepare(&mut self, cx: &mut Context, state_hash: u64) {
+        if self.closed && self.tally.is_all_in_rounds() && self.announced.is_none() {
+            self.prepared = Some(state_hash);
+        }
         self.vote(cx);
     }
 
     fn vote(&mut self, cx: &mut Context) {
-        if self.voted.is_none() && self.prepared && self.is_exchanged() {
+        if let Some(state_hash) = self.prepared.filter(|_| self.voted.is_none() && self.is_exchanged()) {
             let rounds = self.rounds.iter().map(|running| running.extent).collect();
-            self.voted = Some(Arc::new(cx.record.next_step(rounds, self.audit.window(), self.digest)));
+            self.voted = Some(Arc::new(cx.record.next_step(rounds, state_hash, self.digest)));
             cx.send(ToLeader::Report(self.id, Report::Vote { digest: self.digest }));
         }
     }
