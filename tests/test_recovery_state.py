@@ -3,7 +3,9 @@
 import numpy as np
 
 import instep
+from chronicle import check_so_far, kill
 from harness import log
+from scenario import advance, assert_goes_on, assert_says_why, start_alone, within
 
 TORCH_STEPS = 20
 
@@ -29,6 +31,27 @@ def test_views_of_one_buffer_still_share_it_after_a_resume(cluster):
     cluster.finish(cluster.host(train_through_views, 2, {"until": 100}, dir=first.dir), timeout=60)
     results = [event.params for event in cluster.events("ended", step=100)]
     assert len(results) == 2 and np.allclose(results, 1 - 0.9**100)
+
+
+def test_a_replay_with_another_learning_rate_is_noticed_in_a_mostly_frozen_state(cluster):
+    # The state is so large that no snapshot follows the first, so every step must be replayed.
+    args = {"ballast": 64 << 20, "compute_s": 0}
+    right = start_alone(cluster, 2, args)
+    advance(cluster, [right], 50)
+    kill(right)
+
+    wrong = start_alone(cluster, 2, args | {"rate": 2}, dir=right.dir)
+    within(25, lambda: cluster.events("offered", host=wrong.name) or not wrong.running)
+    if not cluster.events("offered", host=wrong.name):
+        assert_says_why(cluster, wrong)
+    kill(wrong)
+    # Only a replay can show that it is wrong. What it must not do is begin a step from the result.
+    cluster.events("applied")
+    cluster.forget(lambda event: event.event == "applied" and event.host == wrong.name)
+    assert not cluster.events("receipt", host=wrong.name), "a step was committed on top of a wrong state"
+    check_so_far(cluster)
+    right.start()
+    assert_goes_on(cluster)
 
 
 def train_with_two_optimizers(join_gets_both):
