@@ -55,6 +55,11 @@ def _last_allowed_step() -> int:
 # Starting machines
 
 
+def with_store(cluster) -> dict:
+    """Options for a job with a store, whose leader on another ledger is taken for lost after a second."""
+    return {"store": cluster.store(), "takeover_wait": 1}
+
+
 def start_host(cluster, workers=1, args=None, **options) -> Process:
     """A host with the default number of restarts."""
     return cluster.host(worker, workers, args, **{"restarts": None} | options)
