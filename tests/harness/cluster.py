@@ -103,11 +103,16 @@ class Cluster:
         return "s3://bucket/job"
 
     def coordinator(self, env: dict[str, str] | None = None, cwd: Path | None = None, **options) -> Process:
-        """`min_workers=4` becomes `--min-workers 4`. Start every coordinator before the first host."""
+        """`min_workers=4` becomes `--min-workers 4`. Start every coordinator before the first host.
+
+        The cluster's first coordinator is followed by `instep init`. No later one is, and no restart.
+        """
         name = f"coordinator-{len(self.coordinators)}"
         options = {"listen": self.free_address(), "dir": self.dir / name} | options
         command = [INSTEP, "coordinator", *self.connection_flags, *_flags(**options)]
         self.coordinators.append(self.spawn(name, command, env, options["listen"], cwd))
+        if len(self.coordinators) == 1:
+            self.operate("init")
         return self.coordinators[-1]
 
     def host(
