@@ -68,8 +68,7 @@ def honest(tmp_path_factory):
     """The record of a job with no faults, long enough to have a mismatch in it."""
     fleet = campaign.Fleet(tmp_path_factory.mktemp("honest"), etcd=False, store=False, global_batch=False)
     try:
-        for machine in fleet.machines:
-            machine.start()
+        fleet.create_job()
         assert campaign.wait_until(lambda: max(fleet.receipts(), default=0) > 150, 120)
     finally:
         for machine in fleet.machines:
@@ -81,7 +80,7 @@ def honest(tmp_path_factory):
 
 @pytest.mark.alone
 def test_the_checker_finds_a_job_that_really_lost_its_steps(tmp_path):
-    """With no store, the loss of every disk is beyond the promises: the job starts again from nothing."""
+    """With no store, the loss of every disk is beyond the promises: a second `init` starts again from nothing."""
     fleet = campaign.Fleet(tmp_path, etcd=False, store=False, global_batch=False)
 
     def first_steps():
@@ -90,8 +89,7 @@ def test_the_checker_finds_a_job_that_really_lost_its_steps(tmp_path):
 
     for life in (1, 2):
         try:
-            for machine in fleet.machines:
-                machine.start()
+            fleet.create_job()
             assert campaign.wait_until(lambda life=life: len(first_steps()) == life, 120)
         finally:
             for machine in fleet.machines:

@@ -189,8 +189,7 @@ def run_bursts(fleet: Fleet, burst: type[Burst], seed: int, faults: int) -> dict
     folder = fleet.folder
     chance, done, slowest, hang = random.Random(seed), Counter(), 0.0, None
     try:
-        for machine in fleet.machines:
-            machine.start()
+        fleet.create_job()
         recover(fleet, HOSTS)
         with (folder / "faults").open("w") as log:
             while done.total() < faults:

@@ -187,7 +187,7 @@ def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster) -> 
     fleet = Fleet(folder, etcd=bool(seed & 1), store=False, trails=bool(seed & 2), global_batch=seed % 3 == 0)
     job, done = Job(fleet, random.Random(seed)), Counter()
     try:
-        job.start(fleet.machines)
+        fleet.create_job()
         job.whole()
         while done.total() < faults and not job.problems:
             done[disaster(job)] += 1

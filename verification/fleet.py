@@ -106,6 +106,20 @@ class Fleet:
             self.hosts.append(Machine(folder / f"host{i}", [*run, "--name", f"host{i}", "--", *train, *own]))
         self.machines = self.controls + self.hosts
 
+    def create_job(self):
+        """Starts the control machines, creates the job, and starts the hosts. Restarts don't come here."""
+        for machine in self.controls:
+            machine.start()
+        command = [INSTEP, "init", "--join", ",".join(self.addresses)]
+        deadline = time.monotonic() + 60
+        # It fails while no coordinator leads yet.
+        while (answer := subprocess.run(command, capture_output=True, text=True)).returncode:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"`instep init` failed: {answer.stderr}")
+            time.sleep(0.1)
+        for machine in self.hosts:
+            machine.start()
+
     def status(self) -> dict:
         command = [INSTEP, "status", "--json", "--join", ",".join(self.addresses)]
         try:
