@@ -6,6 +6,7 @@
 mod args;
 mod conductor;
 mod folders;
+mod init;
 mod layout;
 mod news;
 mod plan;

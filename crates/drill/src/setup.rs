@@ -10,8 +10,9 @@ use instep_workload::{Do, Workload};
 use crate::args::{Args, StandIn};
 use crate::conductor::{Clock, Conductor, Ending, State};
 use crate::folders;
+use crate::init::NewJob;
 use crate::layout::Layout;
-use crate::plan::{Agenda, note_starting_hosts};
+use crate::plan::{Agenda, Node, note_starting_hosts};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
@@ -65,8 +66,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     let (sender, news) = mpsc::channel();
     let (recorder, writer) =
         Recorder::start(&layout.out.join(EVENTS_FILE), start_at.is_some(), sender.clone()).map_err(in_out)?;
+    let new_job = new_job(&commands, &layout).map_err(in_out)?;
     let rig = Rig::new(layout.clone(), commands, needs, recorder.clone(), &mut janitor)?;
-    let wish = watch::start(security, sender).map_err(|error| error.to_string())?;
+    let wish = watch::start(security, new_job, sender).map_err(|error| error.to_string())?;
     let (machine, machines) = layout.place();
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     recorder.record(Event::Launch { machine, machines, cores, capped: args.caps_workers() });
@@ -84,6 +86,16 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
         }
     }
     Ok(ending)
+}
+
+/// Each control machine that is there from the start tries to create the job, since any one of them may be missing.
+fn new_job(commands: &Commands, layout: &Layout) -> std::io::Result<Option<NewJob>> {
+    let control = (0..commands.coordinators).map(Node::Control).find(|node| layout.is_here(*node));
+    let Some(control) = control.filter(|_| !commands.rejoining) else { return Ok(None) };
+    let log = std::fs::File::create(layout.log(control, false).with_extension("init.log"))?;
+    let mut init = commands.init(layout);
+    init.stdout(log.try_clone()?).stderr(log);
+    Ok(Some(NewJob { init, coordinators: commands.coordinator_addresses(layout) }))
 }
 
 fn lay_out(args: &Args, workload: &Workload) -> Result<Layout, String> {
@@ -139,6 +151,7 @@ fn commands(args: &Args, workload: &Workload, layout: &Layout) -> Result<Command
         coordinators: workload.fleet.coordinators,
         store,
         token: token(args)?,
+        no_tls: args.security.no_tls,
         coordinator_flags: words(&args.coordinator_flags),
         agent_flags: words(&args.agent_flags),
     })

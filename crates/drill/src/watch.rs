@@ -12,10 +12,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::init::NewJob;
 use crate::news::News;
 
 /// A leader on a crowded machine can be slow, and asking the next one wouldn't help.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Whom to ask, and how often.
@@ -26,13 +27,16 @@ pub struct Wish {
     pub every: Duration,
 }
 
-/// The thread ends when the wish is dropped.
-pub fn start(security: Security, news: Sender<News>) -> io::Result<watch::Sender<Wish>> {
+/// The thread ends when the wish is dropped. It also creates `new_job`.
+pub fn start(security: Security, new_job: Option<NewJob>, news: Sender<News>) -> io::Result<watch::Sender<Wish>> {
     let (wish, wishes) = watch::channel(Wish::default());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
         let (mut signals, news) = (runtime.block_on(async { signal(kind) })?, news.clone());
         runtime.spawn(async move { while signals.recv().await.is_some() && news.send(News::Interrupted).is_ok() {} });
+    }
+    if let Some(new_job) = new_job {
+        runtime.spawn(new_job.create(security.clone()));
     }
     let thread = std::thread::Builder::new().name("watch".to_owned());
     thread.spawn(move || {
@@ -70,7 +74,7 @@ async fn keep_asking(mut wishes: watch::Receiver<Wish>, security: &Security, new
 }
 
 /// `None` unless the leader is at that address.
-async fn ask(address: &str, security: &Security) -> Option<Box<Status>> {
+pub async fn ask(address: &str, security: &Security) -> Option<Box<Status>> {
     let (mut reader, mut writer) = instep_net::dial(address, security).await.ok()?;
     writer.send(Frame::of(&Greeting::Operator(Command::Status))).await.ok()?;
     match reader.recv().await.ok()? {

@@ -21,6 +21,7 @@ pub struct Commands {
     pub coordinators: u32,
     pub store: Option<String>,
     pub token: String,
+    pub no_tls: bool,
     pub coordinator_flags: Vec<String>,
     pub agent_flags: Vec<String>,
 }
@@ -51,9 +52,19 @@ impl Commands {
         command
     }
 
+    pub fn coordinator_addresses(&self, layout: &Layout) -> Vec<String> {
+        (0..self.coordinators).map(|index| layout.address(Node::Control(index)).to_string()).collect()
+    }
+
+    pub fn init(&self, layout: &Layout) -> Command {
+        let mut command = self.instep("init");
+        command.args(["--join", &self.coordinator_addresses(layout).join(",")]);
+        command.args(self.no_tls.then_some("--no-tls"));
+        command
+    }
+
     pub fn agent(&self, layout: &Layout, node: Node, disk: &Path, workers: usize) -> Command {
-        let coordinators: Vec<_> =
-            (0..self.coordinators).map(|index| layout.address(Node::Control(index)).to_string()).collect();
+        let coordinators = self.coordinator_addresses(layout);
         let mut command = self.instep("run");
         command.arg("--attach").arg(layout.socket(node)).arg("--dir").arg(disk);
         command.args(["--workers", &workers.max(1).to_string(), "--name", &node.to_string()]);
