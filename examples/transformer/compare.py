@@ -49,6 +49,14 @@ class Fleet:
                 command += [sys.executable, TRAIN, "--steps", self.steps, "--pace", PACE_S, "--record", self.record]
             self.running[name] = subprocess.Popen([INSTEP, *map(str, command)], start_new_session=True)
 
+    def create_job(self) -> None:
+        """`instep init` fails until the coordinator leads."""
+        deadline = time.monotonic() + STUCK_AFTER_S
+        while (init := subprocess.run([INSTEP, "init", "--join", self.address], capture_output=True)).returncode:
+            if time.monotonic() > deadline:
+                sys.exit(init.stderr.decode())
+            time.sleep(0.1)
+
     def signal(self, number: int, *names: str) -> None:
         for name in names:
             pid = self.running[name].pid
@@ -80,7 +88,9 @@ class Fleet:
 
 def run_with_faults(fleet: Fleet) -> None:
     try:
-        fleet.start("coordinator", "a", "b", "c")
+        fleet.start("coordinator")
+        fleet.create_job()
+        fleet.start("a", "b", "c")
         fleet.at(0.1, "kill -9 one")
         fleet.kill("a")
         fleet.at(0.15, "start two")
