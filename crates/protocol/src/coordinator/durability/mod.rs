@@ -232,7 +232,7 @@ impl Durability {
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
             }
         } else {
-            let awaited = self.records.awaited()?;
+            let awaited = self.records.blamed(cx)?;
             let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));
             format!("the disk of {}, to sync the commit record", hosts.as_deref().unwrap_or("a host"))
         };

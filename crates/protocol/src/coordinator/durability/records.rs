@@ -47,6 +47,7 @@ enum Flight {
     Appending,
     Witnessing {
         awaited: Witnesses,
+        since: Time,
         first_answer: Option<Time>,
     },
 }
@@ -87,8 +88,14 @@ impl RecordWriter {
     }
 
     /// The witnesses that have yet to sync the newest record.
-    pub fn awaited(&self) -> Option<&Witnesses> {
+    fn awaited(&self) -> Option<&Witnesses> {
         if let Flight::Witnessing { awaited, .. } = &self.flight { Some(awaited) } else { None }
+    }
+
+    /// The witnesses that hold the job up. A record that commits no step is routine, unless they are slow with it.
+    pub fn blamed(&self, cx: &Context) -> Option<&Witnesses> {
+        let Flight::Witnessing { awaited, since, .. } = &self.flight else { return None };
+        (cx.committed.state() != cx.record.commit.state() || cx.since(*since) >= IDLE).then_some(awaited)
     }
 
     /// This process stood still, or could not reach its ledger, for so long.
@@ -100,7 +107,7 @@ impl RecordWriter {
 
     /// Whether another record may be begun. One that waits for a lost witness is overtaken by the next.
     pub fn may_begin(&mut self, cx: &mut Context) -> bool {
-        let Flight::Witnessing { awaited, first_answer } = &self.flight else { return self.is_idle() };
+        let Flight::Witnessing { awaited, first_answer, .. } = &self.flight else { return self.is_idle() };
         if first_answer.is_some_and(|at| cx.since(at) >= LATE) {
             let until = cx.now + SHUNNED;
             cx.fleet
@@ -220,13 +227,13 @@ impl RecordWriter {
     pub fn handle_recorded(&mut self, cx: &mut Context) -> bool {
         let awaited =
             if cx.config.store.is_some() { Witnesses::new() } else { cx.record.commit.quorums.witnesses.clone() };
-        self.flight = Flight::Witnessing { awaited, first_answer: None };
+        self.flight = Flight::Witnessing { awaited, since: cx.now, first_answer: None };
         self.commit_if_witnessed(cx)
     }
 
     /// Returns whether this commits the record.
     pub fn handle_witnessed(&mut self, cx: &mut Context, host: HostId, id: RecordId) -> bool {
-        if let Flight::Witnessing { awaited, first_answer } = &mut self.flight
+        if let Flight::Witnessing { awaited, first_answer, .. } = &mut self.flight
             && id == cx.record.commit.id
             && awaited.remove(&host.disk)
         {
