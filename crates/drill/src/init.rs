@@ -20,7 +20,7 @@ pub struct NewJob {
 }
 
 impl NewJob {
-    /// Repeats `instep init`, which fails while no coordinator leads, until it is accepted or the job is seen to exist.
+    /// Repeats `instep init` until it is accepted or the job is seen to exist.
     ///
     /// It must not go on beyond that, or it would create a second job after a fault has destroyed the ledger.
     pub async fn create(self, security: Security) {
@@ -30,7 +30,7 @@ impl NewJob {
         while !init.status().await.is_ok_and(|status| status.success()) {
             sleep(delay).await;
             delay = (2 * delay).min(LONGEST_DELAY);
-            if has_begun(&self.coordinators, &security).await {
+            if has_job(&self.coordinators, &security).await {
                 return;
             }
         }
@@ -38,10 +38,10 @@ impl NewJob {
 }
 
 /// Another machine's `init` may have been first, or the answer to ours may have been lost.
-async fn has_begun(coordinators: &[String], security: &Security) -> bool {
+async fn has_job(coordinators: &[String], security: &Security) -> bool {
     for address in coordinators {
         if let Ok(Some(status)) = timeout(watch::PATIENCE, watch::ask(address, security)).await {
-            return status.snapshot.is_some() || status.committed.0 > 0;
+            return status.job.is_some();
         }
     }
     false
