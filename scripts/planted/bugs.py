@@ -27,6 +27,8 @@ def never(file: str, condition: str) -> Edit:
 SUM = "reduce/src/sum.rs"
 EXCHANGE = "reduce/src/exchange/mod.rs"
 COORDINATOR = "protocol/src/coordinator/mod.rs"
+SEGMENTS = "protocol/src/coordinator/durability/segments.rs"
+RECORDS = "protocol/src/coordinator/durability/records.rs"
 AUDIT = "protocol/src/audit.rs"
 
 # Only the second worker of a host, and only in the first tensor of a round.
@@ -45,7 +47,11 @@ NO_COMPLAINT_OF_CHUNKS = [
     Edit(EXCHANGE, "self.refused.push_back((from, why));", ""),
 ]
 
-EARLY_VOTE = [Edit("protocol/src/host/attempt/mod.rs", " && self.unsaved == (0, 0)", "")]
+# The leader waits neither for a step's results to be synced, nor for its commit record.
+EARLY_COMMIT = [
+    Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;"),
+    Edit(RECORDS, "self.awaited().is_some_and(Witnesses::is_empty)", "self.awaited().is_some()"),
+]
 NO_SYNC = [Edit("storage/src/disk/writer.rs", "self.file.sync_data()?;", "")]
 # The same through the page cache, where more is lost than in a device's cache.
 NO_DIRECT_WRITES = [Edit("storage/src/disk/writer.rs", "direct::enable(&file);", "")]
@@ -61,8 +67,12 @@ NO_FENCING = [
 ]
 # Hosts remember how far the job has got, and a leader that they find behind steps down.
 HOSTS_OBEY_ANYONE = [
-    never("protocol/src/host/mod.rs", "self.cx.record.is_ahead_of(&record)"),
-    Edit(COORDINATOR, "|hello| survey::gives_away(hello, record)", "|_| false"),
+    never("protocol/src/host/mod.rs", "!self.witness.accepts(&record.commit)"),
+    Edit(
+        "protocol/src/host/mod.rs",
+        "(self.cx.leader, self.inquiry) = (None, Some((link, inquiry)));",
+        "self.inquiry = Some((link, inquiry));",
+    ),
 ]
 
 OWED = [Edit("protocol/src/cursor.rs", "self.owed.push(self.next..end);", "")]
@@ -73,7 +83,7 @@ BEHIND = [
         "protocol/src/host/workers.rs",
         "Some(Feed::Load(manifest)) => {",
         "Some(Feed::Load(manifest)) => {"
-        "let step = manifest.step.next().min(cx.record.committed);"
+        "let step = manifest.step.next().min(cx.committed.step);"
         "let manifest = crate::saved::Manifest { step, ..(*manifest).clone() };",
     )
 ]
@@ -98,7 +108,7 @@ BUGS = [
     Bug("contribution-twice", TWICE, "churn"),
     Bug("old-chunk", OLD_CHUNK, "late-chunks"),
     Bug("old-chunk-bare", OLD_CHUNK + NO_COMPLAINT_OF_CHUNKS, "late-chunks"),
-    Bug("commit-before-sync", EARLY_VOTE, "blackouts"),
+    Bug("commit-before-sync", EARLY_COMMIT, "blackouts"),
     Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
