@@ -198,6 +198,25 @@ def assert_goes_on(cluster, seconds: float = 45, hosts: list[Process] | None = N
     assert goes_on(cluster, seconds, hosts), f"no progress; the job waits for {cluster.status().get('waiting_for')}"
 
 
+def assert_waits_for(cluster, reason: str) -> dict:
+    """Waits for a status whose `waiting_for` matches this pattern."""
+    return cluster.wait_status(lambda status: re.search(reason, status["waiting_for"] or ""), f"a wait for {reason!r}")
+
+
+def give_up_hosts(cluster, needed: int, last: int) -> None:
+    """The job must wait for so many more of its last hosts, and lose no step when an operator gives them up."""
+    assert_waits_for(cluster, f"^{needed} more of the last {last} hosts")
+    report = cluster.operate("recover", "--accept-data-loss")
+    assert re.match(r"The job goes on after step \d+, the newest that is known to be committed", report), report
+
+
+def assert_resumes_from_the_store_alone(cluster, store: str, args=None) -> None:
+    """Loses every machine. The job must go on with a new coordinator and a new host."""
+    chronicle.kill(*cluster.coordinators, *cluster.hosts)
+    cluster.coordinator(store=store, takeover_wait=1)
+    assert_goes_on(cluster, hosts=[start_host(cluster, args=args)])
+
+
 def assert_says_why(cluster, *machines: Process, about: str = "") -> None:
     """A machine that waits or refuses must give a reason, in its log or in its status."""
     reasons = []

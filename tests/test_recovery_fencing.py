@@ -2,11 +2,14 @@
 
 import time
 
+import pytest
+
 from chronicle import kill
 from harness import wait_until
 from scenario import (
     advance,
     assert_goes_on,
+    assert_resumes_from_the_store_alone,
     assert_says_why,
     await_workers,
     back_up,
@@ -15,6 +18,7 @@ from scenario import (
     newest,
     restore,
     start_alone,
+    start_host,
     start_hosts,
     warm_up,
     with_store,
@@ -65,6 +69,28 @@ def test_a_stray_run_on_a_live_fleets_store_is_kept_out_or_takes_over(cluster):
     for machine in coordinator, *hosts:
         machine.start()
     assert_goes_on(cluster, hosts=hosts)
+
+
+@pytest.mark.parametrize("kind", ["directory", "s3"])
+def test_leaders_that_keep_fencing_each_other_make_one_history(cluster, kind):
+    """Each leader has its own ledger and host. They wait so briefly that they take a live leader for a lost one."""
+    store = cluster.s3() if kind == "s3" else cluster.store()
+    first = cluster.coordinator(store=store, takeover_wait=0.4)
+    warm_up(cluster, [start_host(cluster, args={"compute_s": 0})])
+    second = cluster.coordinator(store=store, takeover_wait=0.4)
+    start_host(cluster, args={"compute_s": 0}, join=second.address)
+
+    for turn in range(6):
+        # The leader is stopped at any point of a commit, and wakes as the other is about to put its fence.
+        waiting, leading = (cluster.hosts[1], first) if turn % 2 == 0 else (cluster.hosts[0], second)
+        leading.pause()
+        time.sleep(0.4 + 0.2 * turn)
+        leading.resume()
+        assert_goes_on(cluster)
+        leading.pause()
+        assert_goes_on(cluster, hosts=[waiting])
+        leading.resume()
+    assert_resumes_from_the_store_alone(cluster, store)
 
 
 def test_a_standby_that_slept_through_an_etcd_rollback_goes_on_from_the_store(cluster):

@@ -8,7 +8,6 @@ import shutil
 import socket
 import subprocess
 import sys
-import time
 from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
@@ -102,16 +101,16 @@ class Cluster:
         self.env |= {"AWS_ENDPOINT": f"http://{address}", "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
         return "s3://bucket/job"
 
-    def coordinator(self, env: dict[str, str] | None = None, cwd: Path | None = None, **options) -> Process:
+    def coordinator(self, env: dict[str, str] | None = None, cwd: Path | None = None, init=True, **options) -> Process:
         """`min_workers=4` becomes `--min-workers 4`. Start every coordinator before the first host.
 
-        The cluster's first coordinator is followed by `instep init`. No later one is, and no restart.
+        The cluster's first coordinator is followed by `instep init`, unless `init` is false. No later one is.
         """
         name = f"coordinator-{len(self.coordinators)}"
         options = {"listen": self.free_address(), "dir": self.dir / name} | options
         command = [INSTEP, "coordinator", *self.connection_flags, *_flags(**options)]
         self.coordinators.append(self.spawn(name, command, env, options["listen"], cwd))
-        if len(self.coordinators) == 1:
+        if init and len(self.coordinators) == 1:
             self.operate("init")
         return self.coordinators[-1]
 
@@ -164,16 +163,19 @@ class Cluster:
         command = [INSTEP, *map(str, arguments)]
         return subprocess.run(command, env=self.env | (env or {}), capture_output=True, text=True, timeout=120)
 
-    def operate(self, *arguments, timeout: float = 60) -> None:
-        """Repeats an operator's command until it is accepted, since no coordinator may lead yet."""
-        deadline = time.monotonic() + timeout
-        while (result := self.command(*arguments, "--join", self.addresses(), *self.connection_flags)).returncode:
-            assert time.monotonic() < deadline, f"`instep {arguments[0]}` failed for {timeout} s: {result.stderr}"
-            time.sleep(0.05)
+    def attempt(self, *arguments) -> subprocess.CompletedProcess[str]:
+        """Runs an operator's command against the cluster's coordinators."""
+        return self.command(*arguments, "--join", self.addresses(), *self.connection_flags)
+
+    def operate(self, *arguments) -> str:
+        """Runs `init`, `recover` or `store`, which wait for a leader and must succeed. Returns what it prints."""
+        result = self.attempt(*arguments, "--timeout", 60)
+        assert result.returncode == 0, f"`instep {arguments[0]}` failed: {result.stderr}"
+        return result.stdout
 
     def status(self) -> dict:
         """`instep status --json`, or an empty dict while no coordinator answers."""
-        result = self.command("status", "--join", self.addresses(), "--json", *self.connection_flags)
+        result = self.attempt("status", "--json")
         return json.loads(result.stdout) if result.returncode == 0 else {}
 
     def wait_status(self, condition: Callable[[dict], object], what: str, timeout: float = 60) -> dict:

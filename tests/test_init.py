@@ -1,0 +1,90 @@
+"""`instep init` creates a job exactly once, and never over one that the ledger, the store or a host has."""
+
+import pytest
+
+from chronicle import kill
+from harness import INSTEP
+from scenario import (
+    assert_goes_on,
+    assert_resumes_from_the_store_alone,
+    assert_waits_for,
+    await_workers,
+    files_in,
+    lose,
+    start_alone,
+    start_host,
+    start_hosts,
+    warm_up,
+    with_store,
+)
+
+
+def assert_init_is_refused(cluster, job: str) -> None:
+    refused = cluster.attempt("init")
+    assert refused.returncode == 1 and f"there is a job already, {job}" in refused.stderr
+
+
+@pytest.mark.parametrize("kind", ["none", "directory", "s3"])
+def test_a_fleet_waits_for_init_and_a_second_init_is_refused(cluster, kind):
+    store = {"none": lambda: None, "directory": cluster.store, "s3": cluster.s3}[kind]()
+    cluster.coordinator(init=False, store=store)
+    await_workers(cluster, start_hosts(cluster, 2))
+    assert assert_waits_for(cluster, "run `instep init`")["job"] is None
+    assert not cluster.events("offered")
+
+    created = cluster.operate("init")
+    job = cluster.status()["job"]
+    assert created == f"created job {job}\n"
+    assert_goes_on(cluster)
+    assert_init_is_refused(cluster, job)
+    assert_goes_on(cluster)
+    if store:
+        assert_resumes_from_the_store_alone(cluster, store)
+    assert cluster.status()["job"] == job
+
+
+def test_of_two_inits_at_once_one_creates_the_job(cluster):
+    cluster.coordinator(init=False, store=cluster.store())
+    inits = [cluster.spawn(f"init-{n}", [INSTEP, "init", "--join", cluster.addresses()]) for n in range(2)]
+    assert sorted(init.wait() for init in inits) == [0, 1]
+    assert all(cluster.status()["job"] in init.output() for init in inits)
+
+
+def test_init_is_refused_if_only_the_store_has_a_job(cluster):
+    coordinator = cluster.coordinator(**with_store(cluster))
+    host = start_host(cluster)
+    warm_up(cluster, [host])
+    job = cluster.status()["job"]
+    kill(coordinator, host)
+    lose(coordinator, host)
+    held = files_in(cluster.dir / "store")
+
+    coordinator.start()
+    assert_init_is_refused(cluster, job)
+    assert held.items() <= files_in(cluster.dir / "store").items()
+    host.start()
+    assert_goes_on(cluster)
+
+
+def test_init_is_refused_if_only_a_host_has_a_job(cluster):
+    coordinator = cluster.coordinator()
+    hosts = start_hosts(cluster, 3)
+    warm_up(cluster, hosts)
+    job = cluster.status()["job"]
+    kill(coordinator, *hosts)
+    lose(coordinator)
+
+    hosts[0].start()
+    await_workers(cluster, hosts[:1])
+    coordinator.start()
+    assert_init_is_refused(cluster, job)
+    hosts[1].start()
+    assert_goes_on(cluster)
+
+
+def test_one_machine_creates_its_own_job_only_once(cluster):
+    first = start_alone(cluster, args={"until": 5}, **with_store(cluster))
+    cluster.finish(first)
+    second = start_alone(cluster, args={"until": 10}, **with_store(cluster))
+    cluster.finish(second)
+    assert [receipt.step for receipt in cluster.events("receipt")] == list(range(1, 11))

@@ -1,0 +1,100 @@
+"""`instep recover` says what would be lost, and gives it up only with `--accept-data-loss`, once."""
+
+import pytest
+
+from chronicle import kill, restart
+from harness import wait_until
+from scenario import (
+    advance,
+    assert_goes_on,
+    assert_waits_for,
+    back_up,
+    events_of,
+    restore,
+    start_alone,
+    start_hosts,
+    warm_up,
+)
+
+# A large state makes snapshots rare, so every step after the first snapshot is in the log alone.
+RARE_SNAPSHOTS = {"ballast": 4 << 20}
+
+
+def give_up_after(cluster, step: int) -> None:
+    """Takes the later steps out of the record. Call it while no worker runs."""
+    cluster.events("receipt")
+    cluster.forget(lambda event: getattr(event, "step", 0) > step + (event.event == "offered"))
+
+
+def lose_the_last_steps(cluster, hosts, disks) -> tuple[int, int]:
+    """Kills the hosts and restores older disks. Returns the last step on those, and the last that was committed."""
+    kept = advance(cluster, hosts, 10)
+    back_up(*disks)
+    committed = advance(cluster, hosts, 10)
+    kill(*hosts)
+    restore(*disks)
+    return kept, committed
+
+
+def test_a_healthy_job_has_nothing_to_give_up(cluster):
+    cluster.coordinator()
+    warm_up(cluster, start_hosts(cluster, 2))
+    before = cluster.status()
+    for flags in [], ["--accept-data-loss"]:
+        assert "Nothing is lost" in cluster.operate("recover", *flags)
+    assert_goes_on(cluster)
+    assert all(cluster.status()[key] == before[key] for key in ("generation", "term", "members"))
+
+
+def test_only_the_flag_gives_steps_up_and_only_those_that_were_named(cluster):
+    cluster.coordinator()
+    hosts = start_hosts(cluster, 2, args=RARE_SNAPSHOTS)
+    for _ in range(2):
+        # The second loss shows that the first decision is no standing order.
+        kept, committed = lose_the_last_steps(cluster, hosts, [host.dir for host in hosts])
+        restart(*hosts)
+        generation = assert_waits_for(cluster, "run `instep recover`")["generation"]
+        steps = f"after step {kept}. Committed steps {kept + 1} to {committed}"
+        for _ in range(2):
+            forecast = cluster.operate("recover")
+            assert f"{steps} would be lost" in forecast and "Nothing has been changed" in forecast
+        status = cluster.wait_status(lambda status: status["data_lost"], "the loss to be reported still")
+        assert (status["generation"], status["committed"]) == (generation, committed)
+        assert not events_of(cluster, "offered", hosts)
+
+        give_up_after(cluster, kept)
+        assert f"{steps} are given up" in cluster.operate("recover", "--accept-data-loss")
+        assert_goes_on(cluster)
+        assert min(offer.step for offer in events_of(cluster, "offered", hosts)) == kept + 1
+        assert "Nothing is lost" in cluster.operate("recover", "--accept-data-loss")
+        assert cluster.status()["generation"] == generation + 1
+
+
+@pytest.mark.parametrize("machine", ["stopped", "running"])
+def test_one_machine_is_recovered_by_its_directory(cluster, machine):
+    host = start_alone(cluster, args=RARE_SNAPSHOTS)
+    kept, committed = lose_the_last_steps(cluster, [host], [host.dir / "pieces"])
+    if machine == "running":
+        host.start()
+        wait_until(lambda: "instep recover" in cluster.command("status", "--dir", host.dir).stdout, "the loss")
+
+    def recover(*flags) -> str:
+        result = cluster.command("recover", "--dir", host.dir, *flags)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    steps = f"Committed steps {kept + 1} to {committed}"
+    assert f"{steps} would be lost" in recover()
+    give_up_after(cluster, kept)
+    assert f"{steps} are given up" in recover("--accept-data-loss")
+    if machine == "stopped":
+        assert f"goes on after step {kept}, the newest" in recover("--accept-data-loss")
+        host.start()
+    assert_goes_on(cluster)
+    assert min(offer.step for offer in events_of(cluster, "offered", [host])) == kept + 1
+
+
+def test_a_directory_without_a_job_is_refused_and_given_none(cluster):
+    refused = cluster.command("recover", "--accept-data-loss", "--dir", cluster.dir / "typo")
+    assert refused.returncode == 1 and "no job" in refused.stderr
+    assert not (cluster.dir / "typo").exists()

@@ -1,0 +1,125 @@
+"""`instep store` moves a job between stores with no step lost, and a store that was left never passes for the job."""
+
+import shutil
+
+import pytest
+
+from chronicle import kill, restart
+from scenario import (
+    advance,
+    assert_goes_on,
+    assert_resumes_from_the_store_alone,
+    assert_waits_for,
+    events_of,
+    files_in,
+    forget_history,
+    start_alone,
+    start_host,
+    start_hosts,
+    warm_up,
+)
+
+
+def stores(cluster, *kinds: str) -> list[str | None]:
+    """A URL for each kind. Any but `none` and `s3` names a directory."""
+    urls = {kind: (cluster.dir / kind).as_uri() for kind in kinds} | {"none": None}
+    if "s3" in kinds:
+        urls["s3"] = cluster.s3()
+    return [urls[kind] for kind in kinds]
+
+
+def change_store(cluster, url: str | None, *flags) -> None:
+    generation = cluster.wait_status(lambda status: status["leading"], "a leader")["generation"]
+    cluster.operate("store", url or "--none", *flags)
+    status = cluster.status()
+    assert (status["store"], status["generation"]) == (url, generation + 1)
+
+
+@pytest.mark.parametrize("route", ["none first", "first s3", "s3 none", "first second first", "first none first"])
+def test_a_running_job_changes_its_store(cluster, route):
+    urls = stores(cluster, *route.split())
+    cluster.coordinator(store=urls[0])
+    hosts = start_hosts(cluster, 3)
+    warm_up(cluster, hosts)
+    for url in urls[1:]:
+        change_store(cluster, url)
+        if url != urls[-1]:
+            assert_goes_on(cluster)
+    assert not [event for event in cluster.events("applied") if event.replayed and event.step > 20], "a worker reloaded"
+
+    # The new place must have everything as soon as the command has returned.
+    kill(*cluster.coordinators, *hosts)
+    for left in {"first", "second", "s3"} - {route.split()[-1]}:
+        shutil.rmtree(cluster.dir / left, ignore_errors=True)
+    if urls[-1]:
+        assert_resumes_from_the_store_alone(cluster, urls[-1])
+    else:
+        cluster.coordinator(listen=cluster.coordinators[0].address)
+        restart(*hosts)
+        assert_goes_on(cluster)
+
+
+def test_a_store_that_was_left_sends_a_coordinator_to_the_new_one(cluster):
+    old, new = stores(cluster, "old", "new")
+    coordinator = cluster.coordinator(store=old)
+    hosts = start_hosts(cluster, 2)
+    warm_up(cluster, hosts)
+    change_store(cluster, new)
+    advance(cluster, hosts, 10)
+    kill(coordinator, *hosts)
+
+    cluster.coordinator(store=old, takeover_wait=1)
+    host = start_host(cluster)
+    assert_waits_for(cluster, f"Start it with --store {new}")
+    assert not events_of(cluster, "offered", [host])
+    assert_resumes_from_the_store_alone(cluster, new)
+
+
+@pytest.mark.parametrize("leader", ["runs on", "restarts"])
+@pytest.mark.parametrize("target", ["new", "none"])
+def test_a_store_that_cannot_be_reached_is_left_only_with_the_flag(cluster, target, leader):
+    old, new = stores(cluster, "s3", target)
+    coordinator = cluster.coordinator(store=old)
+    warm_up(cluster, start_hosts(cluster, 3))
+    cluster.s3_server.kill()
+    if leader == "restarts":
+        coordinator.kill()
+        coordinator.start()
+    assert_waits_for(cluster, "the store")
+
+    refused = cluster.attempt("store", new or "--none", "--timeout", 3)
+    assert refused.returncode == 1 and "--accept-data-loss" in refused.stderr
+    assert cluster.status()["store"] == old
+
+    # The workers have the state, so the checks allow no step back.
+    change_store(cluster, new, "--accept-data-loss")
+    assert_goes_on(cluster)
+    if new:
+        cluster.wait_status(lambda status: status["stored"], "the new store to have every step")
+        assert_resumes_from_the_store_alone(cluster, new)
+
+
+def test_a_change_to_a_store_that_cannot_be_reached_leaves_the_job_running(cluster):
+    old, new = stores(cluster, "old", "s3")
+    cluster.s3_server.kill()
+    cluster.coordinator(store=old)
+    warm_up(cluster, start_hosts(cluster, 2))
+    assert cluster.attempt("store", new, "--timeout", 2).returncode == 1
+    assert_goes_on(cluster)
+    assert_resumes_from_the_store_alone(cluster, old)
+
+
+@pytest.mark.parametrize("flags", [[], ["--accept-data-loss"]], ids=["plain", "with the flag"])
+def test_a_store_of_another_job_is_refused_and_left_as_it_is(cluster, flags):
+    ours, theirs = stores(cluster, "ours", "theirs")
+    cluster.finish(start_alone(cluster, args={"until": 5}, store=theirs))
+    forget_history(cluster)
+    held = files_in(cluster.dir / "theirs")
+    cluster.coordinator(store=ours)
+    warm_up(cluster, start_hosts(cluster, 2))
+
+    refused = cluster.attempt("store", theirs, "--timeout", 20, *flags)
+    assert refused.returncode == 1 and "another job" in refused.stderr
+    assert_goes_on(cluster)
+    assert cluster.status()["store"] == ours
+    assert files_in(cluster.dir / "theirs") == held
