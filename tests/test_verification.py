@@ -23,8 +23,8 @@ def test_blinks_and_laggards_break_no_promise(tmp_path):
 @pytest.mark.alone
 @pytest.mark.parametrize(
     ("seed", "disaster"),
-    [(0, disasters.Job.any_disaster), (2, lambda job: job.lose_every_host("a long outage", "runs on"))],
-    ids=["the ledger goes back", "a store that is far behind is all that is left"],
+    [(0, disasters.Job.any_disaster), (2, lambda job: job.lose_the_last_steps("is lost"))],
+    ids=["the ledger goes back", "a store that lacks the last steps is all that is left"],
 )
 def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp_path, seed, disaster):
     result = disasters.run_job(tmp_path, seed, faults=1, disaster=disaster)
@@ -33,34 +33,28 @@ def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp
 
 
 @pytest.mark.alone
-def test_with_a_store_that_is_close_behind_the_job_waits_or_loses_nothing(tmp_path):
-    """The store may happen to have every step. If the job then goes on by itself, the checker allows no step back."""
-    assert disasters.run_job(tmp_path, seed=2, faults=1)["problems"] == []
+@pytest.mark.parametrize("ledger", ["runs on", "is lost"])
+def test_with_a_slow_store_that_was_down_the_loss_of_every_host_costs_no_step(tmp_path, ledger):
+    result = disasters.run_job(tmp_path, 2, faults=1, disaster=lambda job: job.lose_every_host("a long outage", ledger))
+    assert result["problems"] == []
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("ledger", ["restarts", "is lost"])
-def test_a_job_that_goes_back_unasked_is_caught(tmp_path, ledger):
-    """The outage lasts until commits wait for the store, so steps are lost whatever the seed and the timing."""
+def test_a_job_that_goes_back_unasked_is_caught(tmp_path):
+    def without_telling_the_checker(job):
+        disaster = job.lose_the_last_steps("restarts")
+        job.kept = None
+        return disaster
 
-    def with_the_flag_left_on(job):
-        job.fleet.controls[0].command.append(disasters.ACCEPT)
-        return job.lose_every_host("a long outage", ledger)
-
-    result = disasters.run_job(tmp_path, seed=2, faults=1, disaster=with_the_flag_left_on)
-    assert not result["counts"]["losses accepted"]
+    result = disasters.run_job(tmp_path, seed=2, faults=1, disaster=without_telling_the_checker)
     assert any(problem.startswith("promise 2") and "more than once" in problem for problem in result["problems"])
 
 
 @pytest.mark.alone
-def test_a_leader_that_has_committed_since_it_was_given_the_flag_gives_up_nothing(tmp_path):
-    def long_after_the_flag(job):
-        job.accept(then_restart=False)
-        return job.lose_every_host("a long outage", "runs on")
-
-    result = disasters.run_job(tmp_path, seed=2, faults=1, disaster=long_after_the_flag)
+def test_a_leader_that_has_accepted_one_loss_waits_again_at_the_next(tmp_path):
+    result = disasters.run_job(tmp_path, seed=2, faults=2, disaster=lambda job: job.lose_the_last_steps("runs on"))
     assert result["problems"] == []
-    assert result["counts"]["waits"] and result["counts"]["steps given up"]
+    assert result["counts"]["waits"] == 2 and result["counts"]["steps given up"] >= 2
 
 
 @pytest.fixture(scope="module")

@@ -1,7 +1,8 @@
-"""Losses after which a job must wait, and say why, and not go back unasked: `python -m verification.disasters --out D`.
+"""Losses after which a job must go on unharmed, or wait and say why: `python -m verification.disasters --out D`.
 
-One kind of job has a store that trails, and loses every host. The other has no store, and its ledger goes back while
-the hosts that carried on last are away. Each disaster ends a life, whose record is moved aside.
+One kind of job has a slow store, and loses every host, sometimes with the store's last steps. The other has no store,
+and its ledger goes back while the hosts that carried on last are away. Each disaster ends a life, whose record is moved
+aside.
 """
 
 import random
@@ -15,16 +16,15 @@ from . import campaign, check, record, rewind
 from .campaign import HANG_S, Hang, recover
 from .fleet import HOSTS, Fleet, wait_until
 
-MOST_TRAIL = 128
 WATCH_S = 7  # longer than a leader waits for hosts that it can do without, even one that may give steps up
-ACCEPT = "--accept-data-loss"
+STORE_DELAY_MS = 100
 
 
 class Job:
     def __init__(self, fleet: Fleet, chance: random.Random):
         self.fleet, self.chance = fleet, chance
         self.history, self.notes, self.problems, self.counts = [], {}, [], Counter()
-        self.floor = None  # how far back this life was allowed to begin
+        self.kept = None  # the step that this life must go on after, if an operator has let it go back
 
     def expect(self, holds, what):
         self.problems += [] if holds else [what]
@@ -59,12 +59,12 @@ class Job:
         self.counts["lives"] += 1
         if folder.exists():
             folder.rename(folder.with_name(f"life{self.counts['lives']}"))
-        if self.floor is not None and any(event["is"] == "try" for event in events):
+        if self.kept is not None and any(event["is"] == "try" for event in events):
             last = rewind.resumed_after(events)
-            self.expect(last >= self.floor, f"went back to {last}, though status had promised {self.floor}")
+            self.expect(last == self.kept, f"went back to {last}, though the last step that was whole is {self.kept}")
             self.counts["steps given up"] += max(0, self.applied() - last)
             self.history, events = rewind.sequel(self.history, events), []
-        self.history, self.notes, self.floor = self.history + events, self.notes | notes, None
+        self.history, self.notes, self.kept = self.history + events, self.notes | notes, None
         self.verdict = check.check(self.history, self.notes)
         self.problems += [f"promise {promise}: {what}" for promise, what in self.verdict.violations]
         self.fleet.newest = 0
@@ -84,17 +84,10 @@ class Job:
         self.expect(not self.offered(), f"a step was offered though {why}")
         self.counts["waits"] += 1
 
-    def accept(self, then_restart=True):
-        """As docs/recovery.md says. The flag is off again at the next start."""
-        self.kill(self.fleet.controls)
-        for control in self.fleet.controls:
-            control.command.append(ACCEPT)
-            control.start()
-            control.command.remove(ACCEPT)
+    def accept(self):
+        """As docs/recovery.md says."""
+        self.fleet.operate("recover", "--accept-data-loss")
         self.whole()
-        if then_restart:
-            self.kill(self.fleet.controls)
-            self.start(self.fleet.controls)
         self.counts["losses accepted"] += 1
 
     def waits_for(self, reason: str, steps, why):
@@ -107,12 +100,24 @@ class Job:
         self.expect(right, f"{why}, near steps {steps}, but it waits for {said}")
 
     def any_disaster(self) -> str:
-        if not self.fleet.trails:
+        if not self.fleet.store:
             return self.hide_the_last_members()
+        ledger = self.chance.choice(["runs on", "restarts", "is lost"])
+        if self.chance.random() < 0.3:
+            return self.lose_the_last_steps(ledger)
         before = self.chance.choice(["nothing", "a host lost", "a new leader", "the store down", "a long outage"])
-        return self.lose_every_host(before, ledger=self.chance.choice(["runs on", "restarts", "is lost"]))
+        return self.lose_every_host(before, ledger)
+
+    def lose_disks(self, ledger: str):
+        """Ends the life with the loss of every host."""
+        fleet = self.fleet
+        self.kill(fleet.hosts + fleet.controls * (ledger != "runs on"))
+        for machine in fleet.hosts + fleet.controls * (ledger == "is lost"):
+            machine.lose_disk(old=False)
+        self.end_life()
 
     def lose_every_host(self, before: str, ledger: str) -> str:
+        """The store has every committed step, so the job must go on by itself, and the checker allows no step back."""
         fleet, store, away = self.fleet, self.fleet.folder / "store", self.fleet.folder / "away"
         time.sleep(self.chance.uniform(0, 2))
         if before == "a host lost":
@@ -123,29 +128,47 @@ class Job:
         elif before != "nothing":
             store.rename(away)
         if before == "a long outage":
-            self.await_status(lambda status: "the store" in (status.get("waiting_for") or ""), "the store's limit")
+            self.await_status(lambda status: "the store" in (status.get("waiting_for") or ""), "the store's outage")
         time.sleep(self.chance.uniform(0, 0.5))
-        said = self.await_status(lambda status: "up to step" in status.get("survives", ""), "what the store has")
-        self.kill(fleet.hosts + fleet.controls * (ledger != "runs on"))
-        promised = int(re.findall(r"up to step (\d+)", said["survives"])[0])
-        self.expect(said["committed"] - promised <= MOST_TRAIL, f"the store trailed too far: {said['survives']}")
-        for machine in fleet.hosts + fleet.controls * (ledger == "is lost"):
-            machine.lose_disk(old=False)
+        said = self.await_status(lambda status: status.get("leading") and not status["recovering"], "a leader")
+        self.lose_disks(ledger)
         if away.exists():
             away.rename(store)
-        self.end_life()
 
         self.start(fleet.machines)
-        self.await_status(lambda status: status.get("data_lost") or self.offered(), "a loss")
-        # If it goes on by itself, the checker will allow it no step back.
-        if not wait_until(self.offered, WATCH_S):
-            self.counts["waits"] += 1
-            self.floor = promised - (ledger == "is lost")
-            self.accept()
-        else:
-            last = rewind.resumed_after(record.read(fleet.folder / "record")[0])
-            self.expect(last >= said["committed"], f"went back to {last} unasked")
+        self.whole()
+        last = rewind.resumed_after(record.read(fleet.folder / "record")[0])
+        self.expect(last >= said["committed"], f"went back to {last}, though status had said {said['committed']}")
         return f"{before}, then every host is lost, and the ledger {ledger}"
+
+    def lose_the_last_steps(self, ledger: str) -> str:
+        """Every host is lost, and the store loses the end of the log. The job must wait for an operator."""
+        fleet, said = self.fleet, self.kill_hosts_between_snapshots()
+        self.lose_disks(ledger)
+        kept = self.chance.randrange(said["snapshot"], self.applied())
+        for path in (fleet.folder / "store/data").iterdir():
+            if (step := re.search(r"-s(\d+)-", path.name)) and int(step[1]) > kept:
+                path.unlink(missing_ok=True)
+
+        self.start(fleet.machines)
+        self.await_status(lambda status: status.get("data_lost"), "a loss")
+        forecast = fleet.operate("recover")
+        self.expect(f"would go on after step {kept}." in forecast, f"{kept} steps are whole, but it says: {forecast}")
+        self.waits("committed steps were lost")
+        self.kept = kept
+        self.accept()
+        return f"every host is lost with the store's last steps, and the ledger {ledger}"
+
+    def kill_hosts_between_snapshots(self) -> dict:
+        """Returns the status, once workers have applied a step that is only in the log."""
+        while True:
+            self.kill(self.fleet.hosts)
+            time.sleep(10 * STORE_DELAY_MS / 1000)  # for a commit record that is on its way
+            said = self.await_status(lambda status: status.get("leading"), "a leader")
+            if max(self.fleet.receipts()) > said["snapshot"]:
+                return said
+            self.start(self.fleet.hosts)
+            self.whole()
 
     def hide_the_last_members(self) -> str:
         """Three hosts drop out, and later are all that a leader with no true ledger can hear."""
@@ -165,26 +188,28 @@ class Job:
         self.end_life()
 
         self.start(fleet.controls + hosts[:3])
-        # With three away, it may name instead the step that they dropped out of, which only the absent can complete.
-        either = r"3 of the last \d member hosts|a host that holds the log of step (\d+), which may be committed"
-        self.waits_for(either, dropped_at, "3 of the last members were away")
-        # Two of every three keepers are here now, so nothing is half-written and they have all that was applied.
-        self.start(hosts[:5])
-        self.waits_for(r"1 of the last 3 member hosts.* after (\d+)", stopped_at, "1 of the last members was away")
+        self.waits_for(r"1 more of the last 6 hosts.* after (\d+)", dropped_at, "only 3 of 6 hosts were there")
+        # That makes a quorum of the six, but the fourth knows that only three carried on.
+        self.start(hosts[:4])
+        self.waits_for(r"1 more of the last 3 hosts.* after (\d+)", stopped_at, "2 of the last 3 hosts were away")
         if for_good:
-            # The other two have a copy of everything, so the checker allows no step back.
-            hosts[5].lose_disk(old=False)
+            # The others have a copy of everything, so the checker allows no step back.
+            for host in hosts[4:]:
+                host.lose_disk(old=False)
             self.start(hosts)
-            self.waits("a last member's disk was gone")
+            self.waits("2 of the last 3 hosts had lost their disks")
             self.accept()
+        else:
+            self.start(hosts[:5])
+            recover(fleet, 5)
         self.start(hosts)
-        return (
-            f"an {'old' if old else 'empty'} ledger, and the last members {'lose a disk' if for_good else 'are late'}"
-        )
+        return f"an {'old' if old else 'empty'} ledger, and the last members {'lose disks' if for_good else 'are late'}"
 
 
 def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster) -> dict:
-    fleet = Fleet(folder, etcd=bool(seed & 1), store=False, trails=bool(seed & 2), global_batch=seed % 3 == 0)
+    fleet = Fleet(
+        folder, etcd=bool(seed & 1), store=bool(seed & 2), global_batch=seed % 3 == 0, delay_ms=STORE_DELAY_MS
+    )
     job, done = Job(fleet, random.Random(seed)), Counter()
     try:
         fleet.create_job()

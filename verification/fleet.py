@@ -76,9 +76,9 @@ class Machine:
 class Fleet:
     """Six hosts, and either three control machines on etcd or one with its own ledger."""
 
-    def __init__(self, folder: Path, *, etcd: bool, store: bool, global_batch: bool, workers=WORKERS, trails=False):
-        """`store` is one that commits wait for, and `trails` a slow one that they don't."""
-        self.folder, self.store, self.trails, self.size = folder, store, trails, HOSTS * workers
+    def __init__(self, folder: Path, *, etcd: bool, store: bool, global_batch: bool, workers=WORKERS, delay_ms=0):
+        """`delay_ms` slows every request to the store."""
+        self.folder, self.store, self.size = folder, store, HOSTS * workers
         self.newest = 0  # the last step that is known to have a receipt
         # A loopback address of its own, on which nobody else takes its ports while a machine is down.
         ip = "127." + ".".join(str(1 + byte % 250) for byte in os.urandom(3))
@@ -91,8 +91,8 @@ class Fleet:
         # Three hosts at least, so that every commit has its three copies.
         flags = ["--min-workers", 2 * workers + 1]
         flags += ["--etcd", ",".join(members[0].url(i) for i in range(count))] if etcd else []
-        flags += ["--store", f"file://{folder}/store"] if store else []
-        flags += ["--store", f"file://{folder}/store?delay_ms=100", "--store-trails"] if trails else []
+        # Every control machine is killed before a ledger is lost, so there is no leader on another one to wait for.
+        flags += ["--store", f"file://{folder}/store?delay_ms={delay_ms}", "--takeover-wait", 2] if store else []
         self.controls = [
             Machine(folder / f"control{i}", ["coordinator", "--listen", address, *flags], members[i] if etcd else None)
             for i, address in enumerate(self.addresses)
@@ -110,15 +110,17 @@ class Fleet:
         """Starts the control machines, creates the job, and starts the hosts. Restarts don't come here."""
         for machine in self.controls:
             machine.start()
-        command = [INSTEP, "init", "--join", ",".join(self.addresses)]
-        deadline = time.monotonic() + 60
-        # It fails while no coordinator leads yet.
-        while (answer := subprocess.run(command, capture_output=True, text=True)).returncode:
-            if time.monotonic() > deadline:
-                raise RuntimeError(f"`instep init` failed: {answer.stderr}")
-            time.sleep(0.1)
+        self.operate("init")
         for machine in self.hosts:
             machine.start()
+
+    def operate(self, *arguments: str) -> str:
+        """Runs an operator's command, which must succeed, and returns what it prints."""
+        command = [INSTEP, *arguments, "--join", ",".join(self.addresses), "--timeout", "60"]
+        answer = subprocess.run(command, capture_output=True, text=True)
+        if answer.returncode:
+            raise RuntimeError(f"`instep {arguments[0]}` failed: {answer.stderr}")
+        return answer.stdout
 
     def status(self) -> dict:
         command = [INSTEP, "status", "--json", "--join", ",".join(self.addresses)]

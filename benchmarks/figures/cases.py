@@ -32,7 +32,6 @@ LUMENFOLD = Case("lumenfold", 180)
 CALM = Case("calm", 5)
 CALM_64 = replace(CALM, settings=fleet(64, 8))
 CALM_SMALL = replace(CALM, settings=fleet(8, 4))
-TRAILING = replace(CALM_SMALL, flags=("--coordinator-flags=--store-trails",))
 NEGOTIATION = Case("negotiation", 4)
 KILLS = Case("lumenfold", 20, ("fault.0.do=kill", "fault.0.every_s=[5.8, 6.2]", "fault.0.back_after_s=60"))
 VANISHES = replace(KILLS, settings=KILLS.settings[1:])
@@ -58,7 +57,6 @@ CASES = {
     **{f"scale-{n}": replace(CALM, settings=(*fleet(*shape), "model.bytes=1048576")) for n, shape in SCALES.items()},
     **{f"store-{ms}": replace(CALM, store_delay_ms=ms) for ms in (5, 50, 150)},
     **{f"waits-{ms}": replace(CALM_SMALL, store_delay_ms=ms) for ms in (5, 50, 150)},
-    **{f"trails-{ms}": replace(TRAILING, store_delay_ms=ms) for ms in (5, 50, 150)},
     "each-calm": trial(CALM, "REPORT_EACH", 1),
     "each-negotiation": trial(NEGOTIATION, "REPORT_EACH", 1),
     "unforeseen": trial(CALM, "FORESEE", 0),
