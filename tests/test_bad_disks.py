@@ -7,6 +7,7 @@ import time
 import pytest
 
 from chronicle import kill, newest_receipt, restart, start, step_on, stop_and_check, train
+from scenario import assert_waits_for, give_up_hosts
 
 DAMAGE = ["old", "empty", "torn", "corrupt"]
 ARGS = {"size": 5000, "ballast": 2 << 20}
@@ -54,13 +55,14 @@ def test_a_host_comes_back_to_a_running_job(cluster, damage):
     cluster.wait_status(lambda status: len(status["members"]) == status["copies"] == 3, "three copies")
     kill(*cluster.coordinators, *cluster.hosts)
     restart(*cluster.coordinators, host)
+    give_up_hosts(cluster, needed=1, last=3)
     step_on(cluster)
     stop_and_check(cluster, host)
 
 
-@pytest.mark.parametrize("damage", DAMAGE)
-def test_after_a_blackout_all_copies_but_one_are_bad_and_come_back_first(cluster, damage):
-    start(cluster, 3, 1, ARGS, patience=60)
+@pytest.mark.parametrize(("damage", "hosts"), [*((damage, 3) for damage in DAMAGE), ("empty", 5)])
+def test_after_a_blackout_all_copies_but_one_are_bad_and_come_back_first(cluster, damage, hosts):
+    start(cluster, hosts, 1, ARGS, patience=60)
     back_up(cluster, *cluster.hosts[:2])
     cluster.wait_status(lambda status: status["copies"] == 3, "three copies")
     kill(*cluster.coordinators, *cluster.hosts)
@@ -68,8 +70,11 @@ def test_after_a_blackout_all_copies_but_one_are_bad_and_come_back_first(cluster
         spoil(host, damage)
     restart(*cluster.coordinators, *cluster.hosts[:2])
     time.sleep(4)
-    restart(cluster.hosts[2])
-    step_on(cluster, members=3)
+    restart(*cluster.hosts[2:])
+    if (damage, hosts) == ("empty", 3):
+        # One disk of three is no quorum, although it has a copy of everything.
+        give_up_hosts(cluster, needed=1, last=3)
+    step_on(cluster, members=hosts)
     stop_and_check(cluster)
 
 
@@ -140,42 +145,43 @@ def test_a_bad_ledger_first_meets_most_hosts_but_not_the_one_that_carried_on(clu
     stop_and_check(cluster)
 
 
-@pytest.mark.parametrize("back", [3, 2, 1])
-def test_an_empty_ledger_needs_all_the_last_members_or_an_operators_word(cluster, back):
-    start(cluster, 3, 1, ARGS, patience=60)
+@pytest.mark.parametrize(("hosts", "back"), [(3, 3), (3, 2), (3, 1), (2, 1), (4, 2)])
+def test_an_empty_ledger_needs_a_quorum_of_the_last_hosts_or_an_operators_word(cluster, hosts, back):
+    start(cluster, hosts, 1, ARGS, patience=60)
     coordinator = cluster.coordinators[0]
     kill(coordinator, *cluster.hosts)
     spoil(coordinator, "empty")
+    offers = len(cluster.events("offered"))
     restart(coordinator, *cluster.hosts[:back])
-    if back < 3:
-        why = f"{3 - back} of the last 3 member hosts"
-        cluster.wait_status(lambda status: why in (status["waiting_for"] or ""), why)
-        # Longer than any grace after which a leader goes on by itself.
+    if 2 * back <= hosts:
+        why = f"1 more of the last {hosts} hosts"
+        assert_waits_for(cluster, why)
+        # Longer than any time for which a leader waits for hosts that it can do without.
         time.sleep(6)
         status = cluster.wait_status(lambda status: True, "the same")
-        assert why in status["waiting_for"] and status["in_doubt"] and not status["data_lost"]
-        coordinator.kill()
-        coordinator.command.append("--accept-data-loss")
-        coordinator.start()
+        assert why in status["waiting_for"] and status["recovering"] and not status["data_lost"]
+        assert len(cluster.events("offered")) == offers
+        give_up_hosts(cluster, needed=1, last=hosts)
     step_on(cluster)
     stop_and_check(cluster, *cluster.hosts[:back])
 
 
-def test_an_operators_word_costs_the_survivors_none_of_their_state(cluster):
-    start(cluster, 3, 1, ARGS, copies=1, patience=60)
+@pytest.mark.parametrize("hosts", [3, 2])
+def test_an_operators_word_costs_the_survivors_none_of_their_state(cluster, hosts):
+    start(cluster, hosts, 1, ARGS, copies=1, patience=60)
     coordinator = cluster.coordinators[0]
-    step_on(cluster, 10, members=3)
+    step_on(cluster, 10, members=hosts)
     kill(coordinator, cluster.hosts[0])
     spoil(coordinator, "empty")
-    coordinator.command.append("--accept-data-loss")
     coordinator.start()
+    give_up_hosts(cluster, needed=1, last=hosts)
     # Part of the log went with that host, so only the survivors' memory has the newest step.
     step_on(cluster)
     stop_and_check(cluster, *cluster.hosts[1:])
 
 
 def test_an_empty_ledger_starts_no_new_job_over_a_store_that_has_one(cluster):
-    start(cluster, 1, 2, ARGS, store=cluster.store())
+    start(cluster, 1, 2, ARGS, store=cluster.store(), takeover_wait=1)
     kill(*cluster.coordinators, *cluster.hosts)
     spoil(cluster.coordinators[0], "empty")
     restart(*cluster.coordinators)
@@ -209,7 +215,7 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
     lost = cluster.host(train, 1, ARGS | {"timeout": 8}, dir=cluster.hosts[0].dir)
     assert lost.wait() == 1
     error = cluster.events("error")[0]
-    assert error.kind == "DataLost" and "step" in error.message and "--accept-data-loss" in error.message
+    assert error.kind == "DataLost" and "step" in error.message and "instep recover" in error.message
     assert not cluster.events("offered", host=lost.name)
 
     rescued = cluster.host(train, 1, ARGS, dir=cluster.dir / "rescued")
@@ -230,26 +236,24 @@ def test_accept_data_loss_goes_back_to_the_newest_step_that_can_be_rebuilt(clust
     cluster.wait_status(lambda status: status["data_lost"], "the loss to be found")
 
     reached, offers, coordinator = newest_receipt(cluster), len(cluster.events("offered")), cluster.coordinators[0]
-    coordinator.kill()
-    coordinator.command.append("--accept-data-loss")
-    coordinator.start()
+    cluster.operate("recover", "--accept-data-loss")
     first = cluster.wait_events("offered", offers + 1)[offers]
     assert backed_up < first.step < reached if damage == "old" else first.step == 1
     assert f"going on after step {first.step - 1}" in coordinator.output()
 
-    # The steps that were given up are no part of the job, and stay so after a blackout without the flag.
+    # The steps that were given up are no part of the job, and stay so after a blackout.
     cluster.forget(lambda event: event.time < first.time and getattr(event, "step", 0) >= first.step)
     step_on(cluster)
     kill(*everything)
-    coordinator.command.pop()
     restart(*everything)
     step_on(cluster, 40)
     stop_and_check(cluster)
 
 
 def test_accept_data_loss_gives_up_nothing_that_can_be_rebuilt(cluster):
-    start(cluster, 3, 1, ARGS, accept_data_loss=True, copies=2)
+    start(cluster, 3, 1, ARGS, copies=2)
     kill(*cluster.coordinators, *cluster.hosts)
     restart(*cluster.coordinators, *cluster.hosts)
+    cluster.operate("recover", "--accept-data-loss")
     step_on(cluster)
     stop_and_check(cluster)

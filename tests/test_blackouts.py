@@ -9,6 +9,7 @@ import pytest
 import chronicle
 from chronicle import kill, newest_receipt, restart, start, step_on, stop_and_check, train
 from harness import wait_until
+from scenario import give_up_hosts
 
 # A step of a few milliseconds is mostly saving and committing, so that is where the kills land.
 BUSY = {"compute_s": 0.001, "size": 20_000, "ballast": 1 << 20}
@@ -71,7 +72,7 @@ def test_the_ledger_is_lost_each_time(cluster):
 @pytest.mark.parametrize("ledger", ["kept", "lost"])
 @pytest.mark.parametrize("kind", ["directory", "s3"])
 def test_with_a_store_every_disk_is_lost_each_time(cluster, kind, ledger):
-    start(cluster, 3, 1, BUSY, store=cluster.s3() if kind == "s3" else cluster.store())
+    start(cluster, 3, 1, BUSY, store=cluster.s3() if kind == "s3" else cluster.store(), takeover_wait=1)
     assert "loss of every host" in cluster.status()["survives"]
     blackouts(cluster, 12, seed=8, wipe=cluster.hosts + cluster.coordinators * (ledger == "lost"))
     stop_and_check(cluster)
@@ -131,9 +132,10 @@ def test_a_new_store_is_not_said_to_have_every_step_until_it_has(cluster, before
     old = (cluster.dir / "old-store").as_uri()
     start(cluster, 2, 1, BUSY | {"compute_s": 0.05}, store=old if before == "another" else None)
     coordinator = cluster.coordinators[0]
+    cluster.operate("store", cluster.store())
     coordinator.kill()
     coordinator.command = [word for word in coordinator.command if word not in ("--store", old)]
-    coordinator.command += ["--store", cluster.store()]
+    coordinator.command += ["--store", cluster.store(), "--takeover-wait", "1"]
     coordinator.start()
     step_on(cluster, 3)
     cluster.wait_status(lambda status: "loss of every host" in status["survives"], "the store to have it all")
@@ -154,5 +156,6 @@ def test_copies_are_repaired_so_a_job_outlives_all_its_first_disks(cluster):
         cluster.wait_status(lambda status: status["copies"] == 2, "two copies")
     kill(*cluster.coordinators, *cluster.hosts)
     restart(*cluster.coordinators, cluster.hosts[-1])
+    give_up_hosts(cluster, needed=1, last=2)
     step_on(cluster)
     stop_and_check(cluster, cluster.hosts[-1])

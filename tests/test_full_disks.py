@@ -76,8 +76,9 @@ def test_a_full_disk_does_not_stop_a_job_whose_other_hosts_have_room(cluster, sm
 
 @pytest.mark.parametrize("whose", ["host", "coordinator"])
 def test_with_no_other_disk_nothing_is_committed_until_there_is_room(cluster, small_disks, whose):
-    coordinator = cluster.coordinator(patience=60)
+    coordinator = cluster.coordinator(patience=60, init=False)
     disk = SmallDisk(coordinator) if whose == "coordinator" else None
+    cluster.operate("init")
     host = cluster.host(train, 2, ARGS | {"compute_s": 0})
     disk = disk or SmallDisk(host)
     step_on(cluster, members=2)

@@ -106,7 +106,7 @@ def test_status_names_the_store(cluster):
     start(cluster, store=cluster.store())
     assert "the loss of every host" in cluster.status()["survives"]
     (cluster.dir / "store").rename(cluster.dir / "unmounted")
-    stuck_on(cluster, "the store, from host-")
+    stuck_on(cluster, "the store file://.*/store, which is unavailable: .*No such file")
     (cluster.dir / "unmounted").rename(cluster.dir / "store")
     goes_on(cluster, 4)
 
@@ -262,13 +262,15 @@ def test_stop_ends_every_worker_at_one_step_with_a_final_snapshot(cluster):
     cluster.wait_committed(status["committed"] + 3)
 
 
-def test_a_job_whose_store_is_gone_goes_on_when_restarted_without_it(cluster):
+def test_a_job_whose_store_is_gone_goes_on_once_an_operator_gives_it_up(cluster):
     start(cluster, store=cluster.store())
     (cluster.dir / "store").rename(cluster.dir / "unmounted")
     stuck = stuck_on(cluster, "the store")
     (old,) = cluster.coordinators
     old.kill()
     cluster.coordinator(listen=old.address, dir=old.dir, patience=600)
+    stuck_on(cluster, "a coordinator with the job's store")
+    cluster.operate("store", "--none", "--accept-data-loss")
     assert "any crash or power loss" in cluster.wait_committed(stuck["committed"] + 3)["survives"]
 
 
