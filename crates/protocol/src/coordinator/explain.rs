@@ -55,6 +55,8 @@ impl Coordinator {
             failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
             snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
             samples: cursor.next.saturating_sub(cursor.owed.len()),
+            mismatches: leader.map_or(0, |leader| leader.culprits.total()),
+            last_mismatch: leader.and_then(|leader| leader.culprits.last(self.cx.now)),
             min_workers: record.limits.min_workers,
             max_workers: Some(record.limits.max_workers).filter(|most| *most != u32::MAX),
             hosts,
