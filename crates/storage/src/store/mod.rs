@@ -19,6 +19,7 @@ use futures_util::future::{Either, select};
 use instep_protocol::commit::store_name;
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
 pub use records::NewestRecord;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use url::Url;
 
@@ -38,6 +39,8 @@ const FIRST_GUESS: Duration = Duration::from_millis(200);
 const SIZE_CLASSES: usize = 7;
 /// Hashing more than this on a thread of the runtime would delay its other tasks by over 0.1 ms.
 const INLINE_HASH: usize = 1 << 20;
+/// `instep recover` asks for every object at once, and each is held in memory while it is checked.
+const PARALLEL_WHOLE_READS: usize = 8;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>);
@@ -46,6 +49,7 @@ struct Inner {
     url: String,
     backend: Backend,
     latency: [Latency; SIZE_CLASSES],
+    whole_reads: Semaphore,
 }
 
 impl Store {
@@ -69,7 +73,12 @@ impl Store {
             _ => return Err(expected()),
         };
         let latency = std::array::from_fn(|_| Latency::new(MIN_HEDGE, FIRST_GUESS, PUT_DEADLINE));
-        Ok(Self(Arc::new(Inner { url: store_name(url), backend, latency })))
+        Ok(Self(Arc::new(Inner {
+            url: store_name(url),
+            backend,
+            latency,
+            whole_reads: Semaphore::new(PARALLEL_WHOLE_READS),
+        })))
     }
 
     /// Returns once the object is durable. After an error it is there whole or not at all, and the call may be repeated.

@@ -17,7 +17,7 @@ use crate::{Error, Result, unblock};
 const NEWEST_RECORD_TRIES: usize = 8;
 
 impl Store {
-    /// Tries a request once. [`StoreRequest`] says what each means.
+    /// Tries a request once. [`StoreRequest`] says what each means. A failure gives only its cause, not the store's name.
     pub async fn answer(&self, request: StoreRequest) -> StoreAnswer {
         let is_prepare = request == StoreRequest::Prepare;
         let answer = match request {
@@ -36,7 +36,7 @@ impl Store {
             if is_prepare && error.is::<Unsuitable>() {
                 StoreAnswer::Unsuitable(format!("the store {} can't be used: {error}", self.0.url))
             } else {
-                StoreAnswer::Failed(self.unavailable(error).to_string())
+                StoreAnswer::Failed(error.to_string())
             }
         })
     }
@@ -141,6 +141,7 @@ impl Store {
     }
 
     async fn read_object(&self, object: ObjectName) -> Answer<StoreAnswer> {
+        let _reading = self.0.whole_reads.acquire().await?;
         let bytes = within(READ_DEADLINE, self.0.backend.get(&object_path(&object), None)).await?.unwrap_or_default();
         Ok(StoreAnswer::Pieces(compute(bytes.len(), move || object::scan(&bytes)).await?))
     }
