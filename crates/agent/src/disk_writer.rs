@@ -211,3 +211,32 @@ impl Lane {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
+
+    use super::*;
+
+    #[test]
+    fn a_lane_that_is_far_behind_refuses_writes_and_holds_up_nothing_else() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, mut events) = Desk::new();
+        let writer = DiskWriter::new(Arc::new(Disk::open(dir.path()).unwrap()), Arc::default(), desk).unwrap();
+        let key = |kind| PieceKey { kind, ..ObjectName::default().probe_key() };
+        let pieces = |kind| vec![Piece { key: key(kind), bytes: "bytes".into(), hash: None }];
+        let (part, slice) = (WriteId::Part { segment: 1, part: 0 }, WriteId::Slice { snapshot: 1, index: 0 });
+
+        *lock(&writer.log.lagging_since) = Some(Instant::now() - 2 * MAX_LAG);
+        writer.write(part, pieces(PieceKind::Shard));
+        assert!(matches!(events.try_recv(), Ok(Event::Written(id, Sink::Disk, Err(_))) if id == part));
+        writer.write(slice, pieces(PieceKind::Slice));
+        assert!(matches!(events.blocking_recv(), Some(Event::Written(id, Sink::Disk, Ok(()))) if id == slice));
+        writer.save_record(Arc::default());
+        assert!(matches!(events.blocking_recv(), Some(Event::RecordSaved(_, true))));
+
+        *lock(&writer.log.lagging_since) = None;
+        writer.write(part, pieces(PieceKind::Shard));
+        assert!(matches!(events.blocking_recv(), Some(Event::Written(id, Sink::Disk, Ok(()))) if id == part));
+    }
+}

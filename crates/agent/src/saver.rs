@@ -174,3 +174,45 @@ impl Destination {
         put().await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use instep_protocol::coordinator::StoreRequest;
+
+    use super::*;
+
+    /// Puts so many parts at once, and returns their outcomes.
+    async fn put_parts(url: &str, count: u32, hash: Option<u64>) -> Vec<Result<(), String>> {
+        let (desk, mut events) = Desk::new();
+        let mut uploader = Uploader::new(Handle::current(), desk);
+        uploader.use_store(Some(url.into()));
+        for part in 0..count {
+            let object = ObjectName { index: part, ..ObjectName::default() };
+            let piece = Piece { key: object.probe_key(), bytes: "bytes".into(), hash };
+            uploader.put(WriteId::Part { segment: 1, part }, object, vec![piece]);
+        }
+        drop(uploader);
+        let mut outcomes = Vec::new();
+        while let Some(Event::Written(_, Sink::Store, outcome)) = events.recv().await {
+            outcomes.push(outcome);
+        }
+        outcomes
+    }
+
+    #[tokio::test]
+    async fn every_put_is_answered_once_with_its_outcome() {
+        let dir = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", dir.path().display());
+        let says = |outcome: &Result<(), String>, text| outcome.as_ref().is_err_and(|error| error.contains(text));
+        let outcomes = put_parts(&url, 100, None).await;
+        assert!(outcomes.len() == 100 && outcomes.iter().all(|outcome| says(outcome, "No such file")));
+        // The first failures end the queue, so only the puts that were under way have errors of their own.
+        assert!(std::collections::BTreeSet::from_iter(outcomes).len() <= PARALLEL_PARTS);
+
+        Store::open(&url).unwrap().answer(StoreRequest::Prepare).await;
+        assert_eq!(put_parts(&url, 40, None).await, vec![Ok(()); 40]);
+        assert_eq!(put_parts(&url, 1, Some(part_hash(0, b"bytes"))).await, [Ok(())]);
+        assert!(says(&put_parts(&url, 1, Some(7)).await[0], "changed a slice"));
+        assert!(says(&put_parts("gs://bucket", 1, None).await[0], "URL"));
+    }
+}

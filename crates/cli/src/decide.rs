@@ -113,9 +113,8 @@ fn decide(target: &Target, kind: DecisionKind, accept_data_loss: bool, timeout: 
         while Instant::now() < deadline {
             // A job on one machine has a new address after every restart.
             let coordinators = target.coordinators()?;
-            let Ok(answer) = timeout_at(deadline, instep_coordinator::ask(&coordinators, &security, &command)).await else {
-                break;
-            };
+            let ask = instep_coordinator::ask_within(Duration::ZERO, &coordinators, &security, &command);
+            let Ok(answer) = timeout_at(deadline, ask).await else { break };
             reason = match answer {
                 Ok(Answer::Done(outcome)) => {
                     println!("{outcome}");

@@ -51,6 +51,7 @@ struct Found {
     committed: Step,
     /// The last step in a commit record that not every host may have saved.
     recorded: Step,
+    warnings: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -79,6 +80,9 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
         } else {
             ask_leader(&args.join, &security, store.clone()).await?
         };
+        if tried.is_empty() {
+            found.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+        }
         let Some(manifest) = found.manifests.iter().find(|manifest| !tried.contains(&manifest.id)).cloned() else {
             break;
         };
@@ -107,6 +111,7 @@ async fn ask_leader(coordinators: &[String], security: &Security, store: Option<
                 fetcher,
                 committed: record.step,
                 recorded: record.step,
+                warnings: Vec::new(),
             })
         }
         Answer::Refused(why) => bail!(why),
@@ -120,12 +125,13 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
         Ok(Arc::new(Disk::open_read_only(&dir.join("pieces"))?))
     };
     let disks = dirs.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
+    let mut warnings = Vec::new();
     let mut records: Vec<Arc<CommitRecord>> = disks.iter().filter_map(|disk| disk.record()).collect();
     if let Some(store) = &store
         && let Some(found) = store.newest_record().await?
     {
         if found.is_followed_by_damage {
-            eprintln!("warning: the store's newest commit record is damaged, so an earlier one is used");
+            warnings.push("the store's newest commit record is damaged, so an earlier one is used".into());
         }
         records.push(found.record);
     }
@@ -134,7 +140,7 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
     ensure!(records.iter().all(|record| record.job == newest.job), "these hold snapshots of different jobs");
     if newest.is_closing {
         let store = newest.store.as_deref().unwrap_or("its hosts' disks alone");
-        eprintln!("warning: after step {} the job moved to {store}, where it may have gone further", newest.step);
+        warnings.push(format!("after step {} the job moved to {store}, where it may have gone further", newest.step));
     }
 
     // An older record's snapshot will do if the newest can't be read, unless its step has since been given up.
@@ -144,7 +150,7 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
     let manifests = records.iter().filter_map(kept_snapshot).collect();
     let mut fetcher = Fetcher::new(Security::default(), disks);
     fetcher.store = store;
-    Ok(Found { manifests, fetcher, committed: newest.confirmed.unwrap_or_default(), recorded: newest.step })
+    Ok(Found { manifests, fetcher, committed: newest.confirmed.unwrap_or_default(), recorded: newest.step, warnings })
 }
 
 /// The error says which slice is missing.

@@ -15,6 +15,17 @@ const A_LEADER: Duration = Duration::from_secs(5);
 
 /// Asks all coordinators at once, and returns the leader's answer. If none leads, a standby's status has to do.
 pub async fn ask(coordinators: &[String], security: &Security, command: &Command) -> Result<Answer, Error> {
+    let patience = if *command == Command::Status { Duration::ZERO } else { A_LEADER };
+    ask_within(patience, coordinators, security, command).await
+}
+
+/// As [`ask`], but if no coordinator leads, it tries again only for this long.
+pub async fn ask_within(
+    patience: Duration,
+    coordinators: &[String],
+    security: &Security,
+    command: &Command,
+) -> Result<Answer, Error> {
     let (began, mut addresses) = (Instant::now(), coordinators.to_vec());
     loop {
         let mut asking = JoinSet::new();
@@ -41,7 +52,9 @@ pub async fn ask(coordinators: &[String], security: &Security, command: &Command
         match (named.filter(|leader| !addresses.contains(leader)), standby) {
             (Some(leader), _) => addresses.push(leader),
             (None, Some(status)) => return Ok(Answer::Status(status)),
-            _ if *command == Command::Status || began.elapsed() > A_LEADER => {
+            _ if began.elapsed() >= patience => {
+                // In one order, so that a caller that repeats the question can tell whether the reason has changed.
+                troubles.sort();
                 return Err(Error::NoLeader(troubles.join("; ")));
             }
             _ => sleep(Duration::from_millis(100)).await,

@@ -8,7 +8,7 @@ mod monitor;
 mod shell;
 pub mod timeline;
 
-pub use client::ask;
+pub use client::{ask, ask_within};
 pub use desk::Desk;
 pub use figures::Figures;
 pub use monitor::Monitor;
