@@ -83,7 +83,7 @@ Any other loss of a last copy must end in `DataLost`, and the run then goes on w
 `DataLost` was once also allowed with nothing lost, when the ledger had gone back and half the keepers were gone, and two
 later corrections widened which keepers those were. It was allowed, too, for the rest of any run that had destroyed a
 last copy. Now the oracle looks at the disks: `DataLost`, and giving steps up, are excused only while no snapshot and log
-there give the newest step. A leader may instead wait *in doubt* ([cold-start.md](cold-start.md)), but only with no store,
+there give the newest step. A leader may instead wait *in doubt* , but only with no store,
 a ledger that has lost entries and taken no commit since, and a destroyed disk of the last members. That is one disk where
 it used to be half, and `--accept-data-loss` must then cost no step.
 

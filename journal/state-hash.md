@@ -58,7 +58,7 @@ A step is applied after it is committed, so its own commit can't hold the hash o
 everything dies in between, a replay is checked only up to the step before. That still tests `apply`, unless the last
 step is the only one after the snapshot.
 
-So members report their hashes of a result as soon as they have them, and the leader saves the sum in an entry of its own:
+So members report their hashes of a result as soon as they have them, and the leader saves the sum in a commit record:
 - For the first step after a snapshot, at once. A member hashes before it gives its receipt, so the hash is saved even if
   the worker dies with that receipt.
 - For any other step, if no commit has followed within half a second. Hashing starts when the loop asks for the next step.
@@ -70,7 +70,7 @@ which equals `f` on all earlier steps of the log. Their disks are the same, so n
 with `f` continues. Only a write between `apply` and the receipt would, and it would add a round trip and a sync to every step.
 That write is now made, but is not waited for. So the last step's result goes unchecked in these cases:
 - The hosts or the leader die before the entry is saved: milliseconds after the first step behind a snapshot, and half a
-  second and one hash after any other. It is also missing if the ledger is lost, or a share's second member dies.
+  second and one hash after any other. It is also missing if a share's second member dies.
 - A worker that was following the members, with a state too large to hash in each step, outlives them all. The steps since its
   last comparison are then unchecked, unless the last one's hash was saved.
 

@@ -312,9 +312,10 @@ impl Recovery {
     fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let is_ledger_newest = cx.record.commit.id == commit.id
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
-        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed && is_ledger_newest);
+        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed);
         let synced = self.promises(commit.job).filter(|(_, answer)| answer.promise == Promise::Synced);
         let heard = Heard {
+            is_ledger_behind: !is_ledger_newest,
             synced: synced.map(|(host, _)| host.disk).collect(),
             promised: self.promises(commit.job).map(|(host, _)| host.disk).collect(),
             uninterrupted: uninterrupted.map(|(host, _)| host.disk).collect(),

@@ -16,19 +16,29 @@ pub struct Heard {
     pub promised: BTreeSet<DiskId>,
     /// Those of them that have the promise on the disk, where a restart can't undo it.
     pub synced: BTreeSet<DiskId>,
-    /// Those of them whose processes have followed the job without a restart. It is empty if any host knows something
-    /// that the ledger lacks.
+    /// Those of them whose processes have followed the job without a restart.
     pub uninterrupted: BTreeSet<DiskId>,
+    /// Somebody knows something that the ledger lacks, so it is certain that the ledger was lost or rolled back.
+    pub is_ledger_behind: bool,
 }
 
 /// How many more hosts of `set` must answer. Zero means that there is a quorum.
+///
+/// | the ledger | the leader must hear |
+/// | --- | --- |
+/// | is known to be behind | all, since any one of them may have gone on alone |
+/// | may be sound | all but k - 1, where k is `copies` or half of the set, whichever is less |
+/// | may be sound | or a majority whose processes never stopped |
 pub fn shortfall(set: &Witnesses, copies: u32, heard: &Heard) -> usize {
     let least = usize::from(set.is_disjoint(&heard.synced));
+    let away = set.difference(&heard.promised).count();
+    if heard.is_ledger_behind {
+        return away.max(least);
+    }
     if is_majority(set, &heard.uninterrupted) {
         return least;
     }
     let k = (copies as usize).min(set.len().div_ceil(2)).max(1);
-    let away = set.difference(&heard.promised).count();
     away.saturating_sub(k - 1).max(least)
 }
 
@@ -47,6 +57,7 @@ mod tests {
             promised: set.clone(),
             uninterrupted: set.clone(),
             synced: synced.iter().copied().collect(),
+            is_ledger_behind: false,
         };
         assert_eq!([shortfall(&set, 3, &heard(&[])), shortfall(&set, 3, &heard(&[2]))], [1, 0]);
     }
@@ -73,7 +84,10 @@ mod tests {
                 synced: (0..restarted + uninterrupted).collect(),
                 promised: (0..restarted + uninterrupted).collect(),
                 uninterrupted: (0..uninterrupted).collect(),
+                is_ledger_behind: false,
             };
+            let behind = Heard { is_ledger_behind: true, ..heard.clone() };
+            assert_eq!(shortfall(&(0..size).collect(), 3, &behind), (size - restarted - uninterrupted) as usize);
             assert_eq!(
                 shortfall(&(0..size).collect(), 3, &heard),
                 needed as usize,
