@@ -106,6 +106,9 @@ impl Recovery {
                 "hosts that have taken part in the job: those that are here saw only its start. {IF_GONE}"
             )))?;
         }
+        if commit.quorums.is_provisional() && !is_stored {
+            overrule(self.check_holders_answered(cx, job))?;
+        }
         if !is_stored && !self.is_trusted {
             overrule(self.check_quorum(cx, &commit))?;
         }
@@ -338,6 +341,15 @@ impl Recovery {
             return Err(Holdup { reason, data_lost: are_all_lost });
         }
         Ok(())
+    }
+
+    /// A record from before the first witnesses has no quorum. But a connected host that holds the job may know more.
+    fn check_holders_answered(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
+        let mut holders = cx.fleet.iter().filter(|peer| peer.hello.job == Some(job));
+        match holders.find(|peer| !self.answers.contains_key(&peer.info().id)) {
+            Some(peer) => wait(format!("host {}, to say which steps it holds. {IF_GONE}", peer.info().name)),
+            None => Ok(()),
+        }
     }
 
     /// An operator gives up only what is away. A host that is here and has not promised may be committing steps.
