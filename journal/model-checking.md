@@ -7,111 +7,85 @@ a sample can miss. `crates/model` tries every order in a small cluster, with sta
 [recovery](#two-abstract-models-for-recovery), which is too large for this, has one.
 
 ## The model
-Two coordinators share a ledger; two hosts have a worker each. The job starts in one fixed order up to step 1. After
-that, each of these may come at any moment: a message on one of eight ordered wires, a worker's `commit`, a round's
-result, one write's sync, an append reaching the ledger, its answer reaching the author, a timeout, or a fault from the
-scenario's budget. A leader's routine reads are never answered, so a deposed one goes on until an append fails.
+Two coordinators share a ledger; two hosts have a worker each, and the job has no store. It is created with `init`, and
+runs in one fixed order up to step 1. After that, each of these may come at any moment: a message on one of eight ordered
+wires, a worker's `commit`, a round's result, the sync of a part, a commit record or a promise, an append reaching the
+ledger, its answer reaching the author, a timeout, or a fault from the scenario's budget. A leader's routine reads never
+show anything new, so a deposed one goes on until an append fails.
 
-Six rules hold in every state (`oracle.rs`): one commit a step; none before every keeper has synced; no append by a
-deposed leader; workers' verdicts are the ledger's; the samples summed are exactly the cursor's; a cold leader loses no
-commit. Every path must also end with all steps committed, or a blackout settled. Each test names the states that it
-must reach, such as a fully voted commit that is fenced, so that it can't pass by never getting there.
+Seven rules hold in every state (`oracle.rs`):
+- No step is agreed or committed under two attempts.
+- A step is agreed only when every host has its results.
+- A commit record names only what every replica host has synced, and is announced only when every witness has synced it.
+- A deposed leader appends nothing.
+- Workers apply committed steps and nothing else, and no attempt that a worker saw refused is agreed.
+- The samples summed are exactly the cursor's.
+- A new leader loses no committed step, and no agreed step that a host still holds.
 
-Three things keep it small. None was measured against its absence.
+The oracle counts a step as committed from the last witness's sync, whether or not anybody has been told. Every path must
+also end with all steps committed, or a blackout settled. Each test names the states that it must reach, such as a saved
+step whose commit record is fenced, so that it can't pass by never getting there.
+
+Five things keep it small. The first three were not measured against their absence.
 - **Time.** The machines keep timestamps, so a tick as a move would never repeat a state. A coordinator's clock stands
   still, except in a wait that runs until a timer makes it act. A wait that ends in nothing is no move.
 - **Keys.** A machine's key is the hash of its derived `Debug`, which takes in new fields unasked. Keys have 64 bits,
   so "every state" is up to a collision.
 - **A memo.** Each pair of machine state and input is run once. The cluster's state is shared pointers and keys.
+- **Timings are left out of the keys.** A leader's traces remember the order in which hosts voted, and decide nothing.
+  Without them, two steps with no fault have 405 states instead of 4,954, and the cold takeover 278,096 instead of 1,283,020.
+- **Timers about saving are a fault.** Commit records brought timers that leave out a slow disk or confirm the last
+  record. Each moment at which one fires makes another ledger, and such paths never meet again. With all of them free, the
+  search for a lost host did not end in 20 s, nor that for a lost connection in 15 s. With only the long ones held back, a lost
+  host had 2,827,380 states. Now a timer that writes a record, a part or a snapshot may overtake messages and syncs only
+  as often as the scenario's `stalls` allow. Timers that remove a member or start a round are free, as before.
 
-| faults | steps | states |
-| --- | --- | --- |
-| a takeover, the old leader going on | 2 | 2,268,802 |
-| the same by a cold standby, which surveys | 1 | 283,906 |
-| a host lost | 2 | 154,849 |
-| the same under a global batch | 2 | 148,948 |
-| a live host removed for silence | 2 | 155,856 |
-| a connection loses its messages | 1 | 35,618 |
-| a write fails | 1 | 11,006 |
-| a blackout, the ledger back at any length, appends landing late | 2 | 5,254 |
-| a removal, then such a blackout | 1 | 43,271 |
-| a silence and a broken connection | 1 | 3,057,772 |
-| a silence and a takeover | 1 | 15,592,024 |
+| faults | steps | states | before commit records |
+| --- | --- | --- | --- |
+| a takeover, the old leader going on | 2 | 607,435 | 2,268,802 |
+| the same by a cold standby | 1 | 245,226 | 290,704 |
+| a host lost | 2 | 151,063 | 167,102 |
+| the same under a global batch | 2 | 150,083 | 160,324 |
+| a host lost, and a timer overtakes saving | 1 | 141,466 | |
+| a timer gives up on a slow disk | 2 | 21,950 | |
+| a live host removed for silence | 2 | 1,890,910 | 192,026 |
+| a connection loses its messages | 1 | 11,494 | 36,340 |
+| a part or a commit record fails to be written | 1 | 960 | 11,148 |
+| a blackout, the ledger back at any length, appends landing late; then the job finishes | 2 | 18,511 | 5,254 |
+| a removal, then such a blackout | 1 | 742,254 | 47,181 |
 
-`cargo test -p instep-model --test rules` took 29 s pinned to four cores of a busy machine; the last two rows need `--ignored`.
-Counts move whenever the machines do. A takeover with a lost host did not end in 240 s, nor one with a broken
-connection in 330 s. Neither had found anything, and neither is kept.
+`cargo test -p instep-model --test rules` took 27 s pinned to four cores of a busy machine, and 18 s before commit records.
+Counts move whenever the machines do. Larger searches need `--ignored`.
 
 ## Would it notice?
-Six flaws are switched on at the machines' edges, as tests. The shortest counterexamples:
+Nine flaws are switched on at the machines' edges, as tests.
 
-| flaw | rule broken | moves |
-| --- | --- | --- |
-| the ledger appends without comparing | fencing; one commit a step | 19; 45 |
-| the leader tells before the ledger answers | verdicts | 20 |
-| a host votes before its sync | synced | 20 |
-| one vote counts for all | synced | 19 |
-| a worker carries gradients of other samples | cursor | 16 |
-| a cold leader hears of nothing past the ledger's end | no commit lost | 16 |
+| flaw | rule broken |
+| --- | --- |
+| the ledger appends without comparing | fencing; one attempt a step |
+| the leader tells before the ledger answers | verdicts |
+| a host reports a part before its sync | synced |
+| a host reports a commit record before its sync | synced |
+| one vote counts for all | results before agreement |
+| one copy of a part counts for all | synced |
+| one witness counts for all | verdicts |
+| a worker carries gradients of other samples | cursor |
+| a cold leader hears of no record but the ledger's | no commit lost |
 
-Eleven more were made once, by editing `crates/protocol`. The default tests caught nine: a vote that ignores unsaved
-writes, a failed write counted as saved, a refused append enacted, reports of old attempts believed, owed samples
-forgotten, any hand carried, hands kept across a commit, a survey that doesn't look for shards, and a host that obeys
-any link. Two need a pair of faults. A verdict by step instead of by attempt is caught by the `--ignored` silence with a
-broken connection. A deposed leader's welcome accepted was caught only by the search that is too large to keep.
+Before commit records, eleven more were made once, by editing `crates/protocol`. The default tests caught nine: a vote that
+ignores unsaved writes, a failed write counted as saved, a refused append enacted, reports of old attempts believed, owed
+samples forgotten, any hand carried, hands kept across a commit, a survey that doesn't look for shards, and a host that
+obeys any link. Two needed a pair of faults: a verdict by step instead of by attempt, and a deposed leader's welcome accepted.
 
 ## What it showed
-No rule is broken under one fault. Two guarantees are narrower than they sound:
-- **A refusal can be forgotten.** An attempt is sealed and logged, then voided, and a worker is told. Then every
-  machine loses power *and* the ledger comes back without the voiding entry. The cold leader commits that attempt.
-  The first oracle forbade this, and all five pairs of a fault with a blackout broke it. On the disks, such an attempt
-  looks like one that was reported, which must be kept. No step or sample is doubled or lost, and whoever heard the
-  refusal is dead. Closing the gap would put a sync before every refusal. The oracle now excuses exactly the refusals
-  that the ledger has lost in a blackout, and a test requires that state to be reached. `docs/promises.md` lists it.
-- **A cold leader may commit a step of which one copy is synced**, since a keeper that lacks it may have an old disk.
-  The rule for a survey's commits is therefore "readable", not "on every keeper".
+- **A timer decided where the job stood.** After a blackout the ledger came back with only the fence of `init`, which has no
+  witnesses and so no quorum. The leader gave the hosts 250 ms to answer and then fenced at step 0, although both had said in
+  their first message that they held the job. It now waits for every connected host that holds the job.
+- **A refusal can no longer be forgotten.** With prepare records on the disks, a cold leader could commit an attempt that a
+  worker had seen refused, and the oracle had to excuse that. Now only a commit record counts, and the excuse is gone.
 
-Not modelled: the store, compaction, old host disks, mismatches, more than one round or one worker a host, a last
-round that is announced beforehand, what follows a blackout's survey, and the shells. The worker is the real machine.
-
-## Two abstract models, for recovery
-Recovery's faults need three to five hosts, several leaders and a rollback in one history. The real machines exhaust
-the checker with two hosts and two faults, so the design of recovery has two small models of its own. They check what we
-meant, and the simulator checks what we wrote. The one for a job without a store is in [quorum-rule.md](quorum-rule.md).
-
-`crates/model/src/fence` is for a job with a store. A leader may pause between any two requests, and never learns from
-its ledger that it was deposed. Its term comes from a shared ledger or a fresh one. A put whose outcome is unknown may land
-at any later time, and so may a delete. A listing is not a snapshot: it visits one sequence number at a time. Three
-properties hold in every state: all receipts lie on one chain, the newest record has every step with a receipt, and the
-newest record's data is in the store.
-
-| leaders | takeovers | steps | unknown outcomes | states |
-| --- | --- | --- | --- | --- |
-| 2 | 1 | 4 | 1 | 429,202 |
-| 3 | 2 | 3 | 1 | 962,559 |
-| 3 | 3 | 2 | 2 | 3,411,871 (`--ignored`) |
-| 3 | 2 | 4 | 1 | 18,183,021 (`--ignored`) |
-
-Each clause has a test that removes it. A is the old leader, and B the new one.
-
-| clause | what happens without it |
-| --- | --- |
-| the second listing | B reads record 0 and pauses. A writes on and deletes records 1 and 2. B fences at 1 and commits at 2. |
-| that listing ascends | B's listing passes number 3, A writes 3 and deletes 2, and the listing passes 2. B sees nothing higher. |
-| fences are never deleted | B deletes its fence, and A commits at that number. |
-| the newest record is never deleted | B fences where A's last record was, and redoes its step. |
-| put-if-absent | A overwrites B's fence. |
-| data of a later term is never deleted | A deletes B's data, which A's own last record doesn't name. |
-| B's term is above the adopted record's | B has a low term from a fresh ledger, so the previous clause doesn't protect it. |
-| data in flight is never deleted | A leader deletes the data of the record that it then commits. |
-| an unknown outcome is retried | The leader deletes the data of a record that has landed. |
-| a leader deletes nothing after a conflict | A's put lands unseen, B adopts it and deletes the record, and a third leader's late fence fills the gap. A's retry meets that fence, and A deletes data that B needs. |
-
-The second, the seventh and the last row were not in the design before it was modelled. The second matters in practice: S3 lists
-keys in ascending order, but `readdir` has no order, and keys that sort newest first would break it on S3 too.
-
-Not modelled: a store that loses or rolls back objects, generations, and the wait before taking over from a leader on
-another ledger, which serves progress and not safety.
+Not modelled: the store, compaction, old host disks, a rollback under running hosts, mismatches, more than one round or one
+worker a host, other orders than one after a blackout's fence, and the shells. The worker is the real machine.
 
 ## An independent review
 The runtime was read against the design by someone who had not written it, with most care for the races between an

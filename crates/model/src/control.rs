@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use instep_protocol::coordinator::{Action, Config, Coordinator};
-use instep_protocol::message::{Hello, Report, ToHost, ToLeader};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
+use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inquiry, Report, ToHost, ToLeader};
 use instep_protocol::record::Item;
 use instep_protocol::{AttemptId, HostId, Time};
 
@@ -25,19 +25,21 @@ pub struct Control {
     machine: Coordinator,
     now: Time,
     reading: Option<u64>,
-    /// It has asked for a survey's checkpoint, and leads once it has read that back. A leader's other reads are never
-    /// answered, so it learns that it was deposed as late as it can: from an append.
-    pub confirming: bool,
+    /// The last one that it sent.
+    inquiry: Option<Inquiry>,
 }
 
 #[derive(Hash)]
 pub enum Input {
+    /// An operator runs `instep init`.
+    Init,
     Hello(Hello),
     Closed(HostId),
     Message(HostId, Keyed<ToLeader>),
     Appended(bool),
-    /// Time passes, and only these hosts are heard. The ledger's items, if its reads are answered.
-    Wait(Vec<HostId>, Option<Keyed<Vec<Keyed<Item>>>>),
+    /// Time passes, and only these hosts are heard. A leader's reads show nothing new, so it learns that it was deposed
+    /// as late as it can: from an append.
+    Wait(Vec<HostId>),
     /// As `Wait`, for a standby that sees the ledger stand still. `warm`: it has seen a leader's pulse first.
     Watch {
         heard: Vec<HostId>,
@@ -55,25 +57,28 @@ impl Control {
     pub fn new(process: Process) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
         let config = Config { address, copies: PAIR as u32, shared_ledger: true, seed, ..Config::default() };
-        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, confirming: false }
+        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, inquiry: None }
     }
 
     pub fn is_leader(&self) -> bool {
         self.machine.is_leader()
     }
 
-    fn drain(&mut self) -> Vec<Output> {
+    fn drain(&mut self, is_waiting: bool) -> Vec<Output> {
         let mut outputs = Vec::new();
         while let Some(action) = self.machine.poll() {
-            match &action {
-                Action::Append { item, .. } => self.confirming = matches!(item, Item::Checkpoint(_)),
-                Action::Send(_, ToHost::Welcome { .. }) => self.confirming = false,
-                _ => {}
-            }
             match action {
                 // These only explain a wait, or look for a mismatch where there is none.
-                Action::Send(_, ToHost::Ping | ToHost::Holdup(_) | ToHost::Inquire(_)) => {}
-                Action::Send(hosts, message) => outputs.push(Output::Send(hosts, Keyed::new(message))),
+                Action::Send(_, ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Inquire(_)) => {}
+                Action::Send(hosts, message) => {
+                    if let ToHost::Inquiry(inquiry) = &message {
+                        // A timer repeats it for ever, although the wire loses nothing.
+                        if self.inquiry.replace(inquiry.clone()).as_ref() == Some(inquiry) && is_waiting {
+                            continue;
+                        }
+                    }
+                    outputs.push(Output::Send(hosts, Keyed::new(message)));
+                }
                 Action::Append { position, after, item } => {
                     outputs.push(Output::Append(position, after, Keyed::new(item)))
                 }
@@ -102,7 +107,7 @@ impl Control {
             heard.iter().for_each(|host| self.machine.handle_message(self.now, *host, sign.clone()));
             self.machine.handle_tick(self.now);
             each_tick(self);
-            outputs = self.drain();
+            outputs = self.drain(true);
         }
         outputs
     }
@@ -114,14 +119,18 @@ impl Machine for Control {
 
     fn handle(&mut self, input: Input) -> Vec<Output> {
         match input {
+            Input::Init => {
+                let init = Decision { id: 1, kind: DecisionKind::Init, accept_data_loss: false };
+                self.machine.handle_command(self.now, Command::Decide(init));
+            }
             Input::Hello(hello) => self.machine.handle_hello(self.now, hello),
             Input::Closed(host) => self.machine.handle_closed(self.now, host),
             Input::Message(host, message) => self.machine.handle_message(self.now, host, ToLeader::clone(&message)),
             Input::Appended(landed) => self.machine.handle_appended(self.now, landed),
-            Input::Wait(heard, items) => {
+            Input::Wait(heard) => {
                 return self.wait(&heard, |control| {
-                    if let Some(items) = items.as_ref().filter(|_| control.is_leader()) {
-                        control.answer_read(items, 0);
+                    if let Some(first) = control.reading.take_if(|_| control.machine.is_leader()) {
+                        control.machine.handle_page(control.now, Page { first, ..Page::default() });
                     }
                 });
             }
@@ -134,6 +143,6 @@ impl Machine for Control {
                 });
             }
         }
-        self.drain()
+        self.drain(false)
     }
 }

@@ -32,19 +32,39 @@ impl<T: Clone + Hash> Keyed<T> {
     }
 }
 
+/// Structs that only record timings for an operator. Keeping them would tell apart states that behave alike.
+///
+/// A leader derives the typical step from three `StepTimes` or more, and no search agrees a step after that many.
+const TIMINGS: [&str; 2] = ["Trace", "StepTimes"];
+
+/// Hashes `Debug` output, without the [`TIMINGS`].
+#[derive(Default)]
+struct Text {
+    hasher: DefaultHasher,
+    /// Inside a struct that is left out, how many braces are open.
+    skipping: Option<usize>,
+}
+
+impl Write for Text {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        match self.skipping {
+            Some(open) => {
+                let open = open + text.matches('{').count() - text.matches('}').count();
+                self.skipping = Some(open).filter(|open| *open > 0);
+            }
+            None if TIMINGS.contains(&text) => self.skipping = Some(0),
+            None => self.hasher.write(text.as_bytes()),
+        }
+        Ok(())
+    }
+}
+
 impl<T: Debug> Keyed<T> {
     /// For a machine, which can't be hashed. Its derived `Debug` shows every field, also those added later.
     pub fn by_debug(value: T) -> Self {
-        struct Text(DefaultHasher);
-        impl Write for Text {
-            fn write_str(&mut self, text: &str) -> fmt::Result {
-                self.0.write(text.as_bytes());
-                Ok(())
-            }
-        }
-        let mut text = Text(DefaultHasher::new());
+        let mut text = Text::default();
         write!(text, "{value:?}").expect("hashing can't fail");
-        Self { key: text.0.finish(), value: Arc::new(value) }
+        Self { key: text.hasher.finish(), value: Arc::new(value) }
     }
 }
 

@@ -29,17 +29,6 @@ impl Ledger {
         self.in_flight.sort_by_key(|append| append.author);
     }
 
-    pub fn record(&self) -> Record {
-        let mut record = Record::default();
-        for item in self.items.iter() {
-            match &**item {
-                Item::Entry(entry) => record.apply(entry).expect("a ledger that compares is one chain"),
-                Item::Checkpoint(whole) => record.clone_from(whole),
-            }
-        }
-        record
-    }
-
     /// Lets an append arrive, and returns it with whether it was taken.
     pub fn land(&mut self, author: Process, compare: bool) -> Option<(Append, bool)> {
         let append = self.in_flight.remove(self.in_flight.iter().position(|append| append.author == author)?);
@@ -50,6 +39,18 @@ impl Ledger {
         }
         Some((append, taken))
     }
+}
+
+/// The job's state according to these items.
+pub fn fold(items: &[Keyed<Item>]) -> Record {
+    let mut record = Record::default();
+    for item in items {
+        match &**item {
+            Item::Entry(entry) => record.apply(entry).expect("a ledger that compares is one chain"),
+            Item::Checkpoint(whole) => record.clone_from(whole),
+        }
+    }
+    record
 }
 
 pub fn page(items: &[Keyed<Item>], from: u64, pulse: u64) -> Page {

@@ -22,6 +22,7 @@ mod world;
 pub use oracle::{Rule, Sight};
 pub use scenario::{Checked, Faults, Flaw, Scenario};
 pub use search::{Search, Violation};
+pub use site::DiskWrite;
 pub use world::Move;
 
 /// How many coordinators there are, and how many hosts.

@@ -10,7 +10,7 @@ use crate::world::{Stage, World};
 use crate::{Move, Rule, Sight};
 
 /// The job is started in one fixed order, and exploring begins once this step is committed.
-const WARM_UP: Step = Step(1);
+pub const WARM_UP: Step = Step(1);
 const PROGRESS: &str = "every path ends with all steps committed, or with a blackout settled";
 
 /// How many of each fault may happen. Each may come in any state.
@@ -18,12 +18,15 @@ const PROGRESS: &str = "every path ends with all steps committed, or with a blac
 pub struct Faults {
     /// A standby takes over from a leader that goes on as if nothing had happened.
     pub warm_takeovers: u8,
-    /// The same by one that has never seen the leader, and so asks the hosts first.
+    /// The same by one that has never seen the leader.
     pub cold_takeovers: u8,
     pub silences: u8,
     pub crashes: u8,
     pub reconnects: u8,
     pub failed_writes: u8,
+    /// A timer about saving fires although messages or syncs are on their way: the leader leaves out a disk, orders a
+    /// snapshot, or writes a record with no steps. Without this, such a timer fires only when nothing else can happen.
+    pub stalls: u8,
     /// At most one, and the last fault of its path.
     pub blackouts: u8,
 }
@@ -34,11 +37,18 @@ pub enum Flaw {
     AppendWithoutCompare,
     /// A leader announces an entry without waiting for the ledger.
     TellBeforeAppend,
-    VoteBeforeSync,
+    /// A host reports a part as saved before its sync.
+    SavedBeforeSync,
+    /// A host reports a commit record as witnessed before its sync.
+    WitnessedBeforeSync,
     OneVoteIsEnough,
+    /// The first replica host to save a part answers for all.
+    OneCopyIsEnough,
+    /// The first witness to sync a commit record answers for all.
+    OneWitnessIsEnough,
     /// A worker carries its gradients although its samples have changed.
     CarryAnything,
-    /// A cold leader hears of no step beyond the ledger's end.
+    /// A cold leader hears of no commit record but the ledger's.
     TrustTheLedger,
 }
 
@@ -47,6 +57,8 @@ pub struct Scenario {
     pub pace: Pace,
     pub steps: u64,
     pub faults: Faults,
+    /// After a blackout the job must finish its steps. Otherwise the path ends with the new leader's fence.
+    pub resumes: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -74,9 +86,9 @@ impl Rule {
         !world.oracle.broken.contains(&self)
     }
 
-    fn all() -> [(Self, &'static str, Property<Stage>); 6] {
-        named!(Rule: OneCommitAStep, SyncedBeforeCommit, DeposedLeadersAreFenced, VerdictsAreTheLedgers,
-            SamplesMatchTheCursor, NoCommitIsLost; Property::always)
+    fn all() -> [(Self, &'static str, Property<Stage>); 7] {
+        named!(Rule: OneCommitAStep, ResultsBeforeAgreement, SyncedBeforeCommit, DeposedLeadersAreFenced,
+            VerdictsAreTheLedgers, SamplesMatchTheCursor, NoCommitIsLost; Property::always)
     }
 }
 
@@ -85,18 +97,18 @@ impl Sight {
         world.sight == Some(self)
     }
 
-    fn all() -> [(Self, &'static str, Property<Stage>); 7] {
-        named!(Sight: CommitFenced, ClaimOvertaken, LateAppend, StepRecovered, GradientsCarried, SamplesOwed,
-            RefusalForgotten; Property::sometimes)
+    fn all() -> [(Self, &'static str, Property<Stage>); 10] {
+        named!(Sight: AgreementFenced, CommitFenced, ClaimOvertaken, LateAppend, StepRecovered, AgreedStepKept,
+            AgreedStepGivenUp, GradientsCarried, SamplesOwed, WitnessDropped; Property::sometimes)
     }
 }
 
 impl Scenario {
-    fn last(&self) -> Step {
+    pub(crate) fn last(&self) -> Step {
         Step(WARM_UP.0 + self.steps)
     }
 
-    /// The fewest moves that break this rule, whatever else they break.
+    /// Moves that break this rule, whatever else they break. They may go on beyond the breach.
     pub fn find_breach(self, rule: Rule) -> Option<Vec<Move>> {
         let (_, name, _) = Rule::all().into_iter().find(|(other, ..)| *other == rule)?;
         let checker = Stage::new(self).checker().finish_when(HasDiscoveries::AnyOf([name].into())).spawn_bfs().join();
@@ -121,12 +133,8 @@ impl Model for Stage {
     type Action = Move;
 
     fn init_states(&self) -> Vec<World> {
-        let (mut world, mut moves) = (World::new(self), Vec::new());
-        loop {
-            world.moves(WARM_UP, &mut moves);
-            let Some(next) = moves.drain(..).find_map(|next| world.after(self, next)) else { break };
-            world = next;
-        }
+        let mut world = World::new(self);
+        world.run_in_order(self, WARM_UP);
         assert_eq!(world.oracle.committed(), WARM_UP, "the job did not start");
         if self.scenario.flaw.is_some() {
             // Whatever it has done so far, the search must find for itself.
@@ -137,7 +145,10 @@ impl Model for Stage {
     }
 
     fn actions(&self, world: &World, moves: &mut Vec<Move>) {
-        world.moves(self.scenario.last(), moves);
+        // A host without the results makes its worker fail, which the model takes for a fault of its own.
+        if Rule::ResultsBeforeAgreement.is_in(world) {
+            world.moves(self.scenario.last(), moves);
+        }
     }
 
     fn next_state(&self, world: &World, next: Move) -> Option<World> {
@@ -145,7 +156,9 @@ impl Model for Stage {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let done = |stage: &Self, world: &World| world.recovered || world.oracle.committed() == stage.scenario.last();
+        let done = |stage: &Self, world: &World| {
+            (world.recovered && !stage.scenario.resumes) || world.oracle.committed() == stage.scenario.last()
+        };
         let rules = Rule::all().map(|(.., property)| property);
         let sights = Sight::all().map(|(.., property)| property);
         rules.into_iter().chain(sights).chain([Property::eventually(PROGRESS, done)]).collect()

@@ -3,16 +3,19 @@
 //! A host and its worker share a fate and an ordered socket, so what they say to each other takes no move. The
 //! host's clock stands still: it needs time only for heartbeats, which the coordinator's waits stand in for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::cursor::Pace;
-use instep_protocol::host::{Action, Host, Link, Sink, Source};
+use instep_protocol::host::{Action, DiskContents, Host, Link, Source, Wanted, Write, WriteId};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{ARENA_TENSORS, Introduction};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Hello, Holdings, ToHost, ToLeader};
-use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::message::{Hello, Sink, ToHost, ToLeader};
+use instep_protocol::piece::{Buffer, PieceKey};
 use instep_protocol::tensor::{DType, Op, Shape, Signature};
-use instep_protocol::{AttemptId, HostId, Serial, Step, Time, decode, encode};
+use instep_protocol::{AttemptId, HostId, Serial, Step, Time, encode};
 
 use crate::Flaw;
 use crate::keyed::{Keyed, Machine};
@@ -27,14 +30,42 @@ pub struct Site {
     pub id: HostId,
     machine: Host,
     pub worker: Worker,
-    pub synced: BTreeMap<PieceKey, Vec<u8>>,
-    pub unsynced: BTreeMap<PieceKey, Vec<u8>>,
+    pub disk: Disk,
+    unsynced: Unsynced,
     /// The attempt whose one round is being exchanged.
     pub exchanging: Option<AttemptId>,
     /// Attempts whose partial sums have left this host.
     pub summed: BTreeSet<AttemptId>,
+    /// Attempts whose results it has in memory.
+    pub results: BTreeSet<AttemptId>,
     pace: Pace,
     flaw: Option<Flaw>,
+}
+
+/// What survives a power loss.
+#[derive(Clone, Debug, Default)]
+pub struct Disk {
+    pub pieces: BTreeSet<PieceKey>,
+    record: Option<Arc<CommitRecord>>,
+    promised: Option<Ballot>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Unsynced {
+    writes: Vec<Write>,
+    record: Option<Arc<CommitRecord>>,
+    promised: Option<Ballot>,
+    /// A write has failed, so the agent probes the disk.
+    probe: bool,
+}
+
+/// Names a write that is not synced yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DiskWrite {
+    Pieces(WriteId),
+    Record,
+    Promise,
+    Probe,
 }
 
 #[derive(Hash)]
@@ -43,9 +74,11 @@ pub enum Input {
     Message(Link, Keyed<ToHost>),
     Unlinked(Link),
     Close,
+    /// It loses power for good.
+    Crash,
     Exchanged,
     /// A write is synced, or has failed.
-    Synced(PieceKey, bool),
+    Synced(DiskWrite, bool),
 }
 
 pub enum Output {
@@ -55,23 +88,31 @@ pub enum Output {
 
 impl Site {
     pub fn new(disk: u32, pace: Pace, flaw: Option<Flaw>) -> Self {
-        Self::boot(HostId { disk, boot: 0 }, BTreeMap::new(), pace, flaw)
+        Self::boot(HostId { disk, boot: 0 }, Disk::default(), pace, flaw)
     }
 
     /// The same machine after a power loss.
     pub fn rebooted(&self) -> Self {
-        Self::boot(HostId { boot: self.id.boot + 1, ..self.id }, self.synced.clone(), self.pace, self.flaw)
+        Self::boot(HostId { boot: self.id.boot + 1, ..self.id }, self.disk.clone(), self.pace, self.flaw)
     }
 
-    fn boot(id: HostId, synced: BTreeMap<PieceKey, Vec<u8>>, pace: Pace, flaw: Option<Flaw>) -> Self {
-        let (held, name) = (holdings(&synced, Step(0)), format!("host-{}", id.disk));
-        let hello = Hello {
-            host: HostInfo { id, address: format!("{name}:1"), name },
-            job: held.manifests.last().map(|manifest| manifest.job),
-            sealed: held.seals.iter().map(|seal| (seal.attempt, seal.step)).max(),
-        };
-        let (worker, unsynced, summed) = Default::default();
-        Self { id, machine: Host::new(hello), worker, synced, unsynced, exchanging: None, summed, pace, flaw }
+    fn boot(id: HostId, disk: Disk, pace: Pace, flaw: Option<Flaw>) -> Self {
+        let name = format!("host-{}", id.disk);
+        let contents =
+            DiskContents { record: disk.record.clone(), promised: disk.promised, has_pieces: !disk.pieces.is_empty() };
+        let machine = Host::new(HostInfo { id, address: format!("{name}:1"), name }, contents);
+        let (worker, unsynced, summed, results) = Default::default();
+        Self { id, machine, worker, disk, unsynced, exchanging: None, summed, results, pace, flaw }
+    }
+
+    pub fn unsynced(&self) -> impl Iterator<Item = DiskWrite> {
+        let Unsynced { writes, record, promised, probe } = &self.unsynced;
+        let slots = [
+            record.as_ref().map(|_| DiskWrite::Record),
+            promised.map(|_| DiskWrite::Promise),
+            probe.then_some(DiskWrite::Probe),
+        ];
+        writes.iter().map(|write| DiskWrite::Pieces(write.id)).chain(slots.into_iter().flatten())
     }
 
     pub fn hello(&self) -> Hello {
@@ -92,6 +133,10 @@ impl Site {
     fn perform(&mut self, action: Action, facts: &mut Vec<Fact>) -> Option<(Link, ToLeader)> {
         match action {
             Action::Send(_, ToLeader::Heartbeat(_)) => {}
+            Action::Send(link, ToLeader::Inventory(mut inventory)) if self.flaw == Some(Flaw::TrustTheLedger) => {
+                (inventory.record, inventory.newest) = (None, None);
+                return Some((link, ToLeader::Inventory(inventory)));
+            }
             Action::Send(link, message) => return Some((link, message)),
             Action::Tell(_, message) => {
                 for answer in self.worker.hear(message, self.flaw, facts) {
@@ -103,23 +148,78 @@ impl Site {
                 self.exchanging = self.machine.open_attempt();
                 self.summed.extend(self.exchanging);
             }
-            Action::Save { key, source, to } => {
-                self.unsynced.insert(key, if let Source::Bytes(bytes) = source { bytes } else { Vec::new() });
-                if self.flaw == Some(Flaw::VoteBeforeSync) {
-                    self.machine.handle_saved(key, to, true);
+            Action::Write(write) => self.write(write),
+            Action::SaveRecord(record) => {
+                if self.flaw == Some(Flaw::WitnessedBeforeSync) {
+                    self.machine.handle_record_saved(record.id, true);
                 }
+                self.unsynced.record = Some(record);
             }
+            Action::SavePromise(ballot) => self.unsynced.promised = Some(ballot),
             // That a committed piece can be had is a rule of its own.
-            Action::Fetch { what, .. } => self.machine.handle_fetched(NOW, &what, Ok(())),
-            Action::Trim { before } => self.synced.retain(|key, _| key.step >= before),
-            Action::Survey { link, query, record } => {
-                let mut held = Holdings { record: record.map(|record| *record), ..holdings(&self.synced, query.from) };
-                held.seals.retain(|seal| self.flaw != Some(Flaw::TrustTheLedger) || seal.step <= query.from);
-                return Some((link, ToLeader::Holdings(Box::new(held))));
+            Action::Fetch { what, .. } => {
+                if let Wanted::Step(step) = &what {
+                    self.results.insert(step.attempt);
+                }
+                self.machine.handle_fetched(NOW, &what, Ok(()));
             }
+            Action::Keep(keep) => {
+                self.results.retain(|&attempt| keep.covers(Buffer::Round { step: Step(0), attempt, round: 0 }));
+            }
+            Action::Trim { before } => self.disk.pieces.retain(|key| key.step >= before),
             _ => {}
         }
         None
+    }
+
+    fn write(&mut self, write: Write) {
+        let is_missing = |(_, source): &(PieceKey, Source)| match source {
+            Source::Shard { round: Buffer::Round { attempt, .. }, .. } => !self.results.contains(attempt),
+            _ => false,
+        };
+        if write.pieces.iter().any(is_missing) {
+            return self.machine.handle_written(write.id, Sink::Disk, Err("it lacks the results".into()));
+        }
+        if self.flaw == Some(Flaw::SavedBeforeSync) {
+            self.machine.handle_written(write.id, Sink::Disk, Ok(()));
+        }
+        self.unsynced.writes.push(write);
+    }
+
+    fn sync(&mut self, which: DiskWrite, worked: bool, facts: &mut Vec<Fact>) {
+        const UNSYNCED: &str = "only a write that is under way is synced";
+        match which {
+            DiskWrite::Pieces(id) => {
+                let index = self.unsynced.writes.iter().position(|write| write.id == id).expect(UNSYNCED);
+                let pieces = self.unsynced.writes.remove(index).pieces;
+                self.disk.pieces.extend(pieces.into_iter().map(|(key, _)| key).filter(|_| worked));
+                if self.flaw != Some(Flaw::SavedBeforeSync) {
+                    self.machine.handle_written(id, Sink::Disk, if worked { Ok(()) } else { Err("it failed".into()) });
+                }
+            }
+            DiskWrite::Record => {
+                let record = self.unsynced.record.take().expect(UNSYNCED);
+                if self.flaw != Some(Flaw::WitnessedBeforeSync) {
+                    self.machine.handle_record_saved(record.id, worked);
+                }
+                if worked {
+                    facts.push(Fact::RecordSynced(self.id.disk, record.id));
+                    self.disk.record = Some(record);
+                }
+            }
+            DiskWrite::Promise => {
+                let ballot = self.unsynced.promised.take().expect(UNSYNCED);
+                if worked {
+                    self.disk.promised = Some(ballot);
+                }
+                self.machine.handle_promise_saved(ballot, worked);
+            }
+            DiskWrite::Probe => {
+                self.unsynced.probe = false;
+                self.machine.handle_disk_probed(worked);
+            }
+        }
+        self.unsynced.probe |= !worked;
     }
 }
 
@@ -137,17 +237,18 @@ impl Machine for Site {
             }
             Input::Message(link, message) => self.machine.handle_message(NOW, link, ToHost::clone(&message)),
             Input::Unlinked(link) => self.machine.handle_unlinked(link),
+            // Only what the rules ask about is kept, so that crashes at different moments can lead to one state.
+            Input::Crash => {
+                let (summed, results) = (std::mem::take(&mut self.summed), std::mem::take(&mut self.results));
+                *self = Self { summed, results, ..Self::boot(self.id, self.disk.clone(), self.pace, self.flaw) };
+            }
             Input::Close => self.close(&mut facts),
             Input::Exchanged => {
                 let attempt = self.exchanging.take().expect("a round is being exchanged");
+                self.results.insert(attempt);
                 self.machine.handle_shard(attempt, 0, 0, attempt.hash);
             }
-            Input::Synced(key, worked) => {
-                self.synced.extend(self.unsynced.remove_entry(&key).filter(|_| worked));
-                if self.flaw != Some(Flaw::VoteBeforeSync) {
-                    self.machine.handle_saved(key, Sink::Disk, worked);
-                }
-            }
+            Input::Synced(which, worked) => self.sync(which, worked, &mut facts),
         }
         let mut outputs = Vec::new();
         while let Some(action) = self.machine.poll() {
@@ -157,17 +258,4 @@ impl Machine for Site {
         outputs.extend(facts.into_iter().map(Output::Fact));
         outputs
     }
-}
-
-fn holdings(disk: &BTreeMap<PieceKey, Vec<u8>>, from: Step) -> Holdings {
-    let mut held = Holdings::default();
-    for (key, bytes) in disk {
-        match key.kind {
-            PieceKind::Manifest => held.manifests.extend(decode(bytes)),
-            _ if key.step < from => {}
-            PieceKind::Seal => held.seals.extend(decode(bytes)),
-            PieceKind::Shard | PieceKind::Slice => drop(held.pieces.insert(*key)),
-        }
-    }
-    held
 }

@@ -1,18 +1,19 @@
 //! One state of the cluster, the moves that are open in it, and what each does.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use instep_protocol::host::Link;
 use instep_protocol::message::{Report, ToHost, ToLeader};
-use instep_protocol::piece::{PieceKey, PieceKind};
-use instep_protocol::record::{Body, Entry, Item};
+use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Step};
 
 use crate::control::{self, Control};
 use crate::keyed::{Keyed, Memo};
-use crate::ledger::{Append, Ledger, Process};
+use crate::ledger::{self, Append, Ledger, Process};
 use crate::oracle::{Fact, Oracle};
-use crate::site::{self, Site};
+use crate::scenario::WARM_UP;
+use crate::site::{self, DiskWrite, Site};
 use crate::{Faults, Flaw, PAIR, Scenario, Sight};
 
 /// Hosts are named by their disk, and coordinators by their place in the hosts' list.
@@ -24,12 +25,16 @@ pub enum Move {
     Close(usize),
     /// A host has the round's result.
     Exchanged(usize),
-    Sync(usize, PieceKey),
+    Sync(usize, DiskWrite),
     /// An append reaches the ledger.
     Land(Process),
     /// Its author hears what became of it.
     Answer(Link),
     Wait(Link),
+    /// A leader that has stepped down of its own accord claims the office again.
+    Reclaim(Link),
+    /// After recovery from a blackout, the rest of the job runs in one fixed order.
+    Resume,
 
     Takeover {
         by: Link,
@@ -41,7 +46,7 @@ pub enum Move {
     Crash(usize),
     /// A connection breaks with all that is in it, and is made again.
     Reconnect(Link, usize),
-    FailWrite(usize, PieceKey),
+    FailWrite(usize, DiskWrite),
     /// Every machine loses power, and the ledger comes back with only so many items.
     Blackout {
         ledger: usize,
@@ -67,7 +72,7 @@ pub struct World {
     ledger: Ledger,
     /// How many blackouts there have been.
     boots: usize,
-    /// A cold leader has settled what the blackout left. What follows is a start like the first, and is not explored.
+    /// A cold leader's fence is in the ledger. What follows is a start like the first, and is not explored.
     pub recovered: bool,
     pub faults: Faults,
     pub oracle: Keyed<Oracle>,
@@ -93,11 +98,16 @@ impl Stage {
 }
 
 impl World {
-    /// Empty disks, an empty ledger, and a first coordinator that claims it.
+    /// Empty disks, an empty ledger, and a first coordinator that has claimed it and is told to create the job.
     pub fn new(stage: &Stage) -> Self {
         let Scenario { pace, flaw, .. } = stage.scenario;
         let sites = std::array::from_fn(|disk| Site::new(disk as u32, pace, flaw));
-        Self::boot(stage, 0, sites, Ledger::default(), Keyed::default())
+        let mut world = Self::boot(stage, 0, sites, Ledger::default(), Keyed::default());
+        for next in [Move::Land(0), Move::Answer(0)] {
+            world.make(stage, next).expect("the ledger is vacant");
+        }
+        world.feed_control(stage, 0, control::Input::Init);
+        world
     }
 
     fn boot(stage: &Stage, boots: usize, sites: [Site; PAIR], ledger: Ledger, oracle: Keyed<Oracle>) -> Self {
@@ -116,11 +126,34 @@ impl World {
         world
     }
 
+    /// Takes the first move that does anything, until there is none.
+    pub fn run_in_order(&mut self, stage: &Stage, last: Step) {
+        let mut moves = Vec::new();
+        loop {
+            self.moves(last, &mut moves);
+            let Some(next) = moves.drain(..).find_map(|next| self.after(stage, next)) else { return };
+            *self = next;
+        }
+    }
+
     /// Workers compute no step after `last`.
     pub fn moves(&self, last: Step, moves: &mut Vec<Move>) {
         if self.recovered {
-            return;
+            return moves.push(Move::Resume);
         }
+        self.untimed_moves(last, moves);
+        for link in 0..PAIR {
+            if self.controls[link].is_leader() {
+                moves.push(Move::Wait(link));
+            } else if self.oracle.leader() == Some(self.boots * PAIR + link) && self.answers[link].is_none() {
+                moves.push(Move::Reclaim(link));
+            }
+        }
+        self.fault_moves(moves);
+    }
+
+    fn untimed_moves(&self, last: Step, moves: &mut Vec<Move>) {
+        moves.extend(self.ledger.in_flight.iter().map(|append| Move::Land(append.author)));
         let pairs = || (0..PAIR).flat_map(|link| (0..PAIR).map(move |host| (link, host)));
         for (link, host) in pairs() {
             moves.extend(self.wires[link][host].down.front().map(|_| Move::ToHost(link, host)));
@@ -130,16 +163,13 @@ impl World {
             moves.extend(site.worker.open_step().filter(|step| *step <= last).map(|_| Move::Close(host)));
             let all_sent = |attempt: &_| site.team().all(|peer| self.sites[peer].summed.contains(attempt));
             moves.extend(site.exchanging.filter(all_sent).map(|_| Move::Exchanged(host)));
-            moves.extend(site.unsynced.keys().map(|key| Move::Sync(host, *key)));
+            moves.extend(site.unsynced().map(|write| Move::Sync(host, write)));
         }
-        moves.extend(self.ledger.in_flight.iter().map(|append| Move::Land(append.author)));
         moves.extend((0..PAIR).filter(|link| self.answers[*link].is_some()).map(Move::Answer));
-        moves.extend((0..PAIR).filter(|link| self.controls[*link].is_leader()).map(Move::Wait));
-        self.fault_moves(moves);
     }
 
     fn fault_moves(&self, moves: &mut Vec<Move>) {
-        let Faults { warm_takeovers, cold_takeovers, silences, crashes, reconnects, failed_writes, blackouts } =
+        let Faults { warm_takeovers, cold_takeovers, silences, crashes, reconnects, failed_writes, blackouts, .. } =
             self.faults;
         let mut offer = |left: u8, fault| moves.extend((left > 0).then_some(fault));
         for link in 0..PAIR {
@@ -155,8 +185,7 @@ impl World {
         }
         for (host, site) in self.alive() {
             offer(crashes, Move::Crash(host));
-            let logged = site.unsynced.keys().filter(|key| matches!(key.kind, PieceKind::Shard | PieceKind::Seal));
-            logged.for_each(|key| offer(failed_writes, Move::FailWrite(host, *key)));
+            site.unsynced().for_each(|write| offer(failed_writes, Move::FailWrite(host, write)));
         }
         (0..=self.ledger.items.len()).for_each(|ledger| offer(blackouts, Move::Blackout { ledger }));
     }
@@ -181,23 +210,36 @@ impl World {
             Move::ToLeader(host, link) => self.deliver_up(stage, host, link)?,
             Move::Close(host) => self.feed_site(stage, host, site::Input::Close),
             Move::Exchanged(host) => self.feed_site(stage, host, site::Input::Exchanged),
-            Move::Sync(host, key) => self.feed_site(stage, host, site::Input::Synced(key, true)),
+            Move::Sync(host, write) => self.feed_site(stage, host, site::Input::Synced(write, true)),
             Move::Land(author) => self.land(stage, author)?,
             Move::Answer(link) => {
                 let landed = self.answers[link].take()?;
                 self.feed_control(stage, link, control::Input::Appended(landed));
             }
-            Move::Wait(link) => self.wait(stage, link, None).then_some(())?,
+            Move::Wait(link) => {
+                let mut overtaken = Vec::new();
+                self.untimed_moves(stage.scenario.last(), &mut overtaken);
+                if self.wait(stage, link, None)?.iter().any(is_about_saving) && !overtaken.is_empty() {
+                    self.faults.stalls = self.faults.stalls.checked_sub(1)?;
+                }
+            }
+            Move::Reclaim(link) => self.watch(stage, link, false).then_some(())?,
+            Move::Resume if !stage.scenario.resumes => return None,
+            Move::Resume => {
+                self.recovered = false;
+                self.run_in_order(stage, stage.scenario.last());
+            }
             Move::Takeover { by, warm } => {
                 *if warm { &mut self.faults.warm_takeovers } else { &mut self.faults.cold_takeovers } -= 1;
                 self.watch(stage, by, warm).then_some(())?;
             }
             Move::Silence(link, host) => {
                 self.faults.silences -= 1;
-                self.wait(stage, link, Some(host)).then_some(())?;
+                self.wait(stage, link, Some(host))?;
             }
             Move::Crash(host) => {
                 (self.faults.crashes, self.crashed[host]) = (self.faults.crashes - 1, true);
+                self.feed_site(stage, host, site::Input::Crash);
                 for wires in &mut self.wires {
                     wires[host].down.clear();
                     wires[host].up.push_back(None);
@@ -209,16 +251,15 @@ impl World {
                 self.feed_site(stage, host, site::Input::Unlinked(link));
                 self.feed_control(stage, link, control::Input::Hello(self.sites[host].hello()));
             }
-            Move::FailWrite(host, key) => {
+            Move::FailWrite(host, write) => {
                 self.faults.failed_writes -= 1;
-                self.feed_site(stage, host, site::Input::Synced(key, false));
+                self.feed_site(stage, host, site::Input::Synced(write, false));
             }
             Move::Blackout { ledger: kept } => {
                 let mut ledger = self.ledger.clone();
                 // Only a ledger that stayed up can still take what was sent to it.
                 ledger.in_flight.retain(|_| kept == self.ledger.items.len());
                 ledger.items.edit(|items| items.truncate(kept));
-                self.oracle.edit(|oracle| oracle.forget_refusals(ledger.record().attempt));
                 let sites = self.sites.each_ref().map(|site| site.rebooted());
                 *self = Self::boot(stage, self.boots + 1, sites, ledger, self.oracle.clone());
             }
@@ -230,14 +271,15 @@ impl World {
         self.alive().filter(|(host, _)| Some(*host) != silent).map(|(_, site)| site.id).collect()
     }
 
-    fn wait(&mut self, stage: &Stage, link: Link, silent: Option<usize>) -> bool {
-        let items = self.controls[link].confirming.then(|| self.ledger.items.clone());
-        self.feed_control(stage, link, control::Input::Wait(self.heard(silent), items))
+    /// `None` if the coordinator did nothing.
+    fn wait(&mut self, stage: &Stage, link: Link, silent: Option<usize>) -> Option<Arc<[control::Output]>> {
+        let outputs = self.feed_control(stage, link, control::Input::Wait(self.heard(silent)));
+        (!outputs.is_empty() || !self.controls[link].is_leader()).then_some(outputs)
     }
 
     fn watch(&mut self, stage: &Stage, link: Link, warm: bool) -> bool {
         let input = control::Input::Watch { heard: self.heard(None), items: self.ledger.items.clone(), warm };
-        self.feed_control(stage, link, input)
+        !self.feed_control(stage, link, input).is_empty()
     }
 
     fn deliver_up(&mut self, stage: &Stage, host: usize, link: Link) -> Option<()> {
@@ -245,7 +287,14 @@ impl World {
             self.feed_control(stage, link, control::Input::Closed(self.sites[host].id));
             return Some(());
         };
-        let for_all = stage.has(Flaw::OneVoteIsEnough) && matches!(*message, ToLeader::Report(_, Report::Vote { .. }));
+        let for_all = match *message {
+            ToLeader::Report(_, Report::Vote { .. }) => {
+                stage.has(Flaw::OneVoteIsEnough) && self.oracle.agreed() >= WARM_UP
+            }
+            ToLeader::PartSaved { .. } => stage.has(Flaw::OneCopyIsEnough),
+            ToLeader::Witnessed(_) => stage.has(Flaw::OneWitnessIsEnough),
+            _ => false,
+        };
         for from in (0..PAIR).filter(|from| *from == host || for_all) {
             self.feed_control(stage, link, control::Input::Message(self.sites[from].id, message.clone()));
         }
@@ -253,38 +302,39 @@ impl World {
     }
 
     fn land(&mut self, stage: &Stage, author: Process) -> Option<()> {
+        let before = self.ledger.items.clone();
         let (Append { item, .. }, taken) = self.ledger.land(author, !stage.has(Flaw::AppendWithoutCompare))?;
-        let (lives, committed) = (author / PAIR == self.boots, self.oracle.committed());
+        let (lives, agreed) = (author / PAIR == self.boots, self.oracle.agreed());
         if lives && !stage.has(Flaw::TellBeforeAppend) {
             self.answers[author % PAIR] = Some(taken);
         }
         if taken {
-            let has = |host: HostId, key| self.sites[host.disk as usize].synced.contains_key(&key);
-            self.oracle.edit(|oracle| oracle.observe_item(author, &item, has));
+            self.oracle.edit(|oracle| oracle.observe_item(author, &item, &self.sites));
             self.recovered = self.boots > 0 && lives && matches!(*item, Item::Checkpoint(_));
         }
-        self.sight = match (&*item, taken) {
-            (_, true) if !lives => Some(Sight::LateAppend),
-            _ if self.oracle.has_committed_a_forgotten_refusal() => Some(Sight::RefusalForgotten),
-            (Item::Checkpoint(_), true) if self.oracle.committed() > committed => Some(Sight::StepRecovered),
-            _ if !lives => None,
-            (Item::Entry(Entry { body: Body::Commit { .. }, .. }), false) => Some(Sight::CommitFenced),
-            (Item::Entry(Entry { body: Body::Term { .. }, .. }), false) => Some(Sight::ClaimOvertaken),
-            (Item::Entry(Entry { body: Body::Commit { commit, .. }, .. }), true) => {
-                (!commit.cursor.owed.is_empty()).then_some(Sight::SamplesOwed)
+        self.sight = match &*item {
+            _ if !lives => taken.then_some(Sight::LateAppend),
+            Item::Entry(entry) => sight_of(&entry.body, taken),
+            Item::Checkpoint(_) if !taken || stage.scenario.flaw.is_some() => None,
+            Item::Checkpoint(state) if state.agreed < agreed => Some(Sight::AgreedStepGivenUp),
+            Item::Checkpoint(state) if !state.pending.is_empty() => Some(Sight::AgreedStepKept),
+            Item::Checkpoint(state) => {
+                (state.commit.step > ledger::fold(&before).commit.step).then_some(Sight::StepRecovered)
             }
-            _ => None,
         };
         Some(())
     }
 
-    /// Returns whether the coordinator did anything.
-    fn feed_control(&mut self, stage: &Stage, link: Link, input: control::Input) -> bool {
+    /// Returns what the coordinator did.
+    fn feed_control(&mut self, stage: &Stage, link: Link, input: control::Input) -> Arc<[control::Output]> {
         let lost_race = self.boots > 0 && matches!(input, control::Input::Appended(false));
         let outputs = stage.controls.feed(&mut self.controls[link], input);
         for output in &*outputs {
             match output {
                 control::Output::Send(hosts, message) => {
+                    if let ToHost::Committed(id) = **message {
+                        self.oracle.edit(|oracle| oracle.observe_announcement(id));
+                    }
                     let reached = hosts.iter().map(|host| host.disk as usize).filter(|host| !self.crashed[*host]);
                     reached.for_each(|host| self.wires[link][host].down.push_back(message.clone()));
                 }
@@ -298,7 +348,10 @@ impl World {
             }
         }
         // After a blackout there is no other leader to leave the job to.
-        (lost_race && self.watch(stage, link, false)) || !outputs.is_empty()
+        if lost_race {
+            self.watch(stage, link, false);
+        }
+        outputs
     }
 
     fn feed_site(&mut self, stage: &Stage, host: usize, input: site::Input) {
@@ -309,5 +362,28 @@ impl World {
                 site::Output::Fact(fact) => self.oracle.edit(|oracle| oracle.observe(fact)),
             }
         }
+    }
+}
+
+fn is_about_saving(output: &control::Output) -> bool {
+    match output {
+        control::Output::Send(_, message) => matches!(**message, ToHost::Save(_) | ToHost::Order(_)),
+        control::Output::Append(.., item) => {
+            matches!(&**item, Item::Entry(entry) if matches!(entry.body, Body::Agree { .. } | Body::Commit(_)))
+        }
+    }
+}
+
+/// What it shows that the ledger has taken or refused this entry.
+fn sight_of(body: &Body, taken: bool) -> Option<Sight> {
+    match (body, taken) {
+        (Body::Agree { .. }, false) => Some(Sight::AgreementFenced),
+        (Body::Commit(update), false) if !update.segments.is_empty() => Some(Sight::CommitFenced),
+        (Body::Term { .. }, false) => Some(Sight::ClaimOvertaken),
+        (Body::Agree { step, .. }, true) if !step.cursor.owed.is_empty() => Some(Sight::SamplesOwed),
+        (Body::Commit(update), true) if update.quorums.as_ref().is_some_and(|it| it.witnesses.len() < PAIR) => {
+            Some(Sight::WitnessDropped)
+        }
+        _ => None,
     }
 }

@@ -11,6 +11,7 @@ const NONE: Faults = Faults {
     crashes: 0,
     reconnects: 0,
     failed_writes: 0,
+    stalls: 0,
     blackouts: 0,
 };
 const TAKEOVER: Faults = Faults { warm_takeovers: 1, ..NONE };
@@ -38,12 +39,13 @@ fn breaks(flaw: Flaw, scenario: Scenario, rule: Rule) {
 
 #[test]
 fn a_standby_takes_over_from_a_leader_that_goes_on() {
-    holds(steps(2, TAKEOVER), &[Sight::CommitFenced, Sight::ClaimOvertaken, Sight::GradientsCarried]);
+    let sights = [Sight::AgreementFenced, Sight::CommitFenced, Sight::ClaimOvertaken, Sight::GradientsCarried];
+    holds(steps(2, TAKEOVER), &sights);
 }
 
 #[test]
 fn a_cold_standby_takes_over_from_a_leader_that_goes_on() {
-    holds(steps(1, Faults { cold_takeovers: 1, ..NONE }), &[Sight::CommitFenced, Sight::StepRecovered]);
+    holds(steps(1, Faults { cold_takeovers: 1, ..NONE }), &[Sight::CommitFenced, Sight::AgreedStepKept]);
 }
 
 #[test]
@@ -68,17 +70,28 @@ fn a_connection_loses_its_messages() {
 
 #[test]
 fn a_write_fails() {
-    holds(steps(1, Faults { failed_writes: 1, ..NONE }), &[Sight::GradientsCarried]);
+    holds(steps(1, Faults { failed_writes: 1, ..NONE }), &[Sight::WitnessDropped]);
+}
+
+#[test]
+fn a_leader_gives_up_on_a_slow_disk() {
+    holds(steps(2, Faults { stalls: 1, ..NONE }), &[Sight::WitnessDropped]);
+}
+
+#[test]
+fn a_host_is_lost_and_a_timer_overtakes_saving() {
+    holds(steps(1, Faults { stalls: 1, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
 }
 
 #[test]
 fn all_lose_power_and_the_ledger_comes_back_at_any_length() {
-    holds(steps(2, BLACKOUT), &[Sight::LateAppend, Sight::StepRecovered]);
+    let sights = [Sight::LateAppend, Sight::StepRecovered, Sight::AgreedStepGivenUp];
+    holds(Scenario { resumes: true, ..steps(2, BLACKOUT) }, &sights);
 }
 
 #[test]
 fn all_lose_power_after_a_removal() {
-    holds(steps(1, Faults { blackouts: 1, ..SILENCE }), &[Sight::StepRecovered, Sight::RefusalForgotten]);
+    holds(steps(1, Faults { blackouts: 1, ..SILENCE }), &[Sight::StepRecovered, Sight::WitnessDropped]);
 }
 
 #[test]
@@ -91,6 +104,18 @@ fn a_removed_host_misses_its_verdict() {
 #[ignore = "millions of states"]
 fn a_host_is_removed_around_a_takeover() {
     holds(steps(1, Faults { silences: 1, ..TAKEOVER }), &[Sight::CommitFenced, Sight::SamplesOwed]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_host_is_lost_and_many_timers_overtake_saving() {
+    holds(steps(2, Faults { stalls: 4, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
+}
+
+#[test]
+#[ignore = "a job is finished after each of many thousand blackouts"]
+fn the_job_finishes_after_a_removal_and_a_blackout() {
+    holds(Scenario { resumes: true, ..steps(1, Faults { blackouts: 1, ..SILENCE }) }, &[Sight::WitnessDropped]);
 }
 
 #[test]
@@ -109,13 +134,28 @@ fn telling_before_the_ledger_has_answered_gives_false_receipts() {
 }
 
 #[test]
-fn voting_before_the_sync_commits_what_is_not_saved() {
-    breaks(Flaw::VoteBeforeSync, steps(1, NONE), Rule::SyncedBeforeCommit);
+fn reporting_a_part_before_its_sync_commits_what_is_not_saved() {
+    breaks(Flaw::SavedBeforeSync, steps(1, NONE), Rule::SyncedBeforeCommit);
 }
 
 #[test]
-fn not_waiting_for_every_vote_commits_what_is_not_saved() {
-    breaks(Flaw::OneVoteIsEnough, steps(1, NONE), Rule::SyncedBeforeCommit);
+fn witnessing_before_the_sync_commits_what_is_not_saved() {
+    breaks(Flaw::WitnessedBeforeSync, steps(1, NONE), Rule::SyncedBeforeCommit);
+}
+
+#[test]
+fn not_waiting_for_every_vote_agrees_what_a_host_lacks() {
+    breaks(Flaw::OneVoteIsEnough, steps(1, NONE), Rule::ResultsBeforeAgreement);
+}
+
+#[test]
+fn not_waiting_for_every_copy_commits_what_is_not_saved() {
+    breaks(Flaw::OneCopyIsEnough, steps(1, NONE), Rule::SyncedBeforeCommit);
+}
+
+#[test]
+fn not_waiting_for_every_witness_gives_false_receipts() {
+    breaks(Flaw::OneWitnessIsEnough, steps(1, NONE), Rule::VerdictsAreTheLedgers);
 }
 
 #[test]
