@@ -55,6 +55,11 @@ def _last_allowed_step() -> int:
 # Starting machines
 
 
+def with_store(cluster) -> dict:
+    """Options for a job with a store, whose leader on another ledger is taken for lost after a second."""
+    return {"store": cluster.store(), "takeover_wait": 1}
+
+
 def start_host(cluster, workers=1, args=None, **options) -> Process:
     """A host with the default number of restarts."""
     return cluster.host(worker, workers, args, **{"restarts": None} | options)
@@ -191,6 +196,25 @@ def goes_on(cluster, seconds: float, hosts: list[Process] | None = None) -> bool
 
 def assert_goes_on(cluster, seconds: float = 45, hosts: list[Process] | None = None) -> None:
     assert goes_on(cluster, seconds, hosts), f"no progress; the job waits for {cluster.status().get('waiting_for')}"
+
+
+def assert_waits_for(cluster, reason: str) -> dict:
+    """Waits for a status whose `waiting_for` matches this pattern."""
+    return cluster.wait_status(lambda status: re.search(reason, status["waiting_for"] or ""), f"a wait for {reason!r}")
+
+
+def give_up_hosts(cluster, needed: int, last: int) -> None:
+    """The job must wait for so many more of its last hosts, and lose no step when an operator gives them up."""
+    assert_waits_for(cluster, f"^{needed} more of the last {last} hosts")
+    report = cluster.operate("recover", "--accept-data-loss")
+    assert re.match(r"The job goes on after step \d+, the newest that is known to be committed", report), report
+
+
+def assert_resumes_from_the_store_alone(cluster, store: str, args=None) -> None:
+    """Loses every machine. The job must go on with a new coordinator and a new host."""
+    chronicle.kill(*cluster.coordinators, *cluster.hosts)
+    cluster.coordinator(store=store, takeover_wait=1)
+    assert_goes_on(cluster, hosts=[start_host(cluster, args=args)])
 
 
 def assert_says_why(cluster, *machines: Process, about: str = "") -> None:

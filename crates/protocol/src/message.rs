@@ -139,6 +139,11 @@ pub enum ToLeader {
     Ahead,
     /// The host has no workers left, and will go when dismissed.
     Goodbye,
+    /// Hashes of a committed attempt's result, from workers that took part in it.
+    Hashed {
+        attempt: AttemptId,
+        audit: Audit,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -371,7 +376,11 @@ pub enum ToHost {
         index: u32,
     },
     /// There will be no more rounds. Hosts vote once they have the results.
-    Prepare(AttemptId),
+    Prepare {
+        attempt: AttemptId,
+        /// The members' hash of the whole state before the step.
+        state_hash: u64,
+    },
     Describe(Vec<Key>),
     Inquire(AttemptId),
     Order(Order),

@@ -25,6 +25,8 @@ pub struct Scenario {
     /// The job is created with a store.
     pub store: bool,
     pub takeover_wait: Duration,
+    /// Some workers' `apply` gets one word wrong when it replays a step.
+    pub faulty_replays: bool,
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
@@ -81,6 +83,8 @@ impl Scenario {
             embedded,
             store,
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
+            // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
+            faulty_replays: !marathon && steps.is_multiple_of(2),
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit },

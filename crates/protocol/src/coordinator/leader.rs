@@ -12,6 +12,7 @@ use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
 use super::recovery::Start;
+use super::result_hash::ResultHashes;
 use super::snapshots::{Protection, Snapshots};
 use super::troubles::Troubles;
 use crate::audit::Finding;
@@ -40,6 +41,7 @@ pub struct Leader {
     pub negotiation: Option<Negotiation>,
     foresight: Foresight,
     inquest: Inquest,
+    result_hashes: ResultHashes,
     pub liveness: Liveness,
     pub troubles: Troubles,
     pub admission: Admission,
@@ -67,6 +69,7 @@ impl Leader {
             foresight: Foresight::default(),
             inquest: Inquest::default(),
             liveness: Liveness::new(began, cx.now),
+            result_hashes: ResultHashes::default(),
             troubles: Troubles::default(),
             admission: Admission::default(),
             snapshots: Snapshots::new(cx),
@@ -123,6 +126,7 @@ impl Leader {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
+            ToLeader::Hashed { attempt, audit } => self.result_hashes.handle_hashed(&cx.record, attempt, audit),
         }
     }
 
@@ -223,6 +227,10 @@ impl Leader {
 
     /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        // Before any removal, since a lone member's hash counts only while it is one.
+        if let Some(hash) = self.result_hashes.decide(&cx.record) {
+            self.durability.save_result_hash(hash);
+        }
         if let Some(body) = self.durability.decide(cx, &self.snapshots) {
             return Some(body);
         }
@@ -262,7 +270,7 @@ impl Leader {
         let Some(step) = negotiation.step(cx) else {
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
-        self.snapshots.state_bytes = negotiation.audit.state_bytes;
+        self.snapshots.state_bytes = negotiation.audit.state_bytes();
         if self.durability.pauses_steps() {
             return None;
         }

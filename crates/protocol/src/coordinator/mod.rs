@@ -22,6 +22,7 @@ mod patience;
 mod placement;
 mod reading;
 mod recovery;
+mod result_hash;
 mod snapshots;
 mod store_calls;
 mod store_scan;

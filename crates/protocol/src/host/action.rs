@@ -67,6 +67,11 @@ pub enum Action {
     },
     /// Something that the host's operator should read.
     Warn(String),
+    /// A worker is about to be told to stop, since its state keeps drifting. Starting it again would not help, and the
+    /// run has failed however it exits.
+    GiveUp {
+        launch: Option<u32>,
+    },
     /// The agent may exit, or with a reason must.
     Exit(Option<String>),
 }

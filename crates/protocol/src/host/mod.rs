@@ -10,6 +10,7 @@ mod context;
 mod disk;
 mod saving;
 mod segments;
+mod state_checks;
 mod supply;
 mod tally;
 mod witness;
@@ -184,9 +185,9 @@ impl Host {
                     open.handle_withdraw(&mut self.cx, index);
                 }
             }
-            ToHost::Prepare(attempt) => {
+            ToHost::Prepare { attempt, state_hash } => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    open.handle_prepare(&mut self.cx);
+                    open.handle_prepare(&mut self.cx, state_hash);
                 }
             }
             ToHost::Inquire(attempt) => {

@@ -23,7 +23,7 @@ use super::snapshots::Snapshots;
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
-use crate::commit::{CommitUpdate, StoreChange};
+use crate::commit::{CommitUpdate, ResultHash, StoreChange};
 use crate::message::{Answer, Sink, ToLeader};
 use crate::record::Body;
 use crate::{HostId, Time};
@@ -41,6 +41,8 @@ pub struct Durability {
     store_move: Option<StoreMove>,
     /// The operator's decision that this term's fence carries out, and its report.
     outcome: Option<(u64, String)>,
+    /// The newest that the members have reported.
+    result_hash: Option<ResultHash>,
     stranded_since: Option<Time>,
     last_chores: Time,
     /// Something may have changed that makes a record due.
@@ -59,10 +61,15 @@ impl Durability {
             scrub: Scrub::new(cx),
             store_move: None,
             outcome: start.outcome.clone(),
+            result_hash: None,
             stranded_since: None,
             last_chores: Time::ZERO,
             is_stale: true,
         }
+    }
+
+    pub fn save_result_hash(&mut self, hash: ResultHash) {
+        self.result_hash = Some(hash);
     }
 
     pub fn is_moving(&self) -> bool {
@@ -188,7 +195,10 @@ impl Durability {
         let may_have_data = self.records.may_have_data(cx);
         let segments = if may_have_data { self.segments.ready(cx) } else { Vec::new() };
         let step = segments.last().map_or(cx.record.commit.step, |segment| segment.last);
-        let has_news = !segments.is_empty() || (may_have_data && snapshots.is_ready(step));
+        // The hash of a step's result goes in the record that commits the step, or in a later one.
+        let is_new = |hash: &ResultHash| Some(*hash) != cx.record.commit.result_hash && step == cx.record.agreed;
+        let result_hash = self.result_hash.filter(is_new).filter(|hash| hash.attempt == cx.record.last_agreed);
+        let has_news = !segments.is_empty() || result_hash.is_some() || (may_have_data && snapshots.is_ready(step));
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
         let is_stale = std::mem::take(&mut self.is_stale);
         let is_worth_trying = is_stale || (has_news && self.records.is_idle() && !self.lacks_witnesses());
@@ -196,8 +206,13 @@ impl Durability {
             let snapshot = snapshots.ready(cx, step).filter(|_| may_have_data);
             let is_closed = cx.record.commit.is_closing;
             let change = self.store_move.as_ref().filter(|_| !is_closed).map(|it| it.change(cx, snapshot.is_some()));
-            let update =
-                CommitUpdate { segments, snapshot, store: change.unwrap_or_default(), ..CommitUpdate::default() };
+            let update = CommitUpdate {
+                segments,
+                snapshot,
+                result_hash,
+                store: change.unwrap_or_default(),
+                ..CommitUpdate::default()
+            };
             let is_closing = update.store != StoreChange::Unchanged;
             let is_due = has_news || is_closing || self.records.is_due(cx);
             if is_due && self.records.begin(cx, update) && is_closing {
@@ -232,7 +247,7 @@ impl Durability {
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),
             }
         } else {
-            let awaited = self.records.awaited()?;
+            let awaited = self.records.blamed(cx)?;
             let hosts = named(&mut cx.fleet.ids().filter(|host| awaited.contains(&host.disk)));
             format!("the disk of {}, to sync the commit record", hosts.as_deref().unwrap_or("a host"))
         };

@@ -12,7 +12,7 @@ impl Attempt {
     /// A round that doesn't follow the last means that messages were lost with a link. The leader voids the attempt
     /// for that, and until then nothing more of it is summed.
     pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, extent: Extent) {
-        if index as usize == self.rounds.len() && !self.prepared && self.announced.is_none() && !self.severed {
+        if index as usize == self.rounds.len() && self.prepared.is_none() && self.announced.is_none() && !self.severed {
             self.announced = Some((keys, extent));
             self.report(cx);
         }
