@@ -84,5 +84,6 @@ Now there is one path.
 - We first let a leader with an empty ledger go on with all but k - 1 hosts, as it may with a sound one. An existing test then redid
   29 steps: two hosts of three were dropped, the third went on alone, and the two met the empty ledger first. A ledger that is known to
   be behind now waits for all of them. Only one that may be sound needs the smaller quorum.
-- We expected the new code to be shorter than the old. The part that decides where a job stands is about as long, but the whole is
-  more than twice as long: the old code had no fence, scrub, check of the hosts' store, change of store or operator's commands.
+- We expected the new code to be shorter than the old. It is three times as long: about 2,400 lines with their tests, in place of 770.
+  The old code had no fence, quorum, scrub, check of the hosts' store, change of store or operator's commands. What did get
+  shorter is the attempt, which no longer knows of disks or the store.
