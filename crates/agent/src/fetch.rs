@@ -89,11 +89,12 @@ impl Fetcher {
         let rounds = step.buffers().zip(&rounds);
         let targets =
             rounds.flat_map(|((_, extent), parts)| (0..extent.shards as usize).map(|part| (parts.clone(), part)));
-        let shards: Vec<_> = locations.into_iter().zip(targets).collect();
-        let one = |(location, (parts, part)): (Location, (Arc<Parts>, usize))| async move {
+        let shards: Vec<_> = locations.into_iter().map(Some).chain(std::iter::repeat(None)).zip(targets).collect();
+        let one = |(location, (parts, part)): (Option<Location>, (Arc<Parts>, usize))| async move {
             if let Some(here) = parts.get(part) {
                 return Ok(here.hash);
             }
+            let location = location.ok_or_else(|| format!("step {}, which is not saved yet", step.step))?;
             let key = location.key;
             let missing = || format!("shard {} of the log of step {}", key.index + 1, key.step);
             let bytes = self.piece(&location).await.ok_or_else(missing)?;

@@ -109,6 +109,13 @@ pub struct CommitUpdate {
     pub store: StoreChange,
 }
 
+impl CommitUpdate {
+    /// The last step that is committed once this follows `before`.
+    pub fn last_step(&self, before: &CommitRecord) -> Step {
+        self.segments.last().map_or(before.step, |segment| segment.last)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NewSnapshot {
     pub manifest: Arc<Manifest>,

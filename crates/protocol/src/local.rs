@@ -30,11 +30,12 @@ pub enum ToAgent {
     /// It is in its loop, with the state after this step. Sent after a load, a replay, a rest, `Void` or `Forgotten`.
     Reached(Step),
     Wait(AttemptId, Key),
-    /// It has called `commit`. `last`: it wants to leave after this step.
+    /// It has called `advance` or `commit`. `last`: it wants to leave after this step.
     Close {
         attempt: AttemptId,
         hashes: Hashes,
         last: bool,
+        finish: Finish,
     },
     /// It has gone on without `commit`. The other members may carry their submissions into the next attempt.
     Abandon(AttemptId),
@@ -53,11 +54,22 @@ pub enum ToAgent {
     Noticed,
     /// It has called `abort`, so every member is to compute the step again.
     Abort(AttemptId),
+    /// It waits for the steps that it has applied to be committed.
+    Flush,
     /// It has hashed its share of the result of a committed attempt that it took part in.
     Hashed {
         attempt: AttemptId,
         hashes: Hashes,
     },
+}
+
+/// How a worker ends a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Finish {
+    /// It applies the step as soon as that is agreed.
+    Advance,
+    /// It applies the step only once that is committed.
+    Commit,
 }
 
 /// An epoch's workers, host by host.
@@ -101,7 +113,12 @@ pub enum ToWorker<B> {
         image: B,
         healing: bool,
     },
-    /// Apply a committed step. If it is of the attempt that the worker has closed, this is its verdict.
+    /// The steps up to this one are committed: those that the worker has been given, and those that it is given next.
+    Committed(Step),
+    /// The steps after this one are given up, although the worker has been given some. `None` if no state is kept, or
+    /// nobody knows which are. A `Load` follows.
+    GivenUp(Option<Step>),
+    /// Apply an agreed step. If it is of the attempt that the worker has closed, this is its verdict.
     Apply {
         attempt: AttemptId,
         step: Step,
@@ -163,6 +180,8 @@ impl<B> ToWorker<B> {
             Self::Chore(chore) => ToWorker::Chore(chore),
             Self::Holdup(holdup) => ToWorker::Holdup(holdup),
             Self::End { rest, unless_bound } => ToWorker::End { rest, unless_bound },
+            Self::Committed(step) => ToWorker::Committed(step),
+            Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::Released => ToWorker::Released,
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })

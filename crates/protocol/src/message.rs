@@ -15,7 +15,7 @@ use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
 use crate::piece::{ObjectName, Owner, PieceKey};
 use crate::record::{Entry, Record};
-use crate::saved::{Extent, Segment};
+use crate::saved::{Extent, Finishes, Segment};
 use crate::tensor::{Key, Signature};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Term};
 
@@ -125,6 +125,8 @@ pub enum ToLeader {
         sink: Sink,
         error: Option<String>,
     },
+    /// A worker waits for the agreed steps to be committed.
+    Flush,
     /// This commit record is synced on the host's disk.
     Witnessed(RecordId),
     /// The host has read the fence and written the probe, or says why not.
@@ -177,6 +179,7 @@ pub struct Closing {
     pub audit: Audit,
     /// Members that want to leave once this step is committed.
     pub leaving: Vec<Serial>,
+    pub finishes: Finishes,
 }
 
 /// Why an attempt can't finish although nobody is lost.

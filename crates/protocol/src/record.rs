@@ -15,7 +15,7 @@ use crate::commit::{CommitRecord, CommitUpdate};
 use crate::cursor::{Cursor, Deal, Pace};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
-use crate::saved::{AgreedStep, Extent};
+use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId, encode};
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
@@ -210,7 +210,7 @@ impl Record {
     }
 
     /// The step that the open attempt makes if it is agreed with these results.
-    pub fn next_step(&self, rounds: Vec<Extent>, state_hash: u64, digest: u64) -> AgreedStep {
+    pub fn next_step(&self, rounds: Vec<Extent>, state_hash: u64, digest: u64, finishes: Finishes) -> AgreedStep {
         let cursor = self.deal.after.clone();
         AgreedStep {
             step: self.agreed.next(),
@@ -220,6 +220,7 @@ impl Record {
             rounds,
             state_hash,
             digest,
+            finishes,
         }
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::{Cursor, Pace};
+use crate::local::Finish;
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
 };
@@ -86,6 +87,27 @@ pub struct AgreedStep {
     pub state_hash: u64,
     /// The sum of the hashes of all its shards.
     pub digest: u64,
+    pub finishes: Finishes,
+}
+
+/// How the members of an attempt have ended it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Finishes {
+    /// Some apply the step as soon as it is agreed. So learners may too.
+    pub advance: bool,
+    /// Some wait for it to be committed.
+    pub commit: bool,
+}
+
+impl Finishes {
+    pub fn add(&mut self, finish: Finish) {
+        self.merge(Self { advance: finish == Finish::Advance, commit: finish == Finish::Commit });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.advance |= other.advance;
+        self.commit |= other.commit;
+    }
 }
 
 impl AgreedStep {

@@ -60,6 +60,8 @@ pub enum Batch {
 
 pub type Interrupt = Box<dyn FnMut() -> Result<(), UserError> + Send>;
 
+pub type OnCommit = Box<dyn FnMut(&Receipt) -> Result<(), UserError> + Send>;
+
 pub struct Options {
     pub batch: Batch,
     /// The job ends once this many are consumed.
@@ -70,11 +72,21 @@ pub struct Options {
     pub program: PathBuf,
     /// Called every 100 ms of any wait. An error ends the wait.
     pub interrupt: Option<Interrupt>,
+    /// Gets the receipt of each committed step that this worker took part in: in order, and at most once. It runs inside
+    /// `advance`, `commit`, `flush`, `next_step`, `step_aside` and `leave`, and its error is theirs.
+    pub on_commit: Option<OnCommit>,
 }
 
 impl Options {
     pub fn new(batch: Batch) -> Self {
-        Self { batch, samples: None, timeout: Duration::from_secs(600), program: "instep".into(), interrupt: None }
+        Self {
+            batch,
+            samples: None,
+            timeout: Duration::from_secs(600),
+            program: "instep".into(),
+            interrupt: None,
+            on_commit: None,
+        }
     }
 }
 
@@ -137,6 +149,7 @@ impl From<worker::Error> for Error {
             worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
             worker::Error::NoAttempt
             | worker::Error::AbortedAfterCommit
+            | worker::Error::CommitAfterAdvance
             | worker::Error::SubmittedAfterCommit(_)
             | worker::Error::NoSuchRoot { .. } => Self::Misuse(error.to_string()),
         }

@@ -85,11 +85,22 @@ impl<R: Replica> Job<R> {
         self.machine.applied()
     }
 
+    /// The last step that this worker knows to be saved.
+    pub fn committed(&self) -> Step {
+        self.machine.committed()
+    }
+
+    /// Waits until every step that this worker has applied is committed. Returns `false` if some have been given up
+    /// since the last flush, in which case the next step to be offered is an earlier one.
+    pub fn flush(&mut self) -> Result<bool, Error> {
+        self.wait_with_receipts("its steps to be saved", Worker::poll_flush)
+    }
+
     pub fn state(&self) -> &R {
         self.process.state.get()
     }
 
-    /// Catches up if it must, and returns the next step to compute. `None` once step `until` is applied, the job
+    /// Catches up if it must, and returns the next step to compute. `None` once step `until` is committed, the job
     /// has ended, or this worker is to leave.
     pub fn next_step(&mut self, until: Option<Step>) -> Result<Option<Offer>, Error> {
         if self.process.link.is_closed() {
@@ -101,6 +112,7 @@ impl<R: Replica> Job<R> {
             let before = self.applied();
             let next = self.machine.poll_next_step(&mut self.process, until)?;
             self.process.link.release(&self.machine);
+            self.hand_out_receipts()?;
             match next {
                 Next::Progress if self.applied() == before => {}
                 Next::Progress => {
@@ -130,6 +142,7 @@ impl<R: Replica> Job<R> {
     /// Leaves for other work. The job goes on, and `next_step` catches up with it.
     pub fn step_aside(&mut self) -> Result<(), Error> {
         self.abandon()?;
+        self.flush()?;
         self.machine.rest(&mut self.process, Rest::Aside)
     }
 
@@ -142,6 +155,7 @@ impl<R: Replica> Job<R> {
 
     fn end_loop(&mut self) -> Result<(), Error> {
         self.abandon()?;
+        self.flush()?;
         self.machine.leave(&mut self.process)?;
         self.await_release()
     }
@@ -172,16 +186,48 @@ impl<R: Replica> Job<R> {
         what: &'static str,
         mut poll: impl FnMut(&mut Worker<Pinned>, &mut RealProcess<R>) -> Result<Poll<T>, Error>,
     ) -> Result<T, Error> {
+        self.wait_for(what, |job| poll(&mut job.machine, &mut job.process))
+    }
+
+    /// The same, for the calls in which the user expects receipts.
+    pub(crate) fn wait_with_receipts<T>(
+        &mut self,
+        what: &'static str,
+        mut poll: impl FnMut(&mut Worker<Pinned>, &mut RealProcess<R>) -> Result<Poll<T>, Error>,
+    ) -> Result<T, Error> {
+        self.wait_for(what, |job| {
+            // The poll comes first, so that the other members never wait for the user's callback.
+            let polled = poll(&mut job.machine, &mut job.process)?;
+            job.hand_out_receipts()?;
+            Ok(polled)
+        })
+    }
+
+    fn wait_for<T>(
+        &mut self,
+        what: &'static str,
+        mut poll: impl FnMut(&mut Self) -> Result<Poll<T>, Error>,
+    ) -> Result<T, Error> {
         let mut wait = Wait::new(what);
         self.fetch_messages()?;
         loop {
-            let polled = poll(&mut self.machine, &mut self.process);
+            let polled = poll(self);
             self.process.link.release(&self.machine);
             match polled? {
                 Poll::Ready(value) => return Ok(value),
                 Poll::Pending => self.block(&mut wait)?,
             }
         }
+    }
+
+    fn hand_out_receipts(&mut self) -> Result<(), Error> {
+        while let Some(receipt) = self.machine.take_receipt() {
+            let receipt = self.options.on_commit.is_some().then(|| self.describe(receipt));
+            if let Some((on_commit, receipt)) = self.options.on_commit.as_mut().zip(receipt) {
+                on_commit(&receipt).map_err(Error::User)?;
+            }
+        }
+        Ok(())
     }
 
     /// Waits a moment for messages.

@@ -97,6 +97,13 @@ impl<R: Replica> Process for RealProcess<R> {
         tell_user(&format!("the state of worker {} after step {step} is not the job's; loading it anew", self.name));
     }
 
+    fn note_given_up(&mut self, applied: Step) {
+        tell_user(&format!(
+            "warning: worker {} had applied steps up to {applied}, and the job has given some of them up; loading the state anew",
+            self.name
+        ));
+    }
+
     fn load(&mut self, snapshot: Snapshot<Pinned>) -> Result<(), Error> {
         // The agent takes the state for loaded and would go on from it, so after a failure this worker is out.
         self.restore(snapshot).inspect_err(|_| self.link.close())

@@ -100,13 +100,20 @@ impl<R: Replica> Job<R> {
 
     /// Waits for the verdict. If the step is committed, applies it and returns its receipt. Otherwise says why not.
     pub fn commit(&mut self) -> Result<Result<Receipt, Refusal>, Error> {
-        let receipt = match self.wait_until("the verdict on its step", Worker::poll_commit)? {
-            Ok(receipt) => receipt,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
+        let outcome = self.wait_with_receipts("the verdict on its step", Worker::poll_commit)?;
+        Ok(outcome.map(|receipt| self.describe(receipt)))
+    }
+
+    /// Waits until the step is agreed, and applies it. Otherwise says why not. The step is not saved yet: its receipt
+    /// goes to [`crate::Options::on_commit`] once it is.
+    pub fn advance(&mut self) -> Result<Result<(), Refusal>, Error> {
+        self.wait_with_receipts("the verdict on its step", Worker::poll_advance)
+    }
+
+    pub(crate) fn describe(&mut self, receipt: worker::Receipt) -> Receipt {
         let members = self.member_names.of(&receipt.members);
         let AttemptStart { step, epoch, rank, samples, after: cursor, .. } = receipt.start;
-        Ok(Ok(Receipt { step, epoch, rank, members, samples, cursor }))
+        Receipt { step, epoch, rank, members, samples, cursor }
     }
 
     /// Gives the attempt up, so that the step is offered to every member again. Returns why the step is refused.

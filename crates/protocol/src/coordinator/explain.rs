@@ -45,7 +45,11 @@ impl Coordinator {
             finished: record.finished,
             phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
                 None => Phase::Idle,
-                Some(_) if committed < record.agreed => Phase::Commit,
+                Some(_)
+                    if committed < record.agreed && record.step(record.agreed).is_some_and(|it| it.finishes.commit) =>
+                {
+                    Phase::Commit
+                }
                 Some(negotiation) if negotiation.is_sealed() => Phase::Commit,
                 Some(negotiation) if negotiation.has_rounds() => Phase::Round,
                 Some(_) => Phase::Compute,
@@ -97,9 +101,23 @@ pub fn store_trouble(trouble: &str) -> String {
     format!("{trouble}. If it is gone for good, run `instep store --accept-data-loss` with another URL or --none")
 }
 
+/// Why no further step may be committed on top of the last.
+pub fn why_unprotected(cx: &Context) -> &'static str {
+    if Protection::of(cx).is_log_too_long() {
+        "a snapshot, since the log has grown too long"
+    } else if cx.record.commit.store.is_none() {
+        "a snapshot, since part of the log has no reachable copy"
+    } else if cx.store_health.is_listed {
+        "a snapshot, since the store has lost part of what is committed"
+    } else {
+        "the store, to list what it holds"
+    }
+}
+
 fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let record = &cx.record;
-    let is_stalled = cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
+    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
+    let is_stalled = is_behind || cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
     if let Some(reason) = is_stalled.then(|| leader.durability.holdup(cx)).flatten() {
         return Some(reason);
     }
@@ -125,17 +143,8 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         return None;
     }
     if negotiation.is_voted() {
-        let protection = Protection::of(cx);
-        let reason = if protection.allows_commit(cx) {
-            "the ledger, to take the step"
-        } else if protection.is_log_too_long() {
-            "a snapshot, since the log has grown too long"
-        } else if record.commit.store.is_some() {
-            "a snapshot, since the store has lost part of what is committed"
-        } else {
-            "a snapshot, since part of the log has no reachable copy"
-        };
-        return Some(reason.into());
+        let is_safe = Protection::of(cx).allows_commit(cx);
+        return Some(if is_safe { "the ledger, to take the step" } else { why_unprotected(cx) }.into());
     }
     let peers = || record.membership.crews.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));

@@ -122,7 +122,7 @@ impl Leader {
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));
             }
-            ToLeader::PartSaved { .. } | ToLeader::Witnessed(_) | ToLeader::StoreChecked { .. } => {
+            ToLeader::PartSaved { .. } | ToLeader::Flush | ToLeader::Witnessed(_) | ToLeader::StoreChecked { .. } => {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
@@ -179,6 +179,8 @@ impl Leader {
                 && self.snapshots.needs_repair(cx, Protection::of(cx))
             {
                 self.snapshots.order_from_members(cx);
+            } else if self.durability.is_held_back {
+                self.snapshots.order_repair(cx, Protection::of(cx));
             }
             self.dismiss(cx);
         }
@@ -215,8 +217,9 @@ impl Leader {
         let fetching = cx.fleet.awake(cx.now).any(|(peer, _)| peer.beat.lease.is_some());
         let spare = protection.stored || if idle { !fetching } else { protection.copies >= protection.wanted };
         let is_committing = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
+        let writers = self.durability.segments.awaited();
         for (host, since) in departing {
-            let saving = self.snapshots.involves(host) || is_committing;
+            let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             let done = spare && !saving && cx.record.membership.crew(host).is_none();
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
             if (done && (cx.config.embedded || cx.since(since) > ms(150))) || cx.since(since) > LINGER {
@@ -271,21 +274,12 @@ impl Leader {
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
         self.snapshots.state_bytes = negotiation.audit.state_bytes();
-        if self.durability.pauses_steps() {
+        if !self.durability.may_agree(cx, &step) {
             return None;
         }
-        // The members wait for the commit anyway. While the step is not agreed, a failure can still abort it.
-        if !self.durability.segments.has_saved(step.step) {
-            if self.durability.segments.push(&step, cx.record.membership.crews.iter().map(|crew| crew.host.id)) {
-                self.durability.segments.advance(cx);
-            }
-            self.durability.segments.has_saved(step.step).then_some(())?;
-        }
         let protection = *self.protection.insert(Protection::of(cx));
-        if !protection.allows_commit(cx) {
-            if cx.record.commit.store.is_none() || self.snapshots.needs_repair(cx, protection) {
-                self.snapshots.order_from_members(cx);
-            }
+        if step.finishes.commit && !protection.allows_commit(cx) {
+            self.snapshots.order_repair(cx, protection);
             return None;
         }
         // When all leave together they stay members, to save the last snapshot.
@@ -405,10 +399,12 @@ impl Leader {
             (self.inquest, self.census) = Default::default();
             self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx, &self.catalogue, &self.foresight));
         }
-        let is_commit = matches!(entry.body, Body::Commit(_));
+        let body = entry.body.clone();
         cx.send_to_all(ToHost::Entry(entry));
-        if is_commit {
-            self.durability.handle_recorded(cx);
+        match body {
+            Body::Agree { step, .. } => self.durability.handle_agreed(cx, &step),
+            Body::Commit(_) => self.durability.handle_recorded(cx),
+            _ => {}
         }
     }
 

@@ -13,7 +13,7 @@ use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::message::{Cadence, Progress, ToHost};
 use crate::piece::SHARD_BYTES;
-use crate::saved::{AgreedStep, Extent};
+use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::tensor::Key;
 use crate::trace::{RoundTrace, Trace};
 use crate::{HostId, Time, WorkerId};
@@ -59,6 +59,7 @@ pub struct Negotiation {
     closed: usize,
     votes: usize,
     sealed: bool,
+    finishes: Finishes,
     step: Option<Arc<AgreedStep>>,
     pub audit: Audit,
     /// The audit's outcome, once every host has closed.
@@ -97,6 +98,7 @@ impl Negotiation {
             closed: 0,
             votes: 0,
             sealed: false,
+            finishes: Finishes::default(),
             step: None,
             audit: Audit::default(),
             finding: None,
@@ -139,6 +141,7 @@ impl Negotiation {
             self.seats.insert(host, Seat { closed: true, vote: None });
             self.closed += 1;
             self.audit.merge(closing.audit);
+            self.finishes.merge(closing.finishes);
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
             self.trace.closed.push((host, cx.now));
             if self.closed == hosts {
@@ -241,7 +244,8 @@ impl Negotiation {
             let state_hash = self.state_hash()?;
             let digest = self.seats.values().next()?.vote?;
             let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-            self.step = unanimous.then(|| Arc::new(cx.record.next_step(self.rounds.clone(), state_hash, digest)));
+            self.step = unanimous
+                .then(|| Arc::new(cx.record.next_step(self.rounds.clone(), state_hash, digest, self.finishes)));
         }
         self.step.clone()
     }

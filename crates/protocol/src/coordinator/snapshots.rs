@@ -206,6 +206,13 @@ impl Snapshots {
         self.order(cx, sources(cx));
     }
 
+    /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
+    pub fn order_repair(&mut self, cx: &mut Context, protection: Protection) {
+        if cx.record.commit.store.is_none() || self.needs_repair(cx, protection) {
+            self.order_from_members(cx);
+        }
+    }
+
     /// Initial states differ, so snapshot 0 is one worker's.
     pub fn found(&mut self, cx: &mut Context) {
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();

@@ -40,7 +40,8 @@ pub enum Action {
     /// Fill the buffers, then call [`Host::handle_fetched`].
     Fetch {
         what: Wanted,
-        /// One for each shard or slice, in order.
+        /// One for each shard or slice, in order. There are none for a step that is not committed yet: the fetch then
+        /// succeeds only if a member has passed on every shard already.
         pieces: Vec<Location>,
         peers: Vec<HostInfo>,
     },
@@ -143,7 +144,7 @@ pub enum Wanted {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Keep {
-    /// The rounds of these attempts, and of any from `open` on.
+    /// The rounds of these attempts, which are sorted, and of any from `open` on.
     pub attempts: Vec<AttemptId>,
     pub open: AttemptId,
     pub snapshot: Option<u64>,
@@ -152,7 +153,9 @@ pub struct Keep {
 impl Keep {
     pub fn covers(&self, buffer: Buffer) -> bool {
         match buffer {
-            Buffer::Round { attempt, .. } => attempt.index >= self.open.index || self.attempts.contains(&attempt),
+            Buffer::Round { attempt, .. } => {
+                attempt.index >= self.open.index || self.attempts.binary_search(&attempt).is_ok()
+            }
             Buffer::Snapshot(id) => self.snapshot == Some(id),
         }
     }

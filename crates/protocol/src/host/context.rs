@@ -12,14 +12,14 @@ use crate::membership::HostInfo;
 use crate::message::{Cadence, ToLeader};
 use crate::piece::Buffer;
 use crate::record::Record;
-use crate::{HostId, Serial, Time};
+use crate::{HostId, Serial, Step, Time};
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
     pub now: Time,
     pub info: HostInfo,
     pub record: Record,
-    /// The newest commit record that is known to be committed. Workers are given nothing that it doesn't have.
+    /// The newest commit record that is known to be committed.
     pub committed: Arc<CommitRecord>,
     pub leader: Option<Link>,
     pub disk: DiskHealth,
@@ -29,6 +29,13 @@ pub struct Context {
 impl Context {
     pub fn id(&self) -> HostId {
         self.info.id
+    }
+
+    /// The newest step that a learner may be given: it is committed, or some member has applied it.
+    pub fn released(&self) -> Step {
+        let uncommitted = (self.committed.step.0..self.record.agreed.0).rev();
+        let mut steps = uncommitted.map_while(|before| self.record.step(Step(before + 1)));
+        steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step)
     }
 
     /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.

@@ -37,6 +37,9 @@ pub struct Supply {
     prefetched: bool,
     /// Steps that could not be fetched, which a snapshot may get a worker past.
     gaps: BTreeSet<Step>,
+    /// Steps that are looked for only in memory, since they are not saved yet; and when to look again after a miss.
+    unsaved: BTreeSet<Step>,
+    look_again_at: Time,
     tries: u32,
     retry_at: Time,
     directory: Vec<HostInfo>,
@@ -69,18 +72,28 @@ impl Supply {
             let shortcut = cx.record.finished
                 || self.has_gap(state, newest.step)
                 || newest.step.0.saturating_sub(state.0) > WORTH_LOADING;
-            cx.committed.replays_from(state) && !(shortcut && newest.step > state)
+            (state > cx.committed.step || cx.committed.replays_from(state)) && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
         self.asked.insert(from);
+        let released = cx.released();
         for step in (1..=depth(&cx.record)).map(|ahead| Step(from.0.saturating_add(ahead))) {
-            let Some(commit) = cx.committed.logged(step).cloned() else { break };
-            if !self.steps.contains_key(&step) && cx.now >= self.retry_at {
-                self.steps.insert(step, (commit.clone(), false));
-                self.fetch(cx, Wanted::Step(commit));
+            let is_saved = step <= cx.committed.step;
+            let known =
+                if is_saved { cx.committed.logged(step) } else { cx.record.step(step).filter(|_| step <= released) };
+            let Some(known) = known.cloned() else { break };
+            if !self.steps.contains_key(&step) && cx.now >= if is_saved { self.retry_at } else { self.look_again_at } {
+                self.steps.insert(step, (known.clone(), false));
+                if is_saved {
+                    self.unsaved.remove(&step)
+                } else {
+                    self.unsaved.insert(step)
+                };
+                self.fetch(cx, Wanted::Step(known));
             }
         }
         match replays {
+            Some(state) if state >= released => None,
             Some(state) => {
                 self.steps.get(&state.next()).filter(|(_, here)| *here).map(|(commit, _)| Feed::Apply(commit.clone()))
             }
@@ -157,6 +170,7 @@ impl Supply {
             // The leader may have any host save a step that is not committed yet.
             is_asked || *step > cx.committed.step
         });
+        self.unsaved.retain(|step| self.steps.contains_key(step));
         // A host that only follows the attempts has been sent the shards of steps that it may not apply yet.
         let uncommitted = (cx.committed.step.0..cx.record.agreed.0).rev();
         let uncommitted = uncommitted.map_while(|before| cx.record.step(Step(before + 1)));
@@ -184,6 +198,7 @@ impl Supply {
             }
         };
         let Some(here) = here.filter(|here| !**here) else { return };
+        let was_unsaved = matches!(what, Wanted::Step(step) if self.unsaved.remove(&step.step));
         let Err(missing) = outcome else {
             *here = true;
             if let Wanted::Step(commit) = what {
@@ -196,6 +211,11 @@ impl Supply {
             return;
         };
         match what {
+            Wanted::Step(commit) if was_unsaved => {
+                self.steps.remove(&commit.step);
+                self.look_again_at = cx.now + ms(2);
+                return;
+            }
             Wanted::Step(commit) => {
                 self.steps.remove(&commit.step);
                 self.gaps.insert(commit.step);

@@ -37,8 +37,14 @@ pub struct Worker {
     candidate: bool,
     /// The attempt that it was offered and has had no verdict on.
     opened: Option<AttemptId>,
-    /// That attempt is agreed, and its verdict is given once it is committed.
+    /// That attempt is agreed, and the worker has yet to be given its results.
     awaited: Option<Awaited>,
+    /// The newest step that it has been given, even if its state has since been found wrong.
+    given: Option<Step>,
+    /// The last step that it has been told is committed.
+    confirmed: Step,
+    /// It waits for the commit of what it has been given.
+    is_flushing: bool,
     knows_members_of: Option<Epoch>,
     rest: Option<Rest>,
     released: bool,
@@ -56,6 +62,8 @@ struct Awaited {
     step: Arc<AgreedStep>,
     /// The leader was told that the worker leaves after this step.
     is_last: bool,
+    /// The worker applies it without waiting for its commit.
+    advances: bool,
 }
 
 impl Worker {
@@ -97,6 +105,15 @@ impl Worker {
         matches!(self.rest, Some(Rest::Ended | Rest::Noticed))
     }
 
+    /// Tells the worker of commits, if they concern a step up to `step`. One that is given no steps hears nothing more.
+    fn confirm(&mut self, cx: &mut Context, serial: Serial, step: Step) {
+        if self.confirmed < step.min(cx.committed.step) {
+            self.confirmed = cx.committed.step;
+            self.is_flushing &= self.given > Some(self.confirmed);
+            cx.tell(serial, ToWorker::Committed(self.confirmed));
+        }
+    }
+
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
         let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
@@ -104,11 +121,12 @@ impl Worker {
         let hash_now = if took_part {
             self.checks.commits(&cx.record, step)
         } else {
-            self.checks.replays(&cx.record, step, cx.committed.step)
+            self.checks.replays(&cx.record, step, cx.released())
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
+        self.confirm(cx, serial, step);
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds });
-        self.sent = Some(step);
+        (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         if took_part {
             self.reached = step;
         }
@@ -172,9 +190,9 @@ impl Host {
                 }
                 return;
             }
-            ToAgent::Close { attempt: id, hashes, last } => {
+            ToAgent::Close { attempt: id, hashes, last, finish } => {
                 if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
-                    attempt.handle_close(cx, seat, hashes, last, |serial| {
+                    attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
                         workers.get(&serial).is_some_and(|worker| worker.going)
                     });
                 }
@@ -204,6 +222,10 @@ impl Host {
                     return;
                 }
             }
+            ToAgent::Flush => {
+                worker.is_flushing = worker.given > Some(worker.confirmed);
+                cx.send(ToLeader::Flush);
+            }
             ToAgent::Noticed => worker.going = true,
             ToAgent::Drifted => {
                 worker.heal();
@@ -228,7 +250,7 @@ impl Host {
             if worker.silence(self.cx.now).is_none()
                 && worker.rest != Some(Rest::Aside)
                 && !worker.released
-                && !busy.contains(serial)
+                && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing)
             {
                 self.cx.tell(*serial, ToWorker::Holdup(holdup.clone()));
             }
@@ -245,6 +267,13 @@ impl Host {
                     Shared::Unknown => cx.tell(serial, ToWorker::Forgotten(step.attempt)),
                     _ => cx.tell(serial, ToWorker::Void { attempt: step.attempt, mismatch: None }),
                 }
+            }
+            if !shared.includes(worker.given) {
+                let kept = if let Shared::UpTo(kept) = shared { kept } else { None };
+                cx.tell(serial, ToWorker::GivenUp(kept));
+                (worker.given, worker.confirmed) = (kept, worker.confirmed.min(kept.unwrap_or_default()));
+                worker.is_flushing = false;
+                worker.ended &= worker.going;
             }
             // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
             let changed = worker.sent.is_some() || worker.healing;
@@ -292,7 +321,11 @@ impl Host {
             let goes_on = next.as_ref().is_some_and(|next| next.step == over.step && next.seat_of(serial).is_some());
             match (verdict, &agreed) {
                 (_, Some(step)) => {
-                    worker.awaited = Some(Awaited { step: step.clone(), is_last: over.was_last(serial) });
+                    worker.awaited = Some(Awaited {
+                        step: step.clone(),
+                        is_last: over.was_last(serial),
+                        advances: over.advances(serial),
+                    });
                     continue;
                 }
                 (Verdict::Forgotten | Verdict::Agreed, None) => cx.tell(serial, ToWorker::Forgotten(over.id)),
@@ -329,6 +362,7 @@ impl Host {
 
     fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let Self { cx, supply, .. } = self;
+        worker.confirm(cx, serial, worker.given.unwrap_or_default());
         if let Some(why) = worker.checks.verdict() {
             if !std::mem::replace(&mut worker.given_up, true) {
                 cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
@@ -337,7 +371,8 @@ impl Host {
             worker.ended = true;
             return;
         }
-        if let Some(Awaited { step, is_last }) = worker.awaited.take_if(|it| it.step.step <= cx.committed.step) {
+        let is_due = |awaited: &mut Awaited| awaited.advances || awaited.step.step <= cx.committed.step;
+        if let Some(Awaited { step, is_last, .. }) = worker.awaited.take_if(is_due) {
             worker.apply(cx, serial, &step);
             if worker.going && is_last {
                 worker.end(cx, serial, Rest::Noticed);
@@ -349,13 +384,16 @@ impl Host {
             return;
         }
         // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
-        while worker.sent < Some(cx.committed.step) {
+        let released = cx.released();
+        while worker.sent < Some(released) {
             let has_room =
                 worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
             match supply.next(cx, worker.sent).filter(|_| has_room && !away) {
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
+                    worker.confirm(cx, serial, manifest.step);
+                    worker.given = worker.given.max(Some(manifest.step));
                     cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
                     (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
                     worker.checks.handle_loaded();
@@ -364,7 +402,7 @@ impl Host {
             }
         }
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
-        let behind = cx.committed.step.0.saturating_sub(worker.reached.0);
+        let behind = released.0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
         worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended;
     }

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::task::Poll;
 
-use super::{Error, Process, Refusal, StepResults, Worker};
-use crate::WorkerId;
+use super::{Error, Process, Receipt, Refusal, StepResults, Worker};
 use crate::audit::Duty;
-use crate::local::{AttemptStart, ToAgent, ToWorker};
+use crate::local::{AttemptStart, Finish, ToAgent, ToWorker};
 use crate::message::Rest;
 use crate::tensor::{Key, Op};
+use crate::{Step, WorkerId};
 
 /// What became of an attempt.
 #[derive(Clone, Debug, Hash)]
 pub enum Outcome<B> {
-    /// It was committed, with these rounds of results. `hash_now` is that of [`ToWorker::Apply`].
-    Committed {
+    /// It was agreed, with these rounds of results. `hash_now` is that of [`ToWorker::Apply`].
+    Agreed {
         rounds: Vec<B>,
         hash_now: bool,
     },
@@ -29,9 +29,10 @@ enum Phase {
     Computing,
     /// The agent has been told that the worker waits for this result.
     Waiting(Key),
-    /// The agent has been told of `commit`. `last` says that the worker has asked to leave after this step.
+    /// The agent has been told of `advance` or `commit`. `last` says that the worker has asked to leave after this step.
     Closed {
         last: bool,
+        finish: Finish,
     },
 }
 
@@ -48,13 +49,6 @@ pub struct LocalAttempt<B> {
     raised: bool,
 }
 
-/// A step that this worker took part in, and that is committed and applied.
-#[derive(Clone, Debug)]
-pub struct Receipt {
-    pub start: AttemptStart,
-    pub members: Arc<[WorkerId]>,
-}
-
 impl<B> LocalAttempt<B> {
     pub fn start(&self) -> &AttemptStart {
         &self.start
@@ -65,9 +59,21 @@ impl<B> LocalAttempt<B> {
         &self.members
     }
 
-    /// Whether the agent has been told of `commit`.
+    /// Whether the agent has been told of `advance` or `commit`.
     pub fn is_closed(&self) -> bool {
         matches!(self.phase, Phase::Closed { .. })
+    }
+
+    /// How the user has ended the step, once the agent has been told.
+    pub fn finish(&self) -> Option<Finish> {
+        if let Phase::Closed { finish, .. } = self.phase { Some(finish) } else { None }
+    }
+
+    /// The job has given up the steps after `kept`. If this is one, it is refused even if it was agreed.
+    pub(super) fn give_up_after(&mut self, kept: Option<Step>) {
+        if Some(self.start.step) > kept && matches!(self.outcome, Some(Outcome::Agreed { .. })) {
+            self.outcome = Some(Outcome::Aborted(Refusal::ByJob));
+        }
     }
 
     /// `None` while the worker has not heard of the attempt's end.
@@ -145,7 +151,7 @@ impl<B> Worker<B> {
             ToWorker::Open(next) if next.attempt == ours => {}
             ToWorker::Open(next) if local.carries_into(&next) => self.carry(process, next)?,
             ToWorker::Apply { attempt, rounds, hash_now, .. } if attempt == ours => {
-                local.outcome = Some(Outcome::Committed { rounds, hash_now });
+                local.outcome = Some(Outcome::Agreed { rounds, hash_now });
             }
             ToWorker::Void { attempt, mismatch } if attempt == ours => {
                 local.outcome = Some(Outcome::Aborted(mismatch.map_or(Refusal::ByJob, Refusal::Mismatch)));
@@ -211,7 +217,7 @@ impl<B> Worker<B> {
         match &attempt.outcome {
             Some(Outcome::Aborted(refusal)) => return Err(Error::Refused(refusal.clone()).into()),
             Some(Outcome::Forgotten) => return Err(Error::Refused(Refusal::ByJob).into()),
-            Some(Outcome::Committed { .. }) => return Err(Error::NoAttempt.into()),
+            Some(Outcome::Agreed { .. }) => return Err(Error::NoAttempt.into()),
             None if process.has_result(key) => return Ok(Poll::Ready(())),
             None => {}
         }
@@ -224,21 +230,41 @@ impl<B> Worker<B> {
         Ok(Poll::Pending)
     }
 
-    /// Closes the attempt and waits for its outcome. A committed step is applied; a refused one says why.
+    /// Closes the attempt and waits for it to be committed. A committed step is applied; a refused one says why.
     pub fn poll_commit<P: Process<Buffer = B>>(
         &mut self,
         process: &mut P,
     ) -> Result<Poll<Result<Receipt, Refusal>>, P::Error> {
+        self.poll_finish(process, Finish::Commit)
+    }
+
+    /// Closes the attempt and waits for it to be agreed. An agreed step is applied; a refused one says why. Its receipt
+    /// comes from [`Self::take_receipt`], once it is committed.
+    pub fn poll_advance<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+    ) -> Result<Poll<Result<(), Refusal>>, P::Error> {
+        Ok(self.poll_finish(process, Finish::Advance)?.map(|outcome| outcome.map(drop)))
+    }
+
+    fn poll_finish<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+        finish: Finish,
+    ) -> Result<Poll<Result<Receipt, Refusal>>, P::Error> {
         let until = self.until;
         let attempt = self.update_attempt(process)?;
+        if finish == Finish::Commit && attempt.finish() == Some(Finish::Advance) {
+            return Err(Error::CommitAfterAdvance.into());
+        }
         if attempt.outcome.is_some() {
             return self.conclude(process).map(Poll::Ready);
         }
         if !attempt.is_closed() {
             let last = process.has_notice() || until.is_some_and(|until| until <= attempt.start.step);
-            attempt.phase = Phase::Closed { last };
+            attempt.phase = Phase::Closed { last, finish };
             let hashes = process.finish_audit();
-            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last })?;
+            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last, finish })?;
         }
         // If the step can't be saved, the leader must know that this worker is due to leave.
         if process.has_notice() && !self.notice_reported {
@@ -255,7 +281,7 @@ impl<B> Worker<B> {
         let closed = local.is_closed();
         let LocalAttempt { start, members, phase, outcome, .. } = local;
         match outcome {
-            Some(Outcome::Committed { rounds, hash_now }) => {
+            Some(Outcome::Agreed { rounds, hash_now }) => {
                 let AttemptStart { attempt, step, epoch, rank, .. } = start;
                 let results = StepResults { attempt, step, epoch, rounds, replayed: false };
                 let duty = Duty::Share { member: rank.0, members: members.len() as u32 };
@@ -264,10 +290,12 @@ impl<B> Worker<B> {
                     self.replica.audit_result(process)?;
                     process.finish_audit();
                 }
-                if phase == (Phase::Closed { last: true }) && process.has_notice() {
+                if matches!(phase, Phase::Closed { last: true, .. }) && process.has_notice() {
                     self.ending = Some(Rest::Noticed);
                 }
-                Ok(Ok(Receipt { start, members }))
+                let receipt = Receipt { start, members };
+                self.receipts.push(receipt.clone());
+                Ok(Ok(receipt))
             }
             Some(Outcome::Aborted(refusal)) => Ok(Err(refusal)),
             // An attempt that this worker never closed can't have been committed.
@@ -285,7 +313,7 @@ impl<B> Worker<B> {
         match &attempt.outcome {
             Some(Outcome::Aborted(refusal)) => Ok(refusal.clone()),
             _ if attempt.is_closed() => Err(Error::AbortedAfterCommit.into()),
-            Some(Outcome::Forgotten | Outcome::Committed { .. }) => Ok(Refusal::ByJob),
+            Some(Outcome::Forgotten | Outcome::Agreed { .. }) => Ok(Refusal::ByJob),
             None => {
                 attempt.outcome = Some(Outcome::Aborted(Refusal::ByUser));
                 process.send(ToAgent::Abort(attempt.start.attempt))?;
@@ -299,9 +327,9 @@ impl<B> Worker<B> {
         if self.attempt.is_none() {
             return Ok(Poll::Ready(()));
         }
-        if self.update_attempt(process)?.is_closed() {
+        if let Some(finish) = self.update_attempt(process)?.finish() {
             // A wait for the outcome was interrupted. The step may still commit, and must then be applied.
-            return Ok(self.poll_commit(process)?.map(drop));
+            return Ok(self.poll_finish(process, finish)?.map(drop));
         }
         let attempt = self.attempt.take().ok_or(Error::NoAttempt)?;
         process.end_attempt(&attempt);

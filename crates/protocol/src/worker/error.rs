@@ -42,6 +42,8 @@ pub enum Error {
     SubmittedAfterCommit(String),
     /// The worker has called `commit`, so the step may be committed whatever it does now.
     AbortedAfterCommit,
+    /// A call of `advance` was interrupted, and `commit` can't take its place.
+    CommitAfterAdvance,
     /// The root of a broadcast is not a member.
     NoSuchRoot { root: Rank, members: usize },
 }
@@ -59,6 +61,9 @@ impl fmt::Display for Error {
             Self::SubmittedAfterCommit(name) => write!(f, "{name:?} was submitted after commit"),
             Self::AbortedAfterCommit => {
                 f.write_str("a step can't be aborted after `commit`; call `commit` again to learn the verdict")
+            }
+            Self::CommitAfterAdvance => {
+                f.write_str("this step was ended with `advance`; call that again, and then `flush`")
             }
             Self::NoSuchRoot { root, members } => write!(f, "can't broadcast from rank {root} among {members} members"),
         }

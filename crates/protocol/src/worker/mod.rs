@@ -10,6 +10,7 @@
 mod attempt;
 mod error;
 mod process;
+mod receipts;
 mod replica;
 #[cfg(test)]
 mod tests;
@@ -18,9 +19,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
 
-pub use self::attempt::{LocalAttempt, Outcome, Receipt};
+pub use self::attempt::{LocalAttempt, Outcome};
 pub use self::error::{Error, Refusal};
 pub use self::process::{AuditTask, Process, Snapshot, StepResults};
+pub use self::receipts::Receipt;
+use self::receipts::Receipts;
 use self::replica::Replica;
 use crate::local::{AttemptStart, ToAgent, ToWorker};
 use crate::message::Rest;
@@ -69,6 +72,9 @@ pub struct Worker<B> {
     /// Messages that are not handled yet. The host sends only a few steps ahead of what the worker has applied.
     inbox: VecDeque<ToWorker<B>>,
     replica: Replica,
+    receipts: Receipts,
+    /// The agent has been told that the worker waits for the commit of this step.
+    flush_reported: Option<Step>,
     presence: Presence,
     /// The members of the newest epoch that the worker has been told of, in rank order.
     members: Arc<[WorkerId]>,
@@ -87,6 +93,8 @@ impl<B> Default for Worker<B> {
         Self {
             inbox: VecDeque::new(),
             replica: Replica::default(),
+            receipts: Receipts::default(),
+            flush_reported: None,
             presence: Presence::Unconfirmed,
             members: Arc::default(),
             offer: None,
@@ -99,9 +107,64 @@ impl<B> Default for Worker<B> {
 }
 
 impl<B> Worker<B> {
-    /// Queues a message from the agent. It is handled by a later poll.
+    /// Queues a message from the agent, to be handled by a later poll. News of commits takes effect at once, since a
+    /// worker that flushes leaves later steps in the inbox.
     pub fn receive(&mut self, message: ToWorker<B>) {
-        self.inbox.push_back(message);
+        match message {
+            ToWorker::Committed(step) => self.receipts.handle_committed(step),
+            ToWorker::GivenUp(kept) => self.give_up_after(kept),
+            message => self.inbox.push_back(message),
+        }
+    }
+
+    /// Steps that are given up are not applied if they are still in the inbox, and have no receipts if they were.
+    fn give_up_after(&mut self, kept: Option<Step>) {
+        let had_applied = self.replica.give_up_after(kept);
+        self.receipts.handle_given_up(kept, had_applied);
+        self.attempt.iter_mut().for_each(|attempt| attempt.give_up_after(kept));
+        self.ending.take_if(|rest| *rest == Rest::Ended);
+        (self.offer, self.flush_reported) = (None, None);
+        self.inbox.retain_mut(|message| match message {
+            ToWorker::Apply { step, attempt, .. } if Some(*step) > kept => {
+                *message = ToWorker::Void { attempt: *attempt, mismatch: None };
+                true
+            }
+            ToWorker::Load { step, .. } => Some(*step) <= kept,
+            ToWorker::Chore(_) | ToWorker::End { rest: Rest::Ended, .. } => false,
+            _ => true,
+        });
+    }
+
+    /// The last step that the worker knows to be committed.
+    pub fn committed(&self) -> Step {
+        self.receipts.committed()
+    }
+
+    /// The next receipt of a committed step that this worker took part in. Each is handed out once, in order, also those
+    /// that [`Self::poll_commit`] has returned.
+    pub fn take_receipt(&mut self) -> Option<Receipt> {
+        self.receipts.take_ready()
+    }
+
+    /// Waits until everything in the worker's state is committed or given up. Returns whether no step that it had
+    /// applied has been given up since the last flush.
+    pub fn poll_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
+        Ok(self.poll_committed(process)?.map(|()| !self.receipts.take_has_lost_steps()))
+    }
+
+    fn poll_committed<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
+        if self.receipts.is_empty() && (self.replica.is_wrong() || self.applied() <= self.committed()) {
+            return Ok(Poll::Ready(()));
+        }
+        if self.flush_reported.replace(self.applied()) != Some(self.applied()) {
+            process.send(ToAgent::Flush)?;
+        }
+        // The commit may be waiting for a snapshot of this very state.
+        let is_due = |message: &ToWorker<B>| matches!(message, ToWorker::Chore(_) | ToWorker::Holdup(_));
+        while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
+            self.handle_anytime(process, message)?;
+        }
+        Ok(Poll::Pending)
     }
 
     /// The last step in the worker's state.
@@ -133,7 +196,7 @@ impl<B> Worker<B> {
         Ok(Poll::Ready(()))
     }
 
-    /// Does one thing on the way to the next step. The loop ends once step `until` is applied.
+    /// Does one thing on the way to the next step. The loop ends once step `until` is applied and committed.
     ///
     /// # Panics
     /// If the last attempt has not been ended by [`Self::poll_commit`] or [`Self::poll_abandon`].
@@ -146,6 +209,9 @@ impl<B> Worker<B> {
         self.until = until;
         let done = !self.replica.is_wrong() && until.is_some_and(|until| self.applied() >= until);
         if let Some(rest) = self.ending.or(done.then_some(Rest::Ended)) {
+            if self.poll_committed(process)?.is_pending() {
+                return Ok(Next::Pending);
+            }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
             self.ending = self.ending.filter(|rest| *rest == Rest::Noticed);
             self.rest(process, rest)?;
@@ -170,13 +236,13 @@ impl<B> Worker<B> {
         Ok(if self.attempt.is_some() { Next::Step } else { Next::Progress })
     }
 
-    /// Tells the agent that the worker takes no part in steps until it polls for one again.
+    /// Tells the agent that the worker takes no part in steps until it polls for one again. Flush first.
     pub fn rest<P: Process<Buffer = B>>(&mut self, process: &mut P, rest: Rest) -> Result<(), P::Error> {
         self.presence = Presence::Resting(rest);
         process.send(ToAgent::Rest(rest))
     }
 
-    /// Tells the agent that the worker leaves for good. Wait with [`Self::poll_released`] next.
+    /// Tells the agent that the worker leaves for good. Flush first, and wait with [`Self::poll_released`] next.
     pub fn leave<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
         let rest = if process.has_notice() { Rest::Noticed } else { Rest::Ended };
         self.rest(process, rest)

@@ -17,6 +17,8 @@ enum Origin {
     Committed { attempt: AttemptId, duty: Duty },
     /// It differs from the job's, and is useless until the next snapshot is loaded.
     Wrong,
+    /// It has steps that the job has given up, and is as useless.
+    GivenUp,
 }
 
 /// What is known about the worker's state. The bytes are the process's.
@@ -40,12 +42,22 @@ impl Replica {
     }
 
     pub fn is_wrong(&self) -> bool {
-        self.origin == Origin::Wrong
+        matches!(self.origin, Origin::Wrong | Origin::GivenUp)
     }
 
     /// Whether `step` may be computed from this state, or applied to it.
     pub fn is_ready_for(&self, step: Step) -> bool {
         step == self.applied.next() && !self.is_wrong()
+    }
+
+    /// The job has given up the steps after `kept`. Returns whether any of them is in this state.
+    pub fn give_up_after(&mut self, kept: Option<Step>) -> bool {
+        self.chores.clear();
+        let has_some = !self.is_initial() && !self.is_wrong() && Some(self.applied) > kept;
+        if has_some {
+            self.origin = Origin::GivenUp;
+        }
+        has_some
     }
 
     /// Replaces the state. `healing` says that the job has found the present one wrong.
@@ -59,6 +71,9 @@ impl Replica {
     ) -> Result<(), P::Error> {
         if healing && !self.is_wrong() {
             self.distrust(process);
+        }
+        if self.origin == Origin::GivenUp {
+            process.note_given_up(self.applied);
         }
         let first = self.is_initial();
         // A load that fails may leave the state half replaced.

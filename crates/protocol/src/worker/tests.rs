@@ -56,6 +56,8 @@ impl Process for Recorder {
 
     fn note_holdup(&mut self, _: Holdup) {}
 
+    fn note_given_up(&mut self, _: Step) {}
+
     fn note_drift(&mut self, step: Step) {
         self.effects.push(format!("drift after {step}"));
     }

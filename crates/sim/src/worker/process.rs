@@ -111,6 +111,10 @@ impl Process for Simulated<'_> {
         trace!(self.world, Story, "{} distrusts its state after step {step}", name(&self.id));
     }
 
+    fn note_given_up(&mut self, applied: Step) {
+        trace!(self.world, Story, "{} had applied step {applied}, which is given up", name(&self.id));
+    }
+
     fn load(&mut self, snapshot: Snapshot<Bytes>) -> Result<(), Error> {
         let Self { id, user, world } = self;
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);

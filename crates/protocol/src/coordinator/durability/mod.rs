@@ -8,7 +8,9 @@ mod scrub;
 mod segments;
 mod store_checks;
 mod store_move;
+mod window;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use self::records::RecordWriter;
@@ -17,16 +19,18 @@ use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
 use self::store_move::StoreMove;
-use super::explain::{some_of, store_trouble};
+use self::window::Window;
+use super::explain::{some_of, store_trouble, why_unprotected};
 use super::recovery::Start;
-use super::snapshots::Snapshots;
+use super::snapshots::{Protection, Snapshots};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitUpdate, ResultHash, StoreChange};
 use crate::message::{Answer, Sink, ToLeader};
 use crate::record::Body;
-use crate::{HostId, Time};
+use crate::saved::AgreedStep;
+use crate::{HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
 const CHORES_EVERY: Duration = ms(50);
@@ -36,6 +40,7 @@ const STRANDED: Duration = ms(1_000);
 #[derive(Clone, Debug)]
 pub struct Durability {
     pub segments: SegmentWriter,
+    pub window: Window,
     records: RecordWriter,
     scrub: Scrub,
     store_move: Option<StoreMove>,
@@ -47,16 +52,21 @@ pub struct Durability {
     last_chores: Time,
     /// Something may have changed that makes a record due.
     is_stale: bool,
+    /// Steps are saved, and are not committed because the steps before them could not be rebuilt.
+    pub is_held_back: bool,
 }
 
 impl Durability {
     pub fn new(cx: &Context, start: &Start) -> Self {
-        let mut segments = SegmentWriter::default();
+        let (mut segments, mut window) = (SegmentWriter::default(), Window::default());
+        segments.awaited_step = cx.record.agreed;
         for (step, holders) in cx.record.pending.iter().zip(&start.holders) {
             segments.push(step, holders.iter().copied());
+            window.push(cx.now, step);
         }
         Self {
             segments,
+            window,
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             store_move: None,
@@ -65,7 +75,30 @@ impl Durability {
             stranded_since: None,
             last_chores: Time::ZERO,
             is_stale: true,
+            is_held_back: false,
         }
+    }
+
+    /// Whether a step that every member host has voted for may be agreed now.
+    pub fn may_agree(&mut self, cx: &mut Context, step: &Arc<AgreedStep>) -> bool {
+        if self.pauses_steps() {
+            return false;
+        }
+        let is_new = self.segments.push(step, cx.record.membership.crews.iter().map(|crew| crew.host.id));
+        if step.finishes.commit {
+            self.segments.awaited_step = step.step;
+        }
+        if is_new && step.finishes.commit {
+            self.segments.advance(cx);
+        }
+        // Members that wait for the commit lose nothing by this. While the step is not agreed, it can still be aborted.
+        self.window.has_room(cx.now, step) && (!step.finishes.commit || self.segments.has_saved(step.step))
+    }
+
+    /// The step is in the ledger, and the hosts have been sent it.
+    pub fn handle_agreed(&mut self, cx: &mut Context, step: &AgreedStep) {
+        self.window.push(cx.now, step);
+        self.segments.advance(cx);
     }
 
     pub fn save_result_hash(&mut self, hash: ResultHash) {
@@ -108,6 +141,10 @@ impl Durability {
                 self.segments.handle_saved(cx, host, segment, part, error);
                 self.segments.advance(cx);
             }
+            ToLeader::Flush => {
+                self.segments.awaited_step = self.segments.awaited_step.max(cx.record.agreed);
+                self.segments.advance(cx);
+            }
             ToLeader::Witnessed(id) => {
                 let before = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.id);
                 if self.records.handle_witnessed(cx, host, id) {
@@ -145,6 +182,7 @@ impl Durability {
 
     fn handle_committed(&mut self, cx: &mut Context, snapshot_before: Option<u64>) {
         self.is_stale = true;
+        self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.record.term) {
             self.scrub.handle_snapshot(cx);
@@ -178,10 +216,11 @@ impl Durability {
     /// Only a new term gives steps up, since its fence records that for ever.
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
         let is_there = |host: &HostId| cx.fleet.is_heard(cx.now, *host) || cx.record.membership.crew(*host).is_some();
-        let stranded = self.segments.first_unsaved().filter(|(_, holders)| !holders.iter().any(is_there));
+        // Steps that are held back wait for a snapshot, which takes a worker that has been given them.
+        let stranded = self.segments.first_stranded(self.is_held_back, is_there);
         let has_others = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.alive.is_empty());
         self.stranded_since = stranded.map(|_| self.stranded_since.unwrap_or(cx.now));
-        if let Some(((step, _), since)) = stranded.zip(self.stranded_since)
+        if let Some((step, since)) = stranded.zip(self.stranded_since)
             && has_others
             && cx.since(since) >= STRANDED
         {
@@ -192,34 +231,48 @@ impl Durability {
 
     /// The entry of the next commit record, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
-        let may_have_data = self.records.may_have_data(cx);
-        let segments = if may_have_data { self.segments.ready(cx) } else { Vec::new() };
-        let step = segments.last().map_or(cx.record.commit.step, |segment| segment.last);
-        // The hash of a step's result goes in the record that commits the step, or in a later one.
-        let is_new = |hash: &ResultHash| Some(*hash) != cx.record.commit.result_hash && step == cx.record.agreed;
-        let result_hash = self.result_hash.filter(is_new).filter(|hash| hash.attempt == cx.record.last_agreed);
-        let has_news = !segments.is_empty() || result_hash.is_some() || (may_have_data && snapshots.is_ready(step));
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
-        let is_stale = std::mem::take(&mut self.is_stale);
-        let is_worth_trying = is_stale || (has_news && self.records.is_idle() && !self.lacks_witnesses());
+        let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
+        let may_have_news = self.segments.has_saved(cx.record.commit.step.next())
+            || snapshots.is_ready(cx.record.commit.step)
+            || self.new_result_hash(cx, cx.record.commit.step).is_some();
+        let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
-            let snapshot = snapshots.ready(cx, step).filter(|_| may_have_data);
-            let is_closed = cx.record.commit.is_closing;
-            let change = self.store_move.as_ref().filter(|_| !is_closed).map(|it| it.change(cx, snapshot.is_some()));
-            let update = CommitUpdate {
-                segments,
-                snapshot,
-                result_hash,
-                store: change.unwrap_or_default(),
-                ..CommitUpdate::default()
-            };
+            let update = self.next_update(cx, snapshots);
             let is_closing = update.store != StoreChange::Unchanged;
-            let is_due = has_news || is_closing || self.records.is_due(cx);
+            let is_due = update != CommitUpdate::default() || self.records.is_due(cx);
             if is_due && self.records.begin(cx, update) && is_closing {
                 self.store_move.iter_mut().for_each(StoreMove::handle_closing);
             }
         }
         self.records.take_entry().map(Body::Commit)
+    }
+
+    /// Everything that is ready to be committed.
+    fn next_update(&mut self, cx: &Context, snapshots: &Snapshots) -> CommitUpdate {
+        let mut update = CommitUpdate::default();
+        if self.records.may_have_data(cx) {
+            update.segments = self.segments.ready(cx);
+            update.snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
+            // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
+            let is_checked = cx.record.pending.iter().any(|step| step.finishes.commit);
+            let is_safe = || update.snapshot.is_some() || is_checked || Protection::of(cx).allows_commit(cx);
+            self.is_held_back = !update.segments.is_empty() && !is_safe();
+            if self.is_held_back {
+                update.segments.clear();
+            }
+            update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
+        }
+        if let Some(store_move) = self.store_move.as_ref().filter(|_| !cx.record.commit.is_closing) {
+            update.store = store_move.change(cx, update.snapshot.is_some());
+        }
+        update
+    }
+
+    /// The hash of a step's result goes in the record that commits the step, or in a later one.
+    fn new_result_hash(&self, cx: &Context, step: Step) -> Option<ResultHash> {
+        let hash = self.result_hash.filter(|hash| hash.attempt == cx.record.last_agreed && step == cx.record.agreed);
+        hash.filter(|hash| Some(*hash) != cx.record.commit.result_hash)
     }
 
     /// What saving is waiting for, if anything.
@@ -237,7 +290,9 @@ impl Durability {
             )
         } else if let Some(store_move) = self.store_move.as_ref().filter(|it| it.pauses_steps()) {
             cx.store_access_trouble().unwrap_or_else(|| store_move.describe().into())
-        } else if let Some((step, _)) = self.segments.first_unsaved() {
+        } else if self.is_held_back {
+            why_unprotected(cx).into()
+        } else if let Some(step) = self.segments.first_unsaved() {
             let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
             match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
                 (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}"),

@@ -163,7 +163,7 @@ impl RecordWriter {
             let quorums = Quorums::after([], witnesses);
             update.quorums = Some(quorums).filter(|it| !it.witnesses.is_empty() && *it != commit.quorums);
             let has_state = commit.snapshot.is_some() || update.snapshot.is_some();
-            update.confirmed = has_state.then(|| update.segments.last().map_or(commit.step, |segment| segment.last));
+            update.confirmed = has_state.then(|| update.last_step(&commit));
             let record = Arc::new(commit.updated(&update));
             cx.call_store(&url, StoreRequest::CreateRecord { sequence: record.id.sequence, record });
             self.flight = Flight::Storing(Box::new(update));

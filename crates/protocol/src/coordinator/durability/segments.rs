@@ -19,6 +19,8 @@ use crate::{HostId, Step, Time};
 const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
 /// A write is late after this long, and a millisecond for every so many bytes.
 const LATE: (Duration, u64) = (ms(1_500), 20_000);
+/// Unless somebody waits, segments begin at least this far apart, so that quick steps share their requests.
+const GROUPING: Duration = ms(100);
 /// How long a host whose write failed is left out of this segment, and one that was late out of all.
 const AFTER_FAILURE: Duration = ms(500);
 const SHUNNED: Duration = ms(30_000);
@@ -56,6 +58,9 @@ pub struct SegmentWriter {
     /// They have the first of those steps, and `writing` has the next.
     saved: Vec<Arc<Segment>>,
     writing: Option<Writing>,
+    last_began: Time,
+    /// A worker waits for the commit of the steps up to this one.
+    pub awaited_step: Step,
     pub last_error: Option<String>,
 }
 
@@ -89,11 +94,21 @@ impl SegmentWriter {
     pub fn handle_recorded(&mut self, step: Step) {
         self.steps.retain(|uncommitted| uncommitted.step.step > step);
         self.saved.retain(|segment| segment.last > step);
+        self.writing.take_if(|writing| writing.segment.steps.first().is_some_and(|first| first.step <= step));
+        // A segment was being saved again while the record with its first copy was on its way.
+        if self.saved.first().and_then(|segment| segment.steps.first()).is_some_and(|first| first.step <= step) {
+            (self.saved, self.writing) = (Vec::new(), None);
+        }
     }
 
-    /// The first step that is not saved, with the hosts that could save it.
-    pub fn first_unsaved(&self) -> Option<(Step, &BTreeSet<HostId>)> {
-        self.unsaved().next().map(|first| (first.step.step, &first.holders))
+    pub fn first_unsaved(&self) -> Option<Step> {
+        self.unsaved().next().map(|first| first.step.step)
+    }
+
+    /// The first step whose holders all fail the test: among the unsaved ones, or among `all` that are not committed.
+    pub fn first_stranded(&self, all: bool, is_there: impl Fn(&HostId) -> bool) -> Option<Step> {
+        let mut steps = self.steps.iter().filter(|it| all || !self.has_saved(it.step.step));
+        steps.find(|it| !it.holders.iter().any(&is_there)).map(|it| it.step.step)
     }
 
     fn unsaved(&self) -> impl Iterator<Item = &Uncommitted> {
@@ -133,10 +148,13 @@ impl SegmentWriter {
 
     /// Starts, repairs and finishes segments.
     pub fn advance(&mut self, cx: &mut Context) {
+        self.drop_lost(cx);
         loop {
             let is_new = self.writing.is_none();
-            if is_new {
+            let is_awaited = self.first_unsaved().is_some_and(|step| step <= self.awaited_step);
+            if is_new && (is_awaited || cx.since(self.last_began) >= GROUPING) {
                 self.writing = self.begin(cx);
+                self.last_began = if self.writing.is_some() { cx.now } else { self.last_began };
             }
             let Some(writing) = &mut self.writing else { return };
             if !writing.holders.iter().any(|host| cx.fleet.is_heard(cx.now, *host)) {
@@ -149,6 +167,17 @@ impl SegmentWriter {
             }
             self.saved.extend(self.writing.take().map(|writing| Arc::new(writing.segment)));
             self.last_error = None;
+        }
+    }
+
+    /// A saved segment that loses every copy of a part before it is committed is saved again, with all after it.
+    fn drop_lost(&mut self, cx: &Context) {
+        let is_lost =
+            |replicas: &Replicas| !replicas.is_empty() && !replicas.iter().any(|it| cx.fleet.is_heard(cx.now, *it));
+        let first_lost = self.saved.iter().position(|segment| segment.replicas.iter().any(is_lost));
+        if let Some(first_lost) = first_lost.filter(|_| cx.sink() == Sink::Disk) {
+            self.saved.truncate(first_lost);
+            self.writing = None;
         }
     }
 

@@ -9,11 +9,11 @@ use super::tally::Tally;
 use super::{Action, Context, Team};
 use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
-use crate::local::{ARENA_TENSORS, AttemptStart};
+use crate::local::{ARENA_TENSORS, AttemptStart, Finish};
 use crate::message::{Closing, Progress, Report, Stage, ToLeader, Trouble};
 use crate::mismatch::{Conduct, Posture};
 use crate::piece::{Buffer, SHARD_BYTES};
-use crate::saved::{AgreedStep, Extent};
+use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::tensor::{Key, Signature};
 use crate::{AttemptId, Epoch, Rank, Serial, Step, Time, WorkerId, decode};
 
@@ -24,6 +24,7 @@ struct Seat {
     duty: Duty,
     posture: Posture,
     last: bool,
+    finish: Option<Finish>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +84,7 @@ impl Attempt {
             duty,
             posture: Posture::Computing,
             last: false,
+            finish: None,
         };
         let seats: Vec<Seat> = crew.members.iter().zip(ranks).zip(duties).map(seat).collect();
         let team = Team {
@@ -207,13 +209,14 @@ impl Attempt {
         seat: usize,
         hashes: Hashes,
         last: bool,
+        finish: Finish,
         going: impl Fn(Serial) -> bool,
     ) {
         let seat = &mut self.seats[seat];
         if std::mem::replace(&mut seat.posture, Posture::Closed) == Posture::Closed {
             return;
         }
-        seat.last = last;
+        (seat.last, seat.finish) = (last, Some(finish));
         self.audit.add(WorkerId { host: cx.id(), serial: seat.serial }, hashes);
         if self.seats.iter().all(|seat| seat.posture == Posture::Closed) {
             self.urgent = true;
@@ -222,7 +225,7 @@ impl Attempt {
             if self.closed {
                 self.seats.iter_mut().for_each(|seat| seat.last |= going(seat.serial));
                 let leaving = self.seats.iter().filter(|seat| seat.last).map(|seat| seat.serial).collect();
-                self.news.closed = Some(Closing { audit: self.audit.clone(), leaving });
+                self.news.closed = Some(Closing { audit: self.audit.clone(), leaving, finishes: self.finishes() });
             }
             self.report(cx);
         }
@@ -256,7 +259,7 @@ impl Attempt {
     fn vote(&mut self, cx: &mut Context) {
         if let Some(state_hash) = self.prepared.filter(|_| self.voted.is_none() && self.is_exchanged()) {
             let rounds = self.rounds.iter().map(|running| running.extent).collect();
-            self.voted = Some(Arc::new(cx.record.next_step(rounds, state_hash, self.digest)));
+            self.voted = Some(Arc::new(cx.record.next_step(rounds, state_hash, self.digest, self.finishes())));
             cx.send(ToLeader::Report(self.id, Report::Vote { digest: self.digest }));
         }
     }
@@ -279,6 +282,17 @@ impl Attempt {
 
     fn buffer(&self, round: u32) -> Buffer {
         Buffer::Round { step: self.step, attempt: self.id, round }
+    }
+
+    fn finishes(&self) -> Finishes {
+        let mut finishes = Finishes::default();
+        self.seats.iter().filter_map(|seat| seat.finish).for_each(|finish| finishes.add(finish));
+        finishes
+    }
+
+    /// Whether this member has asked to apply the step as soon as it is agreed.
+    pub fn advances(&self, serial: Serial) -> bool {
+        self.seat_of(serial).is_some_and(|seat| self.seats[seat].finish == Some(Finish::Advance))
     }
 
     /// Whether the leader was told that this member leaves after the step.
