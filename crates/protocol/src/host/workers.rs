@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::attempt::{Attempt, Scribble};
 use super::supply::{self, Feed};
-use super::{Context, Host};
+use super::{Action, Context, Host};
 use crate::clock::ms;
 use crate::lineage::Shared;
 use crate::local::{Crews, Introduction, ToAgent, ToWorker};
@@ -166,9 +166,10 @@ impl Host {
                 }
                 return;
             }
-            ToAgent::Abandon(id) => {
+            ToAgent::Abandon(id) | ToAgent::Abort(id) => {
+                let trouble = if message == ToAgent::Abort(id) { Trouble::Aborted } else { Trouble::Abandoned };
                 if let (Some(_), Some(attempt)) = (seated(id), attempt) {
-                    attempt.complain(cx, Trouble::Abandoned);
+                    attempt.complain(cx, trouble);
                 }
             }
             ToAgent::Copied { snapshot, place, state_bytes, model, hashes } => {
@@ -257,6 +258,10 @@ impl Host {
             }
             _ => None,
         };
+        if let Some(mismatch) = &mismatch {
+            cx.out.push_back(Action::LogMismatch(mismatch.clone()));
+        }
+        let may_carry = mismatch.is_none() && !matches!(cx.record.cause, Some(Cause::Abort(_)));
         // The leader's description of the step is the one that replays are checked against.
         let agreed = over.results().filter(|_| verdict == Verdict::Agreed);
         let agreed = agreed.map(|own| cx.record.step(over.step).unwrap_or(own).clone());
@@ -270,7 +275,7 @@ impl Host {
                 }
                 (Verdict::Forgotten | Verdict::Agreed, None) => cx.tell(serial, ToWorker::Forgotten(over.id)),
                 // The next opening says it, and lets the worker carry its gradients.
-                _ if goes_on && mismatch.is_none() && worker.sent.is_some() => {}
+                _ if goes_on && may_carry && worker.sent.is_some() => {}
                 _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
             }
             // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.

@@ -63,6 +63,8 @@ pub struct User {
     pub drifts: bool,
     /// The step whose `apply` went wrong.
     pub drifted: Option<Step>,
+    /// How many calls of `apply` have gone wrong.
+    wrong_applies: u32,
     pub noticed: bool,
     pub whim: Option<Whim>,
     /// It is in the user's code, and handles no message.
@@ -108,6 +110,7 @@ impl Worker {
             state,
             drifts: false,
             drifted: None,
+            wrong_applies: 0,
             noticed: false,
             whim: None,
             busy: false,
@@ -160,7 +163,12 @@ impl Worker {
     fn fail(&mut self, world: &mut World, error: Error) {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
-            Error::Incompatible(_) if world.accepts_data_loss => {}
+            Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
+            // Seed 152645 spoils three replays of one worker, which rightly concludes that its `apply` is at fault.
+            Error::ReplayDiverges(_) if self.user.drifted.is_some() && self.user.wrong_applies >= 3 => {
+                world.count("workers whose replays kept diverging");
+            }
+            Error::Incompatible(_) if world.operator.has_accepted_a_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
         self.exit = Some(true);
@@ -214,14 +222,26 @@ impl Worker {
                 process.user.step.tied = true;
                 polled
             }
-            Move::Commit => machine.poll_commit(process).map(|polled| polled.map(drop)),
+            Move::Commit => machine.poll_commit(process).map(|polled| {
+                polled.map(|verdict| verdict.map_or_else(|refusal| process.report_refusal(refusal), drop))
+            }),
+            Move::Abort => {
+                process.world.count("steps aborted");
+                machine.abort(process).map(|_| Poll::Ready(()))
+            }
             Move::Abandon => machine.poll_abandon(process),
         };
         let polled = match polled {
-            // The loop catches these, and goes on to its next step.
-            Err(Error::Refused) => machine.poll_abandon(process)?,
+            Err(Error::Refused(refusal)) => {
+                process.report_refusal(refusal);
+                machine.poll_abandon(process)?
+            }
             Err(Error::Mismatch(mismatch)) => {
-                process.report_mismatch(mismatch);
+                process.report_mismatch(mismatch.clone(), true);
+                // One loop in three has no `try`, so its process ends.
+                if process.user.pid.is_multiple_of(3) {
+                    return Err(Error::Mismatch(mismatch));
+                }
                 machine.poll_abandon(process)?
             }
             other => other?,
