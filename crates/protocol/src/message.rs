@@ -139,6 +139,11 @@ pub enum ToLeader {
     Ahead,
     /// The host has no workers left, and will go when dismissed.
     Goodbye,
+    /// Hashes of a committed attempt's result, from workers that took part in it.
+    Hashed {
+        attempt: AttemptId,
+        audit: Audit,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -267,13 +272,12 @@ pub struct Inquiry {
     pub attempt: AttemptId,
 }
 
-/// A host's answer to an [`Inquiry`]. It comes from memory at once, and again when the promise is binding.
+/// A host's answer to an [`Inquiry`]. It comes from memory at once, and again when the promise is written.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inventory {
     /// The highest ballot that it has promised. It is the inquiry's if the promise was given.
     pub promised: Ballot,
-    /// The promise is synced, so that a restart can't undo it; or the disk is past taking it.
-    pub is_binding: bool,
+    pub promise: Promise,
     /// The term of that inquiry.
     pub asked: Term,
     pub job: Option<JobId>,
@@ -291,6 +295,16 @@ pub struct Inventory {
     pub held: Vec<AttemptId>,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
+}
+
+/// How far a host has got with writing its promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Promise {
+    #[default]
+    Writing,
+    /// The disk has failed or hangs, so a restart would undo the promise.
+    InMemory,
+    Synced,
 }
 
 /// A host's share in saving a segment.
@@ -362,7 +376,11 @@ pub enum ToHost {
         index: u32,
     },
     /// There will be no more rounds. Hosts vote once they have the results.
-    Prepare(AttemptId),
+    Prepare {
+        attempt: AttemptId,
+        /// The members' hash of the whole state before the step.
+        state_hash: u64,
+    },
     Describe(Vec<Key>),
     Inquire(AttemptId),
     Order(Order),

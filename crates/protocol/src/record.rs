@@ -185,6 +185,13 @@ impl Record {
         self.step(self.agreed).map(|step| step.bytes())
     }
 
+    /// The members' hash of the whole state after `step`, if the next step or a commit record has it.
+    pub fn hash_after(&self, step: Step) -> Option<u64> {
+        let attempt = if step == self.agreed { Some(self.last_agreed) } else { self.step(step).map(|it| it.attempt) };
+        let saved = self.commit.result_hash.filter(|saved| Some(saved.attempt) == attempt);
+        self.step(step.next()).map(|next| next.state_hash).or(saved.map(|saved| saved.hash))
+    }
+
     /// What became of an attempt at `step` in which `host` had members.
     pub fn verdict(&self, host: HostId, attempt: AttemptId, step: Step) -> Verdict {
         let decided = |agreed: AttemptId| if agreed == attempt { Verdict::Agreed } else { Verdict::Void };
@@ -203,7 +210,7 @@ impl Record {
     }
 
     /// The step that the open attempt makes if it is agreed with these results.
-    pub fn next_step(&self, rounds: Vec<Extent>, window: u64, digest: u64) -> AgreedStep {
+    pub fn next_step(&self, rounds: Vec<Extent>, state_hash: u64, digest: u64) -> AgreedStep {
         let cursor = self.deal.after.clone();
         AgreedStep {
             step: self.agreed.next(),
@@ -211,7 +218,7 @@ impl Record {
             attempt: self.attempt,
             cursor,
             rounds,
-            window,
+            state_hash,
             digest,
         }
     }

@@ -82,8 +82,8 @@ pub struct AgreedStep {
     pub attempt: AttemptId,
     pub cursor: Cursor,
     pub rounds: Vec<Extent>,
-    /// The members' hash of the audit window before this step, against which a replay is checked.
-    pub window: u64,
+    /// The members' hash of the whole state before this step, against which a replay is checked.
+    pub state_hash: u64,
     /// The sum of the hashes of all its shards.
     pub digest: u64,
 }

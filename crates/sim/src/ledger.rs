@@ -80,6 +80,10 @@ impl Ledger {
         self.items.len() - self.first
     }
 
+    pub fn was_restored(&self) -> bool {
+        self.restored > Time::ZERO
+    }
+
     pub fn newest_record(&self) -> Option<&Arc<CommitRecord>> {
         self.state.job.map(|_| &self.state.commit)
     }
@@ -155,7 +159,7 @@ impl World {
     pub fn serve_ledger(&mut self, call: Call) {
         let id = self.ledger_of(call.seat);
         let orphan = self.seats[call.seat].process != Some(call.control);
-        let was_restored = call.sent <= self.ledgers[id.0].restored && self.ledgers[id.0].restored > Time::ZERO;
+        let was_restored = call.sent <= self.ledgers[id.0].restored && self.ledgers[id.0].was_restored();
         if orphan && !self.is_shared(id) && (self.seats[call.seat].process.is_some() || was_restored) {
             // A file takes no more writes from a dead process once it is replaced, or a successor has locked it.
             return;
@@ -227,6 +231,7 @@ impl World {
             self.note_record(Authority::Ledger(id), call.control, record);
         }
         self.tally.add("snapshots", u64::from(is_new && record.snapshot != before.snapshot));
+        self.tally.add("hashes saved ahead of a commit", u64::from(is_new && record.result_hash != before.result_hash));
         self.tally.add("stores changed", u64::from(is_new && record.is_closing));
         self.oracle.records.opens(&state);
         let is_routine = match item {

@@ -191,7 +191,7 @@ impl Negotiation {
         // Nothing follows a foreseen round until it is sure, and a signature may be on its way.
         let unsure = self.forecast.as_ref().is_some_and(|forecast| forecast.announced.is_some());
         let Some(payload) = self.uncut.payload(catalogue).filter(|_| !unsure) else { return };
-        let last = self.finding == Some(Finding::Agreed) && self.partial.is_empty();
+        let last = self.state_hash().is_some() && self.partial.is_empty();
         let wanted = self.uncut.keys().iter().any(|key| self.wanted.contains(key));
         let is_near = |forecast: &Forecast| {
             (1..=forecast.tail).contains(&forecast.bytes) && self.closed == 0 && self.wanted.is_empty()
@@ -212,9 +212,9 @@ impl Negotiation {
             self.planned_round = Some(self.rounds.len());
             self.cut(cx, catalogue, keys);
         }
-        if last && !self.sealed {
+        if let Some(state_hash) = self.state_hash().filter(|_| last && !self.sealed) {
             (self.sealed, self.trace.sealed) = (true, cx.now);
-            cx.send_to_members(ToHost::Prepare(cx.record.attempt));
+            cx.send_to_members(ToHost::Prepare { attempt: cx.record.attempt, state_hash });
         }
     }
 
@@ -243,12 +243,20 @@ impl Negotiation {
     /// The step, if every host has voted for the same results.
     pub fn step(&mut self, cx: &Context) -> Option<Arc<AgreedStep>> {
         if self.step.is_none() {
+            let state_hash = self.state_hash()?;
             let digest = self.seats.values().next()?.vote?;
             let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-            self.step =
-                unanimous.then(|| Arc::new(cx.record.next_step(self.rounds.clone(), self.audit.window(), digest)));
+            self.step = unanimous.then(|| Arc::new(cx.record.next_step(self.rounds.clone(), state_hash, digest)));
         }
         self.step.clone()
+    }
+
+    /// The hash of the whole state before the step, once all members agree on it.
+    fn state_hash(&self) -> Option<u64> {
+        match self.finding {
+            Some(Finding::Agreed(hash)) => Some(hash),
+            _ => None,
+        }
     }
 
     pub fn is_sealed(&self) -> bool {

@@ -10,6 +10,7 @@ mod context;
 mod disk;
 mod saving;
 mod segments;
+mod state_checks;
 mod supply;
 mod tally;
 mod witness;
@@ -63,7 +64,7 @@ pub struct Host {
     witness: Witness,
     /// The disk had pieces when the agent started.
     had_pieces: bool,
-    /// The inquiry that was last given a promise, until that promise is binding.
+    /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
     /// Since when some workers have been ready to join while others were still catching up.
@@ -184,9 +185,9 @@ impl Host {
                     open.handle_withdraw(&mut self.cx, index);
                 }
             }
-            ToHost::Prepare(attempt) => {
+            ToHost::Prepare { attempt, state_hash } => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    open.handle_prepare(&mut self.cx);
+                    open.handle_prepare(&mut self.cx, state_hash);
                 }
             }
             ToHost::Inquire(attempt) => {
@@ -223,9 +224,9 @@ impl Host {
         }
     }
 
-    /// The promise is synced, or could not be. Either way, waiting longer would not make it more binding.
-    pub fn handle_promise_saved(&mut self, ballot: Ballot) {
-        self.witness.handle_promise_saved(&mut self.cx, ballot);
+    /// The promise is synced, or could not be.
+    pub fn handle_promise_saved(&mut self, ballot: Ballot, saved: bool) {
+        self.witness.handle_promise_saved(&mut self.cx, ballot, saved);
         if let Some((link, inquiry)) = self.inquiry.take_if(|(_, inquiry)| inquiry.ballot == ballot) {
             self.answer_inquiry(link, &inquiry);
         }
