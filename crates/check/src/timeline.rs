@@ -95,7 +95,8 @@ impl Commit {
             let offered_us = by(&run.steps[&agreed.step].offers, receipt.by).last().map_or(at_us, |offer| offer.at_us);
             run.faults(receipt.by).is_none_or(|faults| !faults.hit_worker(&(offered_us..receipt.at_us)))
         });
-        let times: Vec<_> = (0..run.histories.len()).filter_map(|history| WorkerTimes::of(run, agreed, history)).collect();
+        let times: Vec<_> =
+            (0..run.histories.len()).filter_map(|history| WorkerTimes::of(run, agreed, history)).collect();
         let last_ready = times.iter().min_by_key(|times| times.waiting_us);
         let phases = last_ready.map(|last_ready| Phases::of(&times, last_ready));
         let straggler = last_ready.zip(phases).map(|(last_ready, phases)| Straggler {
@@ -147,7 +148,8 @@ impl WorkerTimes {
         let live = |agreed: &Agreed| by(&agreed.applied, history).first().filter(|it| !it.replayed).map(|it| it.index);
         let records = run.histories[history].records.get(live(run.chain.before(agreed.id())?)?..=live(agreed)?)?;
         let [(began_us, Record::Applied(before)), between @ .., (applied_us, _)] = records else { return None };
-        let times_of = |wanted: fn(&Record) -> bool| between.iter().filter(move |(_, it)| wanted(it)).map(|(at, _)| *at);
+        let times_of =
+            |wanted: fn(&Record) -> bool| between.iter().filter(move |(_, it)| wanted(it)).map(|(at, _)| *at);
         let offers = || times_of(|record| matches!(record, Record::Offer(_)));
         let (first_offer_us, last_offer_us) = (offers().next()?, offers().next_back()?);
         let submitted_us = times_of(|record| matches!(record, Record::Submitted)).next_back()?;

@@ -143,7 +143,9 @@ impl Layout {
     /// Where the drill's own store listens. On many machines there is none.
     pub fn store_address(&self) -> Option<SocketAddrV4> {
         match &self.network {
-            Network::Loopback { block, .. } => Some(SocketAddrV4::new(Ipv4Addr::new(127, *block, 255, 254), LOCAL_PORT)),
+            Network::Loopback { block, .. } => {
+                Some(SocketAddrV4::new(Ipv4Addr::new(127, *block, 255, 254), LOCAL_PORT))
+            }
             Network::Machines { .. } => None,
         }
     }

@@ -69,7 +69,8 @@ impl Conductor<'_> {
         let workers = self.agenda.healthy_workers().into_iter().filter(|(host, _)| self.layout.is_here(*host));
         let labels: Vec<String> = workers.map(|(_, label)| label).collect();
         let spread = labels.iter().step_by(labels.len().div_ceil(WATCHED).max(1));
-        let mut followers: Vec<_> = spread.filter_map(|label| Follower::open(&self.layout.history(label)).ok()).collect();
+        let mut followers: Vec<_> =
+            spread.filter_map(|label| Follower::open(&self.layout.history(label)).ok()).collect();
         // The receipts that are already there are too old.
         followers.iter_mut().for_each(|follower| drop(follower.read_new()));
         let deadline = Instant::now() + self.patience();

@@ -81,8 +81,19 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     progress.tell(None, &introduce(&workload));
 
     let (workload, state) = (&workload, State::new(args.caps_workers()));
-    let conductor =
-        Conductor { workload, layout: layout.clone(), agenda, rig, store, recorder, news, wish, progress, clock, state };
+    let conductor = Conductor {
+        workload,
+        layout: layout.clone(),
+        agenda,
+        rig,
+        store,
+        recorder,
+        news,
+        wish,
+        progress,
+        clock,
+        state,
+    };
     let ending = conductor.run();
     writer.join().map_err(|_| "the recorder panicked")?.map_err(in_out)?;
     if start_at.is_some() {

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use instep_check::{Circumstances, FaultTimes};
 use instep_check::history::History;
+use instep_check::{Circumstances, FaultTimes};
 use instep_workload::events::{Applied, Effect, Event, Record};
 use instep_workload::{Do, Target, Workload};
 
@@ -221,7 +221,8 @@ impl Account {
         };
         let spells = |is_own| worker.spells.iter().filter(move |it| it.is_own == is_own).map(|it| it.time.clone());
         let of_host = spells(false).chain(self.faults.iter().filter(on_host).map(Fault::in_force));
-        FaultTimes { own: spells(true).collect(), of_host: of_host.collect() }
+        let destroyed = self.destroyed_us.map(|at_us| at_us..u64::MAX);
+        FaultTimes { own: spells(true).collect(), of_host: of_host.chain(destroyed).collect() }
     }
 
     /// The times between the faults on a worker, and on its host.
@@ -242,8 +243,14 @@ impl Account {
     fn halts(&self, workload: Option<&Workload>) -> Vec<Range<u64>> {
         let (coordinators, store) = workload.map_or((1, false), |it| (it.fleet.coordinators as usize, it.fleet.store));
         let edges = self.faults.iter().map(Fault::in_force).flat_map(|time| [time.start, time.end]);
-        let marks: BTreeSet<_> =
-            self.workers.values().flat_map(Worker::changes).chain(edges).chain(self.destroyed_us).chain([u64::MAX]).collect();
+        let marks: BTreeSet<_> = self
+            .workers
+            .values()
+            .flat_map(Worker::changes)
+            .chain(edges)
+            .chain(self.destroyed_us)
+            .chain([u64::MAX])
+            .collect();
         let mut halts = Vec::new();
         for (&from, &to) in marks.iter().zip(marks.iter().skip(1)) {
             let useful = |it: &Worker| it.speed(from) > 0.0 && it.spells_at(from).all(|it| it.kind != Do::DiskFull);
@@ -257,7 +264,10 @@ impl Account {
             if !store && self.destroyed(from) || self.destroyed_us == Some(from) {
                 halts.push(from..u64::MAX);
                 break;
-            } else if 2 * controls_down.sum::<usize>() >= coordinators || is_store_out || !self.workers.values().any(useful) {
+            } else if 2 * controls_down.sum::<usize>() >= coordinators
+                || is_store_out
+                || !self.workers.values().any(useful)
+            {
                 halts.push(from..to);
             }
         }

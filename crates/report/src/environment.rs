@@ -22,7 +22,8 @@ pub struct StoreUse {
 impl StoreUse {
     /// `None` if there was no store, or an external one.
     pub fn of(events: &[Record], duration_s: f64) -> Option<Self> {
-        let samples = events.iter().filter_map(|it| if let Event::Store(traffic) = it.event { Some(traffic) } else { None });
+        let samples =
+            events.iter().filter_map(|it| if let Event::Store(traffic) = it.event { Some(traffic) } else { None });
         let samples: Vec<StoreTraffic> = samples.collect();
         let total = |part: fn(&StoreTraffic) -> u64| samples.iter().map(part).sum::<u64>();
         let per_s = |count: u64| rounded(count as f64 / duration_s.max(1e-3));

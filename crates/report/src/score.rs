@@ -165,7 +165,8 @@ impl Scores {
 
 /// Statuses hold a sample of the steps. If one was given up and done again, the later account counts.
 fn plan_hit_rate<'a>(statuses: impl Iterator<Item = &'a Status>, commits: &[Commit]) -> Option<f64> {
-    let planned: HashMap<u64, bool> = statuses.flat_map(|status| &status.steps).map(|it| (it.step, it.planned)).collect();
+    let planned: HashMap<u64, bool> =
+        statuses.flat_map(|status| &status.steps).map(|it| (it.step, it.planned)).collect();
     let sampled: Vec<bool> = commits.iter().filter_map(|commit| planned.get(&commit.step).copied()).collect();
     let hits = sampled.iter().filter(|&&hit| hit).count();
     (!sampled.is_empty()).then(|| rounded(hits as f64 / sampled.len() as f64))

@@ -35,7 +35,12 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub(crate) fn new(account: &Account, mut verdict: Verdict, scores: Option<Scores>, workload: Option<Workload>) -> Self {
+    pub(crate) fn new(
+        account: &Account,
+        mut verdict: Verdict,
+        scores: Option<Scores>,
+        workload: Option<Workload>,
+    ) -> Self {
         let errors: Vec<_> =
             account.errors.iter().cloned().chain(mismatches_not_made(account, &verdict.timeline)).collect();
         if workload.as_ref().is_some_and(|workload| workload.fleet.store) && account.resume.is_none() {

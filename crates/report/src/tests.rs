@@ -42,7 +42,15 @@ fn score(more: &[(f64, &str)], commits: impl IntoIterator<Item = (f64, u64)>) ->
         let members = 1 + epoch as usize % 2;
         timeline.rosters.insert(epoch, ["a", "b"][..members].iter().map(|label| label.to_string()).collect());
         let samples = 8 * members as u64;
-        timeline.commits.push(Commit { step, epoch, at_us: us(at_s), members, samples, tensors: 4, ..Commit::default() });
+        timeline.commits.push(Commit {
+            step,
+            epoch,
+            at_us: us(at_s),
+            members,
+            samples,
+            tensors: 4,
+            ..Commit::default()
+        });
     }
     let events = events(more);
     Scores::of(&workload(), &Account::of(&events, &[]), &events, &timeline)
@@ -160,7 +168,8 @@ fn epochs_that_skip_ahead_count_once_each() {
 
 #[test]
 fn a_host_that_cannot_reach_the_leader_is_healthy_and_an_outage_excuses_only_a_silence() {
-    let cut = r#""fault","id":"c","do":"cut_control","target":"host","effect":"healthy","names":["h1"],"workers":["b"]"#;
+    let cut =
+        r#""fault","id":"c","do":"cut_control","target":"host","effect":"healthy","names":["h1"],"workers":["b"]"#;
     let outage = r#""fault","id":"o","do":"outage","target":"store","effect":"healthy""#;
     let more = [(9.0, cut), (12.0, outage), (14.0, r#""undo","id":"o""#)];
     let scores = score(&more, every_half_second(0.0, 10.0, 1).chain(every_half_second(10.5, 20.0, 2)));

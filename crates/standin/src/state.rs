@@ -206,7 +206,12 @@ mod tests {
         }
 
         fn state(&self) -> State {
-            let job = Job { model: self.model.clone(), compute_us: 0, batch: Batch::PerWorker(1), finish: Default::default() };
+            let job = Job {
+                model: self.model.clone(),
+                compute_us: 0,
+                batch: Batch::PerWorker(1),
+                finish: Default::default(),
+            };
             let birth = Birth { label: String::new(), at_us: 0, job };
             let (writer, _) = Writer::create(&tempfile::tempdir().unwrap().path().join("history"), &birth).unwrap();
             State::new(&self.workload, &self.model, Recorder::new(writer)).unwrap()

@@ -61,7 +61,8 @@ impl Workload {
         let sizes = &fleet.workers_per_host;
         let odd_host = sizes.is_empty() || sizes.iter().any(|size| !(1..=4096).contains(size));
         let two_batches = step.samples_per_worker.is_some() && step.global_batch.is_some();
-        let is_delay = |[median, p99]: [f64; 2]| p99 == 0.0 && median == 0.0 || 0.0 < median && median <= p99 && p99 <= 1e6;
+        let is_delay =
+            |[median, p99]: [f64; 2]| p99 == 0.0 && median == 0.0 || 0.0 < median && median <= p99 && p99 <= 1e6;
         let flaw = first([
             (i64::try_from(self.seed).is_err(), "seed", "must be below 2^63"),
             (!(self.duration_s > 0.0 && self.duration_s <= 1e7), "duration_s", "must be above 0, at most 10,000,000"),

@@ -30,7 +30,11 @@ fn follows(run: &Run, agreed: &Agreed, verdict: &mut Verdict) {
     }
     let before = step.saturating_sub(1);
     if let Some(later) = run.chain.numbered(before).next() {
-        verdict.broke(Promise::OneEpoch, step, format!("agreed in epoch {epoch}, after a step of epoch {}", later.epoch));
+        verdict.broke(
+            Promise::OneEpoch,
+            step,
+            format!("agreed in epoch {epoch}, after a step of epoch {}", later.epoch),
+        );
     } else if run.circumstances.histories_lost {
         verdict.could_not_check(before, format!("no record is left of the steps before {step}"));
     } else {
@@ -98,7 +102,8 @@ fn starting_states(run: &Run, number: u64, step: &Step, verdict: &mut Verdict) {
     let Some(first) = step.offers.iter().min_by_key(|offer| offer.at_us) else { return };
     let before: Vec<_> = run.chain.numbered(number.wrapping_sub(1)).collect();
     let holder = before.last().map_or(first.by, |agreed| agreed.first.by);
-    let is_known = |state| before.iter().any(|agreed| agreed.state == state) || before.is_empty() && state == first.state;
+    let is_known =
+        |state| before.iter().any(|agreed| agreed.state == state) || before.is_empty() && state == first.state;
     if let Some(offer) = step.offers.iter().find(|offer| offer.depth + 1 != number) {
         let message = format!("{} was offered it with {} steps in its state", run.label(offer.by), offer.depth);
         verdict.broke(Promise::SameState, number, message);

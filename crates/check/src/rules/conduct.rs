@@ -117,14 +117,19 @@ impl<'a> Story<'a> {
         match self.unreceipted.remove(&id) {
             Some(Try { offer, epoch_seen }) => {
                 if Samples::of(&offer.samples) != Samples::of(&receipt.samples) {
-                    verdict.broke(Promise::Saved, step, format!("{label} got a receipt for samples it had not computed"));
+                    verdict.broke(
+                        Promise::Saved,
+                        step,
+                        format!("{label} got a receipt for samples it had not computed"),
+                    );
                 }
                 if let Some(seen) = epoch_seen.filter(|&seen| seen != receipt.epoch) {
                     self.mixed(id, seen, verdict);
                 }
             }
             None => {
-                let message = format!("{label} got a receipt of epoch {} for what it had not computed and applied", id.epoch);
+                let message =
+                    format!("{label} got a receipt of epoch {} for what it had not computed and applied", id.epoch);
                 verdict.broke(Promise::Saved, step, message);
             }
         }

@@ -48,7 +48,8 @@ pub fn of_members<'a>(run: &Run<'a>, agreed: &Agreed, roster: &[String], verdict
         };
         // Nobody is offered a committed step again, but one that was given up may have had further tries.
         let is_last = agreed.is_committed() || !by(&agreed.applied, last.by).is_empty();
-        let offer = if is_last { last } else { tries.iter().rfind(|it| it.at_us <= agreed.first.at_us).unwrap_or(last) };
+        let offer =
+            if is_last { last } else { tries.iter().rfind(|it| it.at_us <= agreed.first.at_us).unwrap_or(last) };
         if is_last || tries.iter().all(|it| it.gradient == offer.gradient) {
             same_state(run, agreed, offer, verdict);
         } else {

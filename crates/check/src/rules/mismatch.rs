@@ -102,7 +102,8 @@ fn let_through(run: &Run, verdict: &mut Verdict) {
             let Some(wrong) = wrong.take_if(|wrong| wrong.step == agreed_step) else { continue };
             if !all_wrong_alike(run, &run.steps[&wrong.step], wrong.epoch) {
                 let (label, how, tensor) = (&history.birth.label, wrong.how, wrong.tensors.join(" / "));
-                let is_committed = run.chain.numbered(wrong.step).any(|it| it.epoch == wrong.epoch && it.is_committed());
+                let is_committed =
+                    run.chain.numbered(wrong.step).any(|it| it.epoch == wrong.epoch && it.is_committed());
                 let outcome = if is_committed { "committed" } else { "agreed" };
                 let message = format!("{label} was wrong about {tensor} ({how}), and the step was {outcome}");
                 verdict.broke(Promise::Mismatch, wrong.step, message);

@@ -203,7 +203,10 @@ fn a_mistake_may_not_be_agreed_even_if_the_step_is_given_up() {
     let mut fake = saved.clone();
     let wrong = Wrong { step: 3, epoch: 1, rank: 2, how: How::Reshape, tensors: vec!["w".into()] };
     fake.offer().write(2, Record::Wrong(wrong));
-    resume(fake.agree(), &saved).steps(1).end().breaks(Mismatch, "w2 was wrong about w (reshape), and the step was agreed");
+    resume(fake.agree(), &saved)
+        .steps(1)
+        .end()
+        .breaks(Mismatch, "w2 was wrong about w (reshape), and the step was agreed");
 }
 
 #[test]

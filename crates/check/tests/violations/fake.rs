@@ -174,7 +174,8 @@ impl Fake {
 
     /// Starts an epoch at the step where `earlier` stood. Nobody has reloaded yet.
     pub fn give_up_steps_since(&mut self, earlier: &Self) -> &mut Self {
-        (self.step, self.state, self.next, self.owed) = (earlier.step, earlier.state, earlier.next, earlier.owed.clone());
+        (self.step, self.state, self.next, self.owed) =
+            (earlier.step, earlier.state, earlier.next, earlier.owed.clone());
         self.offers.clear();
         self.epoch += 1;
         self

@@ -9,7 +9,8 @@ use crate::fake::Fake;
 #[test]
 fn phases_do_not_depend_on_how_the_machines_clocks_are_set() {
     let mut fake = Fake::new(5);
-    let phases = |fake: &Fake| Vec::from_iter(fake.passes().timeline.commits.into_iter().map(|it| (it.phases, it.straggler)));
+    let phases =
+        |fake: &Fake| Vec::from_iter(fake.passes().timeline.commits.into_iter().map(|it| (it.phases, it.straggler)));
     let before = phases(fake.steps(3).end());
     assert!(before[1..].iter().all(|(phases, _)| phases.is_some_and(|it| (300.0..301.0).contains(&it.compute_ms))));
     for (history, offset_us) in [(1, 90_000), (2, 40_000), (4, 7_000)] {

@@ -114,7 +114,8 @@ impl Rig {
     pub fn successor(&self, layout: Arc<Layout>) -> Self {
         let Shared { commands, recorder, .. } = &*self.shared;
         let (graveyard, leader, needs) = Default::default();
-        let shared = Shared { layout, commands: commands.for_resume(), recorder: recorder.clone(), graveyard, leader, needs };
+        let shared =
+            Shared { layout, commands: commands.for_resume(), recorder: recorder.clone(), graveyard, leader, needs };
         Self { shared: Arc::new(shared), firewall: None, machines: BTreeMap::new() }
     }
 

@@ -52,7 +52,10 @@ fn objects_come_back_whole_or_by_range_and_are_counted() {
         client.delete(&path).await.unwrap();
         assert!(client.get(&path).await.unwrap_err().to_string().contains("<Code>NoSuchKey</Code>"));
         let traffic = store.take_traffic();
-        assert_eq!((traffic.requests, traffic.puts, traffic.bytes_put, traffic.bytes_got), (6, 1, 9_000_000, 9_000_010));
+        assert_eq!(
+            (traffic.requests, traffic.puts, traffic.bytes_put, traffic.bytes_got),
+            (6, 1, 9_000_000, 9_000_010)
+        );
     });
 }
 
