@@ -1,16 +1,14 @@
 //! The stand-in's history, shared by its loop, its state and whatever is handed its receipts.
 
-use std::cell::RefCell;
 use std::io;
-use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use instep_check::history::{self, Record, Writer};
 use instep_worker::Receipt;
 
 #[derive(Clone)]
-pub struct Recorder(Rc<RefCell<Inner>>);
+pub struct Recorder(Arc<Mutex<Inner>>);
 
 struct Inner {
     writer: Writer,
@@ -25,7 +23,11 @@ struct Roster {
 
 impl Recorder {
     pub fn new(writer: Writer) -> Self {
-        Self(Rc::new(RefCell::new(Inner { writer, last_roster: None })))
+        Self(Arc::new(Mutex::new(Inner { writer, last_roster: None })))
+    }
+
+    fn inner(&self) -> MutexGuard<'_, Inner> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn write(&self, record: &Record) -> io::Result<()> {
@@ -33,12 +35,12 @@ impl Recorder {
     }
 
     pub fn write_at(&self, at: Instant, record: &Record) -> io::Result<()> {
-        self.0.borrow_mut().writer.write(at, record)
+        self.inner().writer.write(at, record)
     }
 
     /// For a record that may be lost with its process. It goes out with the next one that is written.
     pub fn hold(&self, record: &Record) -> io::Result<()> {
-        self.0.borrow_mut().writer.hold(Instant::now(), record)
+        self.inner().writer.hold(Instant::now(), record)
     }
 
     /// It needs nothing but the receipt, so it can be called at any time after the step.
@@ -58,14 +60,14 @@ impl Recorder {
     /// Returns the hash of the members, and puts them in the history if they are new and it is our turn.
     pub fn note_roster(&self, epoch: u64, rank: u32, members: &Arc<[String]>) -> io::Result<u32> {
         let is_same = |it: &&Roster| it.epoch == epoch && (Arc::ptr_eq(&it.members, members) || it.members == *members);
-        if let Some(roster) = self.0.borrow().last_roster.as_ref().filter(is_same) {
+        if let Some(roster) = self.inner().last_roster.as_ref().filter(is_same) {
             return Ok(roster.hash);
         }
         if history::keeps_roster(rank, members.len()) {
             self.hold(&Record::Roster { epoch, members: members.to_vec() })?;
         }
         let hash = history::roster_hash(members);
-        self.0.borrow_mut().last_roster = Some(Roster { epoch, members: members.clone(), hash });
+        self.inner().last_roster = Some(Roster { epoch, members: members.clone(), hash });
         Ok(hash)
     }
 }

@@ -34,8 +34,13 @@ fn join_and_train(
         history::Batch::PerWorker(each) => Batch::PerWorker(each),
         history::Batch::Global(total) => Batch::Global(total),
     };
+    let mut options = Options::new(batch);
+    if workload.step.finish == Finish::Advance {
+        let recorder = recorder.clone();
+        options.on_commit = Some(Box::new(move |receipt| Ok(recorder.write_receipt(receipt)?)));
+    }
     let mut trainer = Trainer {
-        job: Job::join(State::new(workload, model, recorder.clone())?, Options::new(batch))?,
+        job: Job::join(State::new(workload, model, recorder.clone())?, options)?,
         specs: workload.model.specs(),
         schedule: Schedule::new(workload, model, &birth.label),
         gradient: Gradient::new(model),
@@ -166,7 +171,7 @@ impl Trainer<'_> {
     fn finish_step(&mut self) -> Result<(), Error> {
         match self.finish {
             Finish::Commit => self.recorder.write_receipt(&self.job.commit()?.map_err(Error::Refused)?).map_err(ours),
-            Finish::Advance => unreachable!("a workload that asks for `advance` is refused when it is read"),
+            Finish::Advance => self.job.advance()?.map_err(Error::Refused),
         }
     }
 

@@ -90,9 +90,9 @@ pub struct Pace {
 #[serde(rename_all = "snake_case")]
 pub enum Finish {
     /// The step is applied once it is agreed, and its receipt follows when it is saved.
+    #[default]
     Advance,
     /// The step is applied only once it is saved.
-    #[default]
     Commit,
 }
 

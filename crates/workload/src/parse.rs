@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Deserializer};
 use toml::{Table, Value};
 
+use crate::Workload;
 use crate::fault::first;
-use crate::{Finish, Workload};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -82,7 +82,6 @@ impl Workload {
             (two_batches, "step.global_batch", "give `samples_per_worker` or `global_batch`, not both"),
             (step.samples_per_worker == Some(0), "step.samples_per_worker", "must be at least 1"),
             (step.global_batch == Some(0), "step.global_batch", "must be at least 1"),
-            (step.finish == Finish::Advance, "step.finish", "the worker API has no `advance` yet; use \"commit\""),
         ]);
         if let Some((key, why)) = flaw {
             return Err(wrong(key, why));

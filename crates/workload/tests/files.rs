@@ -53,7 +53,6 @@ fn a_bad_file_names_its_key() {
         ("fleet.store_ms=[0,50]", "fleet.store_ms"),
         ("fleet.store_ms=50", "fleet.store_ms"),
         ("step.finish=flush", "step.finish"),
-        ("step.finish=advance", "step.finish"),
         ("fault.0.do=throttle", "fault[0].factor"),
         ("fault.0.do=outage", "fault[0].target"),
     ] {
