@@ -6,6 +6,7 @@ use super::leader::Leader;
 use super::snapshots::Protection;
 use super::{Context, Coordinator, Role, liveness};
 use crate::clock::ms;
+use crate::commit::Witnesses;
 use crate::message::{Holdup, Stage};
 use crate::mismatch::spans;
 use crate::status::{HostStatus, Phase, Status, WorkerState};
@@ -85,7 +86,7 @@ impl Coordinator {
                         reason: format!("a host or a store that holds {what}. If it is gone, run `instep recover`"),
                         data_lost: true,
                     }),
-                    None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
+                    None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: are_all_lost(cx, leader) }),
                 }
             }
             Role::Standby(_) | Role::Claiming => None,
@@ -95,6 +96,14 @@ impl Coordinator {
 
 pub fn store_trouble(trouble: &str) -> String {
     format!("{trouble}. If it is gone for good, run `instep store --accept-data-loss` with another URL or --none")
+}
+
+/// Hosts are here, but none has the state, and none is among the last that committed a step.
+fn are_all_lost(cx: &Context, leader: &Leader) -> bool {
+    let has_hosts = cx.fleet.heard(cx.now).next().is_some();
+    let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
+    let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));
+    is_away && has_hosts && cx.record.commit.snapshot.is_some() && !Leader::has_state(cx)
 }
 
 fn awaited(cx: &Context, leader: &Leader) -> Option<String> {

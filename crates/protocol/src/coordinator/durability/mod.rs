@@ -23,7 +23,7 @@ use super::snapshots::Snapshots;
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
-use crate::commit::{CommitUpdate, ResultHash, StoreChange};
+use crate::commit::{CommitUpdate, ResultHash, StoreChange, Witnesses};
 use crate::message::{Answer, Sink, ToLeader};
 use crate::record::Body;
 use crate::{HostId, Time};
@@ -92,6 +92,11 @@ impl Durability {
 
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
+    }
+
+    /// The set of which one host must come back before anything is committed.
+    pub fn missing_witnesses(&self) -> Option<&Witnesses> {
+        self.records.missing.as_ref()
     }
 
     pub fn concludes(&self, decision: u64) -> bool {
