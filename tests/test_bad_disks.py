@@ -145,36 +145,33 @@ def test_a_bad_ledger_first_meets_most_hosts_but_not_the_one_that_carried_on(clu
     stop_and_check(cluster)
 
 
-@pytest.mark.parametrize(("hosts", "back"), [(3, 3), (3, 2), (3, 1), (2, 1), (4, 2)])
-def test_an_empty_ledger_needs_a_quorum_of_the_last_hosts_or_an_operators_word(cluster, hosts, back):
-    start(cluster, hosts, 1, ARGS, patience=60)
+@pytest.mark.parametrize("back", [3, 2, 1])
+def test_an_empty_ledger_needs_all_the_last_members_or_an_operators_word(cluster, back):
+    start(cluster, 3, 1, ARGS, patience=60)
     coordinator = cluster.coordinators[0]
     kill(coordinator, *cluster.hosts)
     spoil(coordinator, "empty")
-    offers = len(cluster.events("offered"))
     restart(coordinator, *cluster.hosts[:back])
-    if 2 * back <= hosts:
-        why = f"1 more of the last {hosts} hosts"
+    if back < 3:
+        why = f"{3 - back} more of the last 3 hosts"
         assert_waits_for(cluster, why)
-        # Longer than any time for which a leader waits for hosts that it can do without.
+        # Longer than any grace after which a leader goes on by itself.
         time.sleep(6)
         status = cluster.wait_status(lambda status: True, "the same")
         assert why in status["waiting_for"] and status["recovering"] and not status["data_lost"]
-        assert len(cluster.events("offered")) == offers
-        give_up_hosts(cluster, needed=1, last=hosts)
+        give_up_hosts(cluster, needed=3 - back, last=3)
     step_on(cluster)
     stop_and_check(cluster, *cluster.hosts[:back])
 
 
-@pytest.mark.parametrize("hosts", [3, 2])
-def test_an_operators_word_costs_the_survivors_none_of_their_state(cluster, hosts):
-    start(cluster, hosts, 1, ARGS, copies=1, patience=60)
+def test_an_operators_word_costs_the_survivors_none_of_their_state(cluster):
+    start(cluster, 3, 1, ARGS, copies=1, patience=60)
     coordinator = cluster.coordinators[0]
-    step_on(cluster, 10, members=hosts)
+    step_on(cluster, 10, members=3)
     kill(coordinator, cluster.hosts[0])
     spoil(coordinator, "empty")
     coordinator.start()
-    give_up_hosts(cluster, needed=1, last=hosts)
+    give_up_hosts(cluster, needed=1, last=3)
     # Part of the log went with that host, so only the survivors' memory has the newest step.
     step_on(cluster)
     stop_and_check(cluster, *cluster.hosts[1:])
@@ -212,6 +209,10 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
     shutil.copytree(cluster.hosts[0].dir, cluster.dir / "rescued")
     spoil(cluster.hosts[0], damage)
     restart(*victims[2:])
+    if coordinator == "killed":
+        # A starting leader looks for the pieces only once both hosts have answered.
+        spoil(cluster.hosts[1], damage)
+        cluster.host(train, 1, ARGS | {"timeout": 8}, dir=cluster.hosts[1].dir)
     lost = cluster.host(train, 1, ARGS | {"timeout": 8}, dir=cluster.hosts[0].dir)
     assert lost.wait() == 1
     error = cluster.events("error")[0]
@@ -219,6 +220,8 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
     assert not cluster.events("offered", host=lost.name)
 
     rescued = cluster.host(train, 1, ARGS, dir=cluster.dir / "rescued")
+    if (damage, coordinator) == ("empty", "killed"):
+        give_up_hosts(cluster, needed=1, last=2)
     step_on(cluster)
     stop_and_check(cluster, rescued)
 

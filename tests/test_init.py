@@ -2,7 +2,7 @@
 
 import pytest
 
-from chronicle import kill
+from chronicle import kill, restart
 from harness import INSTEP
 from scenario import (
     assert_goes_on,
@@ -78,7 +78,7 @@ def test_init_is_refused_if_only_a_host_has_a_job(cluster):
     await_workers(cluster, hosts[:1])
     coordinator.start()
     assert_init_is_refused(cluster, job)
-    hosts[1].start()
+    restart(*hosts[1:])
     assert_goes_on(cluster)
 
 

@@ -188,22 +188,20 @@ class Job:
         self.end_life()
 
         self.start(fleet.controls + hosts[:3])
-        self.waits_for(r"1 more of the last 6 hosts.* after (\d+)", dropped_at, "only 3 of 6 hosts were there")
-        # That makes a quorum of the six, but the fourth knows that only three carried on.
-        self.start(hosts[:4])
-        self.waits_for(r"1 more of the last 3 hosts.* after (\d+)", stopped_at, "2 of the last 3 hosts were away")
+        self.waits_for(r"3 more of the last 6 hosts.* after (\d+)", dropped_at, "3 of the last members were away")
+        # Two of every three replica hosts are here now, so they have all that was applied.
+        self.start(hosts[:5])
+        self.waits_for(r"1 more of the last 3 hosts.* after (\d+)", stopped_at, "1 of the last members was away")
         if for_good:
-            # The others have a copy of everything, so the checker allows no step back.
-            for host in hosts[4:]:
-                host.lose_disk(old=False)
+            # The other two have a copy of everything, so the checker allows no step back.
+            hosts[5].lose_disk(old=False)
             self.start(hosts)
-            self.waits("2 of the last 3 hosts had lost their disks")
+            self.waits("a last member's disk was gone")
             self.accept()
-        else:
-            self.start(hosts[:5])
-            recover(fleet, 5)
         self.start(hosts)
-        return f"an {'old' if old else 'empty'} ledger, and the last members {'lose disks' if for_good else 'are late'}"
+        return (
+            f"an {'old' if old else 'empty'} ledger, and the last members {'lose a disk' if for_good else 'are late'}"
+        )
 
 
 def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster) -> dict:
