@@ -127,6 +127,8 @@ pub struct StepTimes {
     /// Its members, and the learners that could have been.
     pub able: u32,
     pub rounds: u32,
+    /// Its last round was announced in advance, and every host went along with it.
+    pub planned: bool,
     /// When it was committed, on the leader's clock.
     pub at_ms: f64,
     /// From the commit before until the last attempt opened: time lost to void attempts.

@@ -414,6 +414,7 @@ impl Leader {
 
     fn time_step(&mut self, cx: &Context, step: &AgreedStep) {
         let before = std::mem::replace(&mut self.last_commit, cx.now);
+        let planned = self.negotiation.as_ref().is_some_and(Negotiation::last_round_was_planned);
         let Some(Negotiation { trace, samples, membership, .. }) = &mut self.negotiation else { return };
         let times = Trace { step: step.step, began: before, committed: cx.now, ..std::mem::take(trace) };
         let (Some(&(_, first)), Some(&(straggler, last)), Some(&(_, voted))) =
@@ -428,6 +429,7 @@ impl Leader {
             members: membership.len() as u32,
             able: cx.able().max(membership.len() as u32),
             rounds: step.rounds.len() as u32,
+            planned,
             at_ms: between(Time::ZERO, cx.now),
             void_ms: between(before, times.opened),
             compute_ms: between(times.opened, first),

@@ -56,6 +56,8 @@ pub struct Negotiation {
     forecast: Option<Forecast>,
     pub hindsight: Hindsight,
     rounds: Vec<Extent>,
+    /// The index of the round that was announced in advance, unless it was withdrawn.
+    planned_round: Option<usize>,
     closed: usize,
     votes: usize,
     sealed: bool,
@@ -94,6 +96,7 @@ impl Negotiation {
             forecast,
             hindsight: Hindsight::default(),
             rounds: Vec::new(),
+            planned_round: None,
             closed: 0,
             votes: 0,
             sealed: false,
@@ -177,6 +180,7 @@ impl Negotiation {
             return;
         };
         *plan = Extent::default();
+        self.planned_round = None;
         keys.into_iter().filter(|key| !outstanding.contains(key)).for_each(|key| self.uncut.push(key));
         self.trace.rounds.pop();
         cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, index: self.rounds.len() as u32 - 1 });
@@ -205,6 +209,7 @@ impl Negotiation {
         if let Some(forecast) = self.forecast.as_mut().filter(|_| foresee) {
             let keys: Vec<Key> = self.uncut.take().into_iter().chain(forecast.outstanding.iter().copied()).collect();
             forecast.announced = Some(keys.clone());
+            self.planned_round = Some(self.rounds.len());
             self.cut(cx, catalogue, keys);
         }
         if let Some(state_hash) = self.state_hash().filter(|_| last && !self.sealed) {
@@ -256,6 +261,10 @@ impl Negotiation {
 
     pub fn is_sealed(&self) -> bool {
         self.sealed
+    }
+
+    pub fn last_round_was_planned(&self) -> bool {
+        self.planned_round.is_some_and(|index| index + 1 == self.rounds.len())
     }
 
     pub fn has_rounds(&self) -> bool {
