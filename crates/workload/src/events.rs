@@ -78,6 +78,14 @@ pub enum Event {
         cpu_s: f64,
         rss_bytes: u64,
     },
+    /// The time of all this machine's cores since its last such event, and how much of it the hypervisor took away.
+    Cpu {
+        machine: u32,
+        total_s: f64,
+        steal_s: f64,
+    },
+    /// What the drill's own store has served since the last such event.
+    Store(StoreTraffic),
     Status(Status),
     /// The drill could not do what the workload asks. The run has failed.
     Error {
@@ -87,6 +95,21 @@ pub enum Event {
     End,
     /// Since the end, the drill has waited in vain for one more commit, or for a healthy worker to become a member.
     StoodStill,
+    /// After the end, the drill has killed all its processes on this machine, whose disks are never used again.
+    Destroyed,
+    /// The worker with this label is then started on a new host, with a new ledger, to resume from the store alone.
+    Resume {
+        label: String,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreTraffic {
+    /// Of every kind, the failed ones too.
+    pub requests: u64,
+    pub puts: u64,
+    pub bytes_put: u64,
+    pub bytes_got: u64,
 }
 
 /// A fault as it was really applied.
@@ -98,7 +121,7 @@ pub struct Applied {
     #[serde(rename = "do")]
     pub kind: Do,
     pub target: Target,
-    /// What was hit, for people: hosts, control machines or labels.
+    /// What was hit, for people: hosts, control machines, labels or objects of the store.
     #[serde(default)]
     pub names: Vec<String>,
     /// What the fault does to `workers`.
@@ -128,6 +151,8 @@ pub enum Effect {
     Slow,
     /// Counted in full, but not healthy until the undoing: `cut_link`, `disk_full`, `mismatch`.
     Able,
+    /// Counted in full, and healthy: `cut_control`, and the faults of the store.
+    Healthy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +187,8 @@ pub struct StepTimes {
     pub straggle_ms: f64,
     pub exchange_ms: f64,
     pub ledger_ms: f64,
+    /// Its last round was announced in advance, and used.
+    pub planned: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

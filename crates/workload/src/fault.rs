@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Fleet;
+
 /// Defines an enum whose variants are written, read and shown as the given words.
 macro_rules! words {
     ($(#[$doc:meta])* $name:ident { $($variant:ident = $word:literal),* $(,)? }) => {
@@ -25,13 +27,14 @@ words! {
     Do {
         Kill = "kill", Vanish = "vanish", PowerLoss = "power_loss", OldDisk = "old_disk", Pause = "pause",
         Stall = "stall", Slow = "slow", Cut = "cut", CutLink = "cut_link", DiskFull = "disk_full",
-        Notice = "notice", Join = "join", Mismatch = "mismatch", Trace = "trace",
+        Notice = "notice", Join = "join", Mismatch = "mismatch", Trace = "trace", Outage = "outage",
+        Damage = "damage", Throttle = "throttle", CutControl = "cut_control",
     }
 }
 
 words! {
     /// What a fault hits.
-    Target { Worker = "worker", Host = "host", Leader = "leader", Standby = "standby", All = "all" }
+    Target { Worker = "worker", Host = "host", Leader = "leader", Standby = "standby", All = "all", Store = "store" }
 }
 
 words! {
@@ -49,14 +52,15 @@ words! {
 
 impl Do {
     pub fn targets(self) -> &'static [Target] {
-        use Target::{All, Host, Leader, Standby, Worker};
+        use Target::{All, Host, Leader, Standby, Store, Worker};
         match self {
             Self::Kill | Self::Vanish | Self::Pause => &[Worker, Host, Leader, Standby],
             Self::PowerLoss => &[Host, Leader, Standby, All],
             Self::OldDisk | Self::Cut => &[Host, Leader, Standby],
             Self::Stall | Self::Mismatch => &[Worker],
             Self::Slow | Self::Notice | Self::Join => &[Worker, Host],
-            Self::CutLink | Self::DiskFull | Self::Trace => &[Host],
+            Self::CutLink | Self::DiskFull | Self::Trace | Self::Throttle | Self::CutControl => &[Host],
+            Self::Outage | Self::Damage => &[Store],
         }
     }
 }
@@ -96,34 +100,39 @@ fn any() -> During {
 
 impl Fault {
     /// The first key that is wrong, and why.
-    pub(crate) fn flaw(&self, coordinators: u32) -> Option<(&'static str, String)> {
-        self.wrong_target(coordinators)
+    pub(crate) fn flaw(&self, fleet: &Fleet) -> Option<(&'static str, String)> {
+        self.wrong_target(fleet)
             .or_else(|| self.misplaced_key())
             .or_else(|| self.wrong_timing().map(|(key, why)| (key, why.to_owned())))
             .or_else(|| self.out_of_range().map(|(key, why)| (key, why.to_owned())))
     }
 
-    fn wrong_target(&self, coordinators: u32) -> Option<(&'static str, String)> {
+    fn wrong_target(&self, fleet: &Fleet) -> Option<(&'static str, String)> {
         if !self.kind.targets().contains(&self.target) {
             let allowed: Vec<_> = self.kind.targets().iter().map(Target::to_string).collect();
             return Some(("target", format!("`{}` can hit {}, not {}", self.kind, allowed.join(", "), self.target)));
         }
-        let alone = self.target == Target::Standby && coordinators < 2;
-        alone.then(|| ("target", "there is no standby unless `fleet.coordinators` is 2 or more".to_owned()))
+        let why = match self.target {
+            Target::Standby if fleet.coordinators < 2 => "there is no standby unless `fleet.coordinators` is 2 or more",
+            Target::Store if !fleet.store => "there is no store unless `fleet.store` is true",
+            _ => return None,
+        };
+        Some(("target", why.to_owned()))
     }
 
     fn misplaced_key(&self) -> Option<(&'static str, String)> {
+        let takes_factor = if self.kind == Do::Throttle { Do::Throttle } else { Do::Slow };
         // The key, whether it is given, the fault that it belongs to, and whether that fault needs it.
         let keys = [
             ("age_s", self.age_s.is_some(), Do::OldDisk, true),
-            ("factor", self.factor.is_some(), Do::Slow, true),
+            ("factor", self.factor.is_some(), takes_factor, true),
             ("one_way", self.one_way, Do::Cut, false),
             ("how", self.how.is_some(), Do::Mismatch, true),
             ("file", self.file.is_some(), Do::Trace, true),
             ("speedup", self.speedup.is_some(), Do::Trace, false),
         ];
         keys.into_iter().find_map(|(key, given, owner, needed)| match (given, owner == self.kind) {
-            (true, false) => Some((key, format!("only `{owner}` takes it"))),
+            (true, false) => Some((key, format!("`{}` doesn't take it; `{owner}` does", self.kind))),
             (false, true) if needed => Some((key, format!("`{owner}` needs it"))),
             _ => None,
         })
@@ -132,7 +141,7 @@ impl Fault {
     fn wrong_timing(&self) -> Option<(&'static str, &'static str)> {
         let trace = self.kind == Do::Trace;
         let (once, repeats) = (self.at_s.is_some(), self.every_s.is_some());
-        let single = matches!(self.target, Target::Leader | Target::All);
+        let single = matches!(self.target, Target::Leader | Target::All) || self.kind == Do::Outage;
         first([
             (once && repeats, "every_s", "give `at_s` or `every_s`, not both"),
             (!once && !repeats && !trace, "at_s", "give `at_s` or `every_s`"),
@@ -145,6 +154,8 @@ impl Fault {
             (trace && self.count.is_some_and(|count| count > 1), "count", "a trace says how many hosts there are"),
             (trace && self.back_after_s.is_some(), "back_after_s", "a trace is not undone"),
             (self.kind == Do::Mismatch && self.back_after_s.is_some(), "back_after_s", "a mismatch lasts one step"),
+            (self.kind == Do::Damage && self.back_after_s.is_some(), "back_after_s", "only the job can undo damage"),
+            (self.kind == Do::Damage && self.same, "same", "objects come and go, so they are drawn anew each time"),
         ])
     }
 
@@ -164,6 +175,7 @@ impl Fault {
             (self.count.is_some_and(|count| !(1..=100_000).contains(&count)), "count", "must be from 1 to 100,000"),
             (not_positive(self.share) || self.share > Some(1.0), "share", "must be above 0, and at most 1"),
             (not_positive(self.factor), "factor", "must be above 0"),
+            (self.kind == Do::Throttle && self.factor < Some(1.0), "factor", "must be at least 1"),
             (not_positive(self.speedup), "speedup", "must be above 0"),
         ])
     }

@@ -44,6 +44,9 @@ pub struct Fleet {
     pub coordinators: u32,
     #[serde(default)]
     pub store: bool,
+    /// The median and the 99th percentile of a log-normal delay that every request to the store suffers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store_ms: Option<[f64; 2]>,
 }
 
 impl Fleet {
@@ -78,6 +81,19 @@ pub struct Pace {
     pub global_batch: Option<u64>,
     #[serde(default)]
     pub skip: f64,
+    #[serde(default)]
+    pub finish: Finish,
+}
+
+/// The call with which a worker ends a step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finish {
+    /// The step is applied once it is agreed, and its receipt follows when it is saved.
+    Advance,
+    /// The step is applied only once it is saved.
+    #[default]
+    Commit,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

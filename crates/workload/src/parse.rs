@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Deserializer};
 use toml::{Table, Value};
 
-use crate::Workload;
 use crate::fault::first;
+use crate::{Finish, Workload};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -61,6 +61,8 @@ impl Workload {
         let sizes = &fleet.workers_per_host;
         let odd_host = sizes.is_empty() || sizes.iter().any(|size| !(1..=4096).contains(size));
         let two_batches = step.samples_per_worker.is_some() && step.global_batch.is_some();
+        let is_delay =
+            |[median, p99]: [f64; 2]| p99 == 0.0 && median == 0.0 || 0.0 < median && median <= p99 && p99 <= 1e6;
         let flaw = first([
             (i64::try_from(self.seed).is_err(), "seed", "must be below 2^63"),
             (!(self.duration_s > 0.0 && self.duration_s <= 1e7), "duration_s", "must be above 0, at most 10,000,000"),
@@ -68,6 +70,8 @@ impl Workload {
             (!(1..=fleet.hosts).contains(&fleet.hosts_at_start()), "fleet.starting_hosts", "must be from 1 to `hosts`"),
             (odd_host, "fleet.workers_per_host", "must be from 1 to 4,096, or a list of such numbers"),
             (!(1..=15).contains(&fleet.coordinators), "fleet.coordinators", "must be from 1 to 15"),
+            (fleet.store_ms.is_some() && !fleet.store, "fleet.store_ms", "it needs `fleet.store` to be true"),
+            (!fleet.store_ms.is_none_or(is_delay), "fleet.store_ms", "must be [median, 99th percentile], or [0, 0]"),
             (!(1..=1_000_000).contains(&model.tensors), "model.tensors", "must be from 1 to 1,000,000"),
             (!(1..=1 << 44).contains(&model.bytes), "model.bytes", "must be from 1 to 2^44"),
             (model.dtypes.is_empty(), "model.dtypes", "must not be empty"),
@@ -78,12 +82,13 @@ impl Workload {
             (two_batches, "step.global_batch", "give `samples_per_worker` or `global_batch`, not both"),
             (step.samples_per_worker == Some(0), "step.samples_per_worker", "must be at least 1"),
             (step.global_batch == Some(0), "step.global_batch", "must be at least 1"),
+            (step.finish == Finish::Advance, "step.finish", "the worker API has no `advance` yet; use \"commit\""),
         ]);
         if let Some((key, why)) = flaw {
             return Err(wrong(key, why));
         }
         for (index, fault) in self.faults.iter().enumerate() {
-            if let Some((key, why)) = fault.flaw(fleet.coordinators) {
+            if let Some((key, why)) = fault.flaw(fleet) {
                 return Err(wrong(format!("fault[{index}].{key}"), why));
             }
         }

@@ -49,9 +49,29 @@ fn a_bad_file_names_its_key() {
         ("fault.1.share=1.5", "fault[1].share"),
         ("fault.1.how=shape", "fault[1].how"),
         ("fault.1.at_s=3", "at_s"),
+        ("fleet.store_ms=[250,50]", "fleet.store_ms"),
+        ("fleet.store_ms=[0,50]", "fleet.store_ms"),
+        ("fleet.store_ms=50", "fleet.store_ms"),
+        ("step.finish=flush", "step.finish"),
+        ("step.finish=advance", "step.finish"),
+        ("fault.0.do=throttle", "fault[0].factor"),
+        ("fault.0.do=outage", "fault[0].target"),
     ] {
         let error = with(&[assignment]).unwrap_err();
         assert!(error.contains(key), "{assignment}: {error}");
+    }
+}
+
+#[test]
+fn grey_failures_are_checked_too() {
+    for (assignment, key) in [
+        ("fleet.store=false", "fleet.store_ms"),
+        ("fault.0.factor=0.5", "fault[0].factor"),
+        ("fault.2.count=2", "fault[2].count"),
+        ("fault.3.back_after_s=1", "fault[3].back_after_s"),
+    ] {
+        let error = Workload::parse(include_str!("../../../workloads/grey.toml"), &[assignment.into()]).unwrap_err();
+        assert!(error.to_string().contains(key), "{assignment}: {error}");
     }
 }
 
