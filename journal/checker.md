@@ -34,7 +34,7 @@ block of 64 rows down its columns and mix every sum with its position. That is w
 cancel within one column of one block are missed. Any single wrong word is not, nor are chunks swapped by a power of two.
 
 ## Histories
-Plain appends, two a step: the offer before the first `submit`, and the update with its receipt. That came to 107 bytes
+Plain appends, three a step: the offer before the first `submit`, the update, and its receipt. That comes to about 120 bytes
 a worker-step. A list of 512 members is 10 kB, so only about sixteen members of an epoch write it, and the rest its hash.
 Nothing is synced. After a real power cut or a destroyed machine, which the checker must be told of, it recomputes the
 lost contributions from the samples that no record accounts for. If the result then differs it can't tell a wrong sum
@@ -51,6 +51,47 @@ seen a commit and every healthy worker as a member; a sound job ends that wait a
 
 On many machines each drill keeps that watch for the whole fleet, by the schedule that all of them know. A machine that
 looks late could find the others gone and wait in vain, so the time counts only if every machine gave up.
+
+## Steps that are applied before they are saved
+With `advance` an `apply` says only that a step was agreed. The checker used to take any `apply` for a commit, and kept one
+account for each step number. Now one number can have several agreed steps, of which at most one is committed.
+
+| how to tell them apart, and find each one's predecessor | verdict |
+| --- | --- |
+| by time | No: it compares different machines' clocks, and a paused worker applies an old step late. |
+| by the digests of the states | No: a wrong state is what is being looked for, and it would show as a missing step. |
+| by number and epoch | Chosen. Giving steps up starts an epoch, so the predecessor is the step before with the latest epoch that is not later. The states are then checked against that. |
+
+The chain runs back from the latest epoch. A step on it is committed once it or a later step has a receipt, and a receipt
+off it is a violation. A job that ends its steps with `commit` is held to the old rule, that every `apply` binds it.
+
+An offer doesn't name its epoch, so a member's contribution is its last offer before its own `apply`. Workers learn an
+epoch's members only from receipts, so an epoch whose steps were all given up has no list. The checker then tries those who
+applied the step, and those together with all who had tried it and were not refused. If the two sets are the same, a wrong
+result is a violation. If they differ and neither fits, the step is listed as unchecked.
+
+A reload is a restore that takes an applied step out of a state: it goes back, or the step was given up. A restore that only
+moves forward is how a removed worker catches up, and shows as a removal. The hosts that held a step are those of its members. A fault
+of one worker is no fault of its host, whose agent still has the results. A fault excuses a worker until it has next applied a
+step that it was offered, and not for some number of seconds, since a paused worker may learn of the loss much later.
+
+These three are in `crates/check/tests/violations/advance.rs`, on synthetic histories, each beside the right history that passes.
+
+| planted | reported |
+| --- | --- |
+| a receipt when the step is agreed | promise 2, after the final resume: committed twice, or lost, naming who got the receipt |
+| a step aborted although a survivor holds it | progress: the worker that had to reload, and one whose host held the step |
+| a receipt by step number | promise 2: committed twice, or a receipt for what the worker had not computed and applied |
+
+When the fleet is destroyed for the final resume, no history has its closing record, which used to show that it was not cut.
+A cut history of a member still fails, since its offers for the later steps are missing.
+
+## Where a step's time goes
+The phases used to be differences between marks of different workers, such as the median worker's last submission and the first
+`apply` anywhere. Across machines that adds their clocks' error to phases of a few milliseconds. Now each worker cuts the time between two of its own
+`apply` calls, and only durations are compared. All members are released at about the same time, so the one that waited least
+was the last to be ready; its wait is the commit phase, and its host is charged with the median worker's extra wait. A step that no worker
+saw together with the one before, as after a blackout, has no phases. Stalls and commit lag still span machines, by their definitions.
 
 ## Bugs planted in the real runtime
 Each was put in by hand and run for 5 s with 16 workers, a pause, a killed host and a reshape. With none, the run passed.
@@ -90,8 +131,10 @@ part of `compute_ms`, like the sweep. We did not measure without it.
 
 **A wrong guess.** To keep a runtime from hiding a late offer inside the compute, the clock first started anew if the
 offer came more than a forward pass after `apply`. But a worker can queue that long for a core. One or two in a hundred Python
-workers then computed twice, and every step took 650 ms. Now the clock starts anew only after a wait longer than the
-whole compute, which is what a joiner has.
+workers then computed twice, and every step took 650 ms. The clock then started anew only after a wait longer than the
+whole compute. That was wrong the other way: any shorter wait after `apply` counted as compute, so a runtime could have saved a step
+there at no cost to its goodput. Now the clock neither runs on nor starts anew. It is credited with the time in `apply`, and stops for every
+call to the runtime, `submit` included. Goodput is therefore a little lower than in earlier figures, for the same runtime.
 
 **`wait_order`** needs others who wait, and no order could reach them all for the same step. So in a workload that has
 that fault, everybody always waits for its last tensor but one. That ties the end of each step to its epoch, and it lets

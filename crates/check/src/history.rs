@@ -5,19 +5,19 @@
 //! stops at the first frame that isn't whole. `python/instep/standin/history.py` writes the same format.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use instep_workload::How;
+use instep_workload::{Finish, How};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::recipe::Model;
 
 pub const EXTENSION: &str = "history";
-const MAGIC: &[u8] = b"instep history 1\n";
+const MAGIC: &[u8] = b"instep history 2\n";
 
 /// Sample positions.
 pub type Ranges = Vec<Range<u64>>;
@@ -37,6 +37,7 @@ pub struct Job {
     pub model: Model,
     pub compute_us: u64,
     pub batch: Batch,
+    pub finish: Finish,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +54,7 @@ pub enum Record {
     Offer(Offer),
     Applied(Applied),
     Receipt(Receipt),
-    /// The step last offered was not committed.
+    /// The step last offered was not agreed with this worker in it.
     Refused,
     /// An epoch's members in rank order. Only a few of them write it: see [`keeps_roster`].
     Roster {
@@ -70,6 +71,12 @@ pub enum Record {
     },
     /// The step last offered was refused without an error, and this was its `step.refusal`.
     RefusedForMismatch(Mismatch),
+    /// The worker has submitted everything for the step last offered, and now waits for the verdict.
+    Submitted,
+    /// The runtime has replaced the worker's state with one that has this many updates in it.
+    Restored {
+        depth: u64,
+    },
 }
 
 /// A step that the worker took on, written before it submits anything.
@@ -85,7 +92,7 @@ pub struct Offer {
     pub samples: Ranges,
 }
 
-/// One call of `apply`, timed at its start.
+/// One call of `apply`, timed at its start. Under [`Finish::Advance`] it says that the step was agreed, and no more.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Applied {
     pub step: u64,
@@ -96,8 +103,10 @@ pub struct Applied {
     /// As in [`Offer`], afterwards.
     pub depth: u64,
     pub state: u64,
+    pub took_us: u64,
 }
 
+/// The worker was told that a step is saved. Other steps may lie between the step's [`Applied`] and this.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     pub step: u64,
@@ -105,8 +114,6 @@ pub struct Receipt {
     pub rank: u32,
     /// The [`roster_hash`] of the members.
     pub roster: u32,
-    /// How long before this record the worker had submitted everything.
-    pub since_ready_us: u64,
     pub samples: Ranges,
     pub next: u64,
     pub owed: Ranges,
@@ -195,6 +202,35 @@ fn take_frame<T: serde::de::DeserializeOwned>(rest: &mut &[u8]) -> Option<T> {
     let (body, after) = after.split_at_checked(length)?;
     *rest = after;
     (crc32fast::hash(body) == u32::from_le_bytes(*crc)).then(|| postcard::from_bytes(body).ok())?
+}
+
+/// Reads a history while its worker is still writing it.
+pub struct Follower {
+    file: File,
+    /// Read, but not yet a whole frame.
+    unparsed: Vec<u8>,
+    is_past_birth: bool,
+}
+
+impl Follower {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Ok(Self { file: File::open(path)?, unparsed: Vec::new(), is_past_birth: false })
+    }
+
+    /// The records that were written since the last call.
+    pub fn read_new(&mut self) -> io::Result<Vec<Record>> {
+        self.file.read_to_end(&mut self.unparsed)?;
+        let mut rest = &self.unparsed[..];
+        if !self.is_past_birth {
+            let Some(mut frames) = rest.strip_prefix(MAGIC) else { return Ok(Vec::new()) };
+            let Some(Birth { .. }) = take_frame(&mut frames) else { return Ok(Vec::new()) };
+            self.is_past_birth = true;
+            rest = frames;
+        }
+        let records = std::iter::from_fn(|| take_frame::<(u64, Record)>(&mut rest)).map(|(_, record)| record).collect();
+        self.unparsed = rest.to_vec();
+        Ok(records)
+    }
 }
 
 pub struct Writer {

@@ -4,6 +4,7 @@
 //! A worker's gradients follow from one recorded number by a [`recipe`], so the checker can work out every byte of
 //! every result, and compare its [`digest`] with what the workers got.
 
+mod chain;
 pub mod digest;
 pub mod history;
 pub mod recipe;
@@ -17,7 +18,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use history::History;
-pub use timeline::{Commit, Phases, Timeline};
+pub use timeline::{Commit, Phases, Straggler, Timeline};
 pub use verdict::{Coverage, Promise, Verdict, Violation};
 
 /// What was done to the job. It can excuse a silence or a missing record, never a wrong answer.
@@ -41,6 +42,34 @@ pub struct Circumstances {
     pub healthy: BTreeMap<String, Vec<Range<u64>>>,
     /// What a joiner has to load.
     pub state_bytes: u64,
+    /// By label, for the workers of which it is known.
+    pub faults: BTreeMap<String, FaultTimes>,
+    /// When every host and the ledger were destroyed, after the end. Histories just stop there.
+    pub destroyed_us: Option<u64>,
+    /// The label of the worker that was then to resume the job from its store alone.
+    pub resumed_by: Option<String>,
+}
+
+/// When one worker was under a fault.
+#[derive(Clone, Debug, Default)]
+pub struct FaultTimes {
+    /// Faults that hit the worker alone.
+    pub own: Vec<Range<u64>>,
+    pub of_host: Vec<Range<u64>>,
+}
+
+impl FaultTimes {
+    fn hit_host(&self, time: &Range<u64>) -> bool {
+        self.of_host.iter().any(|fault| overlap(fault, time))
+    }
+
+    fn hit_worker(&self, time: &Range<u64>) -> bool {
+        self.hit_host(time) || self.own.iter().any(|fault| overlap(fault, time))
+    }
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start <= other.end && other.start <= one.end
 }
 
 /// How much longer than for a commit a healthy worker may wait to be let in: 70 s, since a runtime may keep a host out
@@ -55,12 +84,13 @@ pub fn check(histories: &[History], circumstances: &Circumstances) -> Verdict {
     let Some(run) = run::Run::index(histories, circumstances, &mut verdict) else { return verdict };
     rules::agreement::check(&run, &mut verdict);
     rules::conduct::check(&run, &mut verdict);
+    let reloads = rules::reloads::check(&run, &mut verdict);
     let contributions = rules::cursor::check(&run, &mut verdict);
     rules::sums::check(&run, &contributions, &mut verdict);
     rules::mismatch::check(&run, &mut verdict);
     rules::progress::check(&run, &mut verdict);
     rules::admission::check(&run, &mut verdict);
-    verdict.timeline = Timeline::of(&run, &contributions);
+    verdict.timeline = Timeline::of(&run, &contributions, reloads);
     verdict.violations.sort_by_key(|violation| violation.step.unwrap_or(u64::MAX));
     verdict
 }

@@ -3,15 +3,25 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Deref;
 
+use crate::chain::Chain;
 use crate::history::{Applied, Birth, History, Job, Mismatch, Offer, Receipt, Record, Waited, Wrong};
-use crate::{Circumstances, Promise, Verdict};
+use crate::{Circumstances, FaultTimes, Promise, Verdict};
 
-/// A record, with the index of its history and its time.
+/// A record, with the index of its history, its index there, and its time.
 pub struct Seen<'a, T> {
     pub by: usize,
+    pub index: usize,
     pub at_us: u64,
     pub record: &'a T,
 }
+
+impl<T> Clone for Seen<'_, T> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<T> Copy for Seen<'_, T> {}
 
 impl<T> Deref for Seen<'_, T> {
     type Target = T;
@@ -21,7 +31,7 @@ impl<T> Deref for Seen<'_, T> {
     }
 }
 
-/// Everything said about one step. Each list is in the order of the histories, and then of their records.
+/// Everything said about one step number. Each list is in the order of the histories, and then of their records.
 #[derive(Default)]
 pub struct Step<'a> {
     pub offers: Vec<Seen<'a, Offer>>,
@@ -36,13 +46,6 @@ pub struct Step<'a> {
     pub not_raised: Vec<Seen<'a, Mismatch>>,
 }
 
-impl<'a> Step<'a> {
-    /// The first sign that the step was committed.
-    pub fn commit(&self) -> Option<&Seen<'a, Applied>> {
-        self.applied.iter().min_by_key(|applied| applied.at_us)
-    }
-}
-
 /// The part of one of a step's lists that comes from one history.
 pub fn by<'s, 'a, T>(list: &'s [Seen<'a, T>], history: usize) -> &'s [Seen<'a, T>] {
     &list[list.partition_point(|seen| seen.by < history)..list.partition_point(|seen| seen.by <= history)]
@@ -53,6 +56,7 @@ pub struct Run<'a> {
     pub histories: &'a [History],
     pub circumstances: &'a Circumstances,
     pub steps: BTreeMap<u64, Step<'a>>,
+    pub chain: Chain<'a>,
     pub rosters: BTreeMap<u64, &'a [String]>,
     workers: HashMap<&'a str, usize>,
 }
@@ -70,18 +74,21 @@ impl<'a> Run<'a> {
             verdict.broke(Promise::Evidence, None, format!("{one} and {other} did not run the same workload"));
             return None;
         }
-        let (steps, rosters, workers) = Default::default();
-        let mut run = Self { job, histories, circumstances, steps, rosters, workers };
+        let (steps, chain, rosters, workers) = Default::default();
+        let mut run = Self { job, histories, circumstances, steps, chain, rosters, workers };
         for (by, history) in histories.iter().enumerate() {
-            history.records.iter().for_each(|(at_us, record)| run.file(by, *at_us, record, verdict));
+            for (index, (at_us, record)) in history.records.iter().enumerate() {
+                run.file(Seen { by, index, at_us: *at_us, record }, verdict);
+            }
         }
+        run.chain = Chain::of(&run.steps, job.finish);
         Some(run)
     }
 
-    fn file(&mut self, by: usize, at_us: u64, record: &'a Record, verdict: &mut Verdict) {
+    fn file(&mut self, Seen { by, index, at_us, record }: Seen<'a, Record>, verdict: &mut Verdict) {
         macro_rules! file {
             ($list:ident, $record:ident) => {
-                self.steps.entry($record.step).or_default().$list.push(Seen { by, at_us, record: $record })
+                self.steps.entry($record.step).or_default().$list.push(Seen { by, index, at_us, record: $record })
             };
         }
         match record {
@@ -109,7 +116,7 @@ impl<'a> Run<'a> {
                     verdict.broke(Promise::OneEpoch, None, format!("epoch {epoch} had two lists of members"));
                 }
             }
-            Record::Refused | Record::Ended { .. } => {}
+            Record::Refused | Record::Submitted | Record::Restored { .. } | Record::Ended { .. } => {}
         }
     }
 
@@ -121,9 +128,9 @@ impl<'a> Run<'a> {
         self.workers.get(worker).copied()
     }
 
-    /// The steps that anyone applied, in order, each with the first sign of its commit.
-    pub fn committed(&self) -> impl Iterator<Item = (&Step<'a>, &Seen<'a, Applied>)> {
-        self.steps.values().filter_map(|step| Some((step, step.commit()?)))
+    /// `None` if nobody has said what was done to this worker.
+    pub fn faults(&self, history: usize) -> Option<&'a FaultTimes> {
+        self.circumstances.faults.get(self.label(history))
     }
 
     /// Whether this worker may have gone on in this step without a record of it being left.

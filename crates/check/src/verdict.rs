@@ -19,7 +19,7 @@ pub enum Promise {
     Mismatch,
     /// 5: no step is mixed across epochs.
     OneEpoch,
-    /// The job never hung, and no worker failed.
+    /// The job never hung, no worker failed, and none had to reload without need.
     Progress,
     /// The histories are whole enough to judge by.
     Evidence,
@@ -59,10 +59,14 @@ impl fmt::Display for Violation {
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Coverage {
     pub histories: usize,
+    /// Those that were committed.
     pub steps: usize,
-    /// Steps whose result was worked out to the bit.
+    /// Of those, the steps whose result was worked out to the bit.
     pub results: usize,
-    /// The same, for results handed over by `wait`.
+    /// Steps that were applied and then given up, or that had no receipt yet at the end.
+    pub uncommitted_steps: usize,
+    pub uncommitted_results: usize,
+    /// Results that were handed over by `wait`, and worked out to the bit.
     pub early_results: usize,
     pub receipts: usize,
     pub replayed_updates: usize,

@@ -5,6 +5,7 @@ mod gradient;
 mod mistake;
 mod pace;
 mod python;
+mod recorder;
 mod state;
 mod training;
 
@@ -61,7 +62,8 @@ fn start(args: &Args) -> Result<(), Failure> {
         Batch::PerWorker(each) => history::Batch::PerWorker(each),
         Batch::Global(total) => history::Batch::Global(total),
     };
-    let job = history::Job { model: Model::of(&workload), compute_us: (workload.step.compute_ms * 1e3) as u64, batch };
+    let (compute_us, finish) = ((workload.step.compute_ms * 1e3) as u64, workload.step.finish);
+    let job = history::Job { model: Model::of(&workload), compute_us, batch, finish };
     let birth = Birth { label: args.label.clone(), at_us: now_us(), job };
     let (writer, path) = Writer::create(&args.history, &birth)?;
     let control = Control::open(&args.control)?;

@@ -115,11 +115,17 @@ pub struct Clock<'a> {
 }
 
 impl<'a> Clock<'a> {
-    /// Compute runs from the start of the `apply` that led to this step. But if the offer came more than a whole
-    /// compute after that, as to a joiner that had to wait, then that was no computing, and it runs from now.
-    pub fn start(control: &'a Control, factor: f64, compute_s: f64, apply: Option<Range<Instant>>) -> Self {
-        let prompt = apply.filter(|apply| apply.end.elapsed().as_secs_f64() <= compute_s);
-        Self { control, mark: prompt.map_or_else(Instant::now, |apply| apply.start), done_s: 0.0, factor }
+    /// Compute includes the `apply` that led to this step, but none of the time that the runtime has taken since.
+    pub fn start(control: &'a Control, factor: f64, time_in_apply: Duration) -> Self {
+        Self { control, mark: Instant::now(), done_s: time_in_apply.as_secs_f64() / factor, factor }
+    }
+
+    /// Makes calls to the runtime. The time that they take is not compute.
+    pub fn stop_for<T>(&mut self, calls: impl FnOnce() -> T) -> T {
+        let stopped = Instant::now();
+        let outcome = calls();
+        self.mark += stopped.elapsed();
+        outcome
     }
 
     pub fn sleep_until(&mut self, due_s: f64) -> io::Result<()> {
@@ -185,6 +191,17 @@ mod tests {
         }
         assert_eq!(sorted, two);
         assert_ne!(sorted, later);
+    }
+
+    #[test]
+    fn apply_counts_as_compute_and_time_in_the_runtime_does_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let control = Control::open(&folder.path().join("control")).unwrap();
+        let mut clock = Clock::start(&control, 1.0, Duration::from_secs(3600));
+        let began = Instant::now();
+        clock.stop_for(|| sleep(Duration::from_millis(30)));
+        clock.sleep_until(3600.03).unwrap();
+        assert!(began.elapsed() >= Duration::from_millis(55));
     }
 
     #[test]

@@ -38,6 +38,7 @@ pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Pa
         "compute_s": workload.step.compute_ms / 1e3,
         "jitter": workload.step.jitter,
         "order": workload.step.order,
+        "finish": workload.step.finish,
         "waits": crate::waits_every_step(workload),
         "give_way_s": crate::pace::give_way(workload, RandomState::new().hash_one(())).as_secs_f64(),
     });

@@ -1,13 +1,12 @@
 //! The stand-in's model and optimizer: one pass that digests an update, stirs it into all of the state, and digests that.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell};
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use instep_check::digest::{Digest, ROW_BYTES, Row, Rows, mix};
-use instep_check::history::{Applied, Record, Writer};
+use instep_check::history::{Applied, Record, micros};
 use instep_check::recipe::Model;
 use instep_worker::{Array, Image, Replica, Tensor, Update};
 use instep_workload::{TensorSpec, Workload};
@@ -16,6 +15,7 @@ use multiversion::multiversion;
 use rustc_hash::FxHashMap;
 
 use crate::Failure;
+use crate::recorder::Recorder;
 use crate::training::dtype;
 
 /// The state is never in cache, and the processor doesn't read far enough ahead by itself. See journal/checker.md.
@@ -31,12 +31,12 @@ pub struct State {
     layout: Vec<(TensorSpec, Range<usize>)>,
     slots: FxHashMap<String, usize>,
     give_way: Duration,
-    history: Rc<RefCell<Writer>>,
-    last_apply: Cell<Option<Range<Instant>>>,
+    recorder: Recorder,
+    time_in_apply: Cell<Duration>,
 }
 
 impl State {
-    pub fn new(workload: &Workload, model: &Model, history: Rc<RefCell<Writer>>) -> std::io::Result<Self> {
+    pub fn new(workload: &Workload, model: &Model, recorder: Recorder) -> std::io::Result<Self> {
         let body = MmapMut::map_anon((workload.model.state_bytes() as usize).max(1).next_multiple_of(ROW_BYTES))?;
         // Only a hint, which saves most of the page faults where it is taken.
         body.advise(Advice::HugePage).ok();
@@ -51,8 +51,8 @@ impl State {
             slots: layout.iter().enumerate().map(|(slot, (spec, _))| (spec.name.clone(), slot)).collect(),
             layout,
             give_way: crate::pace::give_way(workload, own),
-            history,
-            last_apply: Cell::new(None),
+            recorder,
+            time_in_apply: Cell::default(),
         })
     }
 
@@ -65,9 +65,9 @@ impl State {
         self.head.iter().fold(body, |hash, word| mix(hash ^ u64::from_le_bytes(*word)))
     }
 
-    /// When `apply` ran, if it has since this was last asked.
-    pub fn take_last_apply(&self) -> Option<Range<Instant>> {
-        self.last_apply.take()
+    /// How long the last `apply` took, if it led to this state and has run since this was last asked.
+    pub fn take_time_in_apply(&self) -> Duration {
+        self.time_in_apply.take()
     }
 
     /// Returns the digest of the update.
@@ -163,8 +163,8 @@ impl Replica for State {
             ours.copy_from_slice(theirs.ok_or_else(|| format!("the job's state has no `{name}` of our size"))?.data);
         }
         self.digest = OnceCell::new();
-        self.last_apply.set(None);
-        Ok(())
+        self.time_in_apply.take();
+        Ok(self.recorder.write(&Record::Restored { depth: self.depth() })?)
     }
 
     fn apply(&mut self, update: &Update<'_>) -> Result<(), Failure> {
@@ -174,19 +174,17 @@ impl Replica for State {
         }
         let result = self.absorb(&update.tensors);
         let (step, epoch, replayed) = (update.step.0, update.epoch.0, update.replayed);
-        let record =
-            Record::Applied(Applied { step, epoch, replayed, result, depth: self.depth(), state: self.digest() });
-        let mut history = self.history.borrow_mut();
-        // A receipt follows at once, and takes a live update's record with it.
-        if replayed { history.write(start, &record) } else { history.hold(start, &record) }?;
-        self.last_apply.set(Some(start..Instant::now()));
+        let (depth, state, took_us) = (self.depth(), self.digest(), micros(start.elapsed()));
+        let applied = Applied { step, epoch, replayed, result, depth, state, took_us };
+        self.recorder.write_at(start, &Record::Applied(applied))?;
+        self.time_in_apply.set(start.elapsed());
         Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use instep_check::history::{Batch, Birth, Job};
+    use instep_check::history::{Batch, Birth, Job, Writer};
     use instep_check::recipe;
 
     use super::*;
@@ -208,10 +206,15 @@ mod tests {
         }
 
         fn state(&self) -> State {
-            let job = Job { model: self.model.clone(), compute_us: 0, batch: Batch::PerWorker(1) };
+            let job = Job {
+                model: self.model.clone(),
+                compute_us: 0,
+                batch: Batch::PerWorker(1),
+                finish: Default::default(),
+            };
             let birth = Birth { label: String::new(), at_us: 0, job };
             let (writer, _) = Writer::create(&tempfile::tempdir().unwrap().path().join("history"), &birth).unwrap();
-            State::new(&self.workload, &self.model, Rc::new(RefCell::new(writer))).unwrap()
+            State::new(&self.workload, &self.model, Recorder::new(writer)).unwrap()
         }
 
         /// Applies a lone worker's gradient.

@@ -1,34 +1,32 @@
 //! The training loop: take a step, say what will be sent, send it on time, and record the verdict.
 
-use std::cell::RefCell;
-use std::rc::Rc;
-use std::sync::Arc;
-use std::time::Instant;
+use std::ops::Range;
 
 use instep_check::digest::Digest;
 use instep_check::history::{self, Birth, Record, Writer};
 use instep_check::recipe;
 use instep_worker::{Batch, DType, Error, Handle, Job, Mismatch, Offer, Op, Options, Refusal};
-use instep_workload::{Element, How, TensorSpec, Workload};
+use instep_workload::{Element, Finish, How, TensorSpec, Workload};
 
 use crate::gradient::Gradient;
 use crate::mistake::Mistake;
 use crate::pace::{Clock, Schedule};
+use crate::recorder::Recorder;
 use crate::state::State;
 use crate::{Control, Failure};
 
 pub fn train(workload: &Workload, birth: &Birth, writer: Writer, control: Control) -> Result<(), Failure> {
-    let writer = Rc::new(RefCell::new(writer));
-    let outcome = join_and_train(workload, birth, &writer, &control);
+    let recorder = Recorder::new(writer);
+    let outcome = join_and_train(workload, birth, &recorder, &control);
     let error = outcome.as_ref().err().map(ToString::to_string);
-    writer.borrow_mut().write(Instant::now(), &Record::Ended { error })?;
+    recorder.write(&Record::Ended { error })?;
     Ok(outcome?.leave()?)
 }
 
 fn join_and_train(
     workload: &Workload,
     birth: &Birth,
-    writer: &Rc<RefCell<Writer>>,
+    recorder: &Recorder,
     control: &Control,
 ) -> Result<Job<State>, Failure> {
     let model = &birth.job.model;
@@ -37,14 +35,14 @@ fn join_and_train(
         history::Batch::Global(total) => Batch::Global(total),
     };
     let mut trainer = Trainer {
-        job: Job::join(State::new(workload, model, writer.clone())?, Options::new(batch))?,
+        job: Job::join(State::new(workload, model, recorder.clone())?, Options::new(batch))?,
         specs: workload.model.specs(),
         schedule: Schedule::new(workload, model, &birth.label),
         gradient: Gradient::new(model),
         waits: crate::waits_every_step(workload),
         control,
-        writer,
-        roster: None,
+        recorder,
+        finish: workload.step.finish,
         mismatches_made: 0,
         mismatch_in_play: None,
     };
@@ -60,9 +58,8 @@ struct Trainer<'a> {
     gradient: Gradient,
     waits: bool,
     control: &'a Control,
-    writer: &'a RefCell<Writer>,
-    /// The last members seen, with their epoch and their hash.
-    roster: Option<(u64, Arc<[String]>, u32)>,
+    recorder: &'a Recorder,
+    finish: Finish,
     /// The count of the last order for a mismatch that is done with. A refused step doesn't settle one.
     mismatches_made: u16,
     mismatch_in_play: Option<u16>,
@@ -101,7 +98,7 @@ impl Trainer<'_> {
         let orders = self.control.read().map_err(ours)?;
         self.schedule.draw(step, samples.iter().map(|range| range.end - range.start).sum());
         let state = self.job.state();
-        let mut clock = Clock::start(self.control, orders.factor, self.schedule.compute_s, state.take_last_apply());
+        let mut clock = Clock::start(self.control, orders.factor, state.take_time_in_apply());
         let (depth, state) = (state.depth(), state.digest());
         let gradient = recipe::gradient(self.job.worker(), &samples, state);
         self.record(Record::Offer(history::Offer { step, depth, state, gradient, samples }))?;
@@ -109,28 +106,35 @@ impl Trainer<'_> {
 
         let mut mistake = None;
         if orders.mismatches != self.mismatches_made {
-            mistake = self.plan_mistake(step, orders.how)?;
+            mistake = clock.stop_for(|| self.plan_mistake(step, orders.how))?;
             self.mismatch_in_play = mistake.is_some().then_some(orders.mismatches);
         }
         for (due_s, places) in self.schedule.wakings() {
             clock.sleep_until(due_s).map_err(ours)?;
-            for place in places {
-                let tensor = self.schedule.tensors[place];
-                let specs = match &mistake {
-                    Some(mistake) if mistake.tensor == tensor => &mistake.instead[..],
-                    _ => &self.specs[tensor..=tensor],
-                };
-                let mut handle = None;
-                for spec in specs {
-                    let bytes = self.gradient.bytes(tensor, spec.elements());
-                    handle = Some(self.job.submit(&spec.name, dtype(spec.dtype), &spec.shape, Op::Mean, bytes)?);
-                }
-                if let Some(handle) = handle.filter(|_| self.waits && place + 2 == self.schedule.tensors.len()) {
-                    self.wait(step, tensor, handle)?;
-                }
+            clock.stop_for(|| self.submit(step, places, mistake.as_ref()))?;
+        }
+        self.recorder.hold(&Record::Submitted).map_err(ours)?;
+        self.finish_step()
+    }
+
+    /// Submits the tensors at these places of the schedule.
+    fn submit(&mut self, step: u64, places: Range<usize>, mistake: Option<&Mistake>) -> Result<(), Error> {
+        for place in places {
+            let tensor = self.schedule.tensors[place];
+            let specs = match mistake {
+                Some(mistake) if mistake.tensor == tensor => &mistake.instead[..],
+                _ => &self.specs[tensor..=tensor],
+            };
+            let mut handle = None;
+            for spec in specs {
+                let bytes = self.gradient.bytes(tensor, spec.elements());
+                handle = Some(self.job.submit(&spec.name, dtype(spec.dtype), &spec.shape, Op::Mean, bytes)?);
+            }
+            if let Some(handle) = handle.filter(|_| self.waits && place + 2 == self.schedule.tensors.len()) {
+                self.wait(step, tensor, handle)?;
             }
         }
-        self.commit()
+        Ok(())
     }
 
     fn plan_mistake(&mut self, step: u64, how: How) -> Result<Option<Mistake>, Error> {
@@ -149,7 +153,7 @@ impl Trainer<'_> {
         // Waiting ties the step anyway, so asking first costs nothing, and the answer holds for the result.
         let seen = self.job.membership()?;
         let result = Digest::of(self.job.wait(handle)?.data);
-        let roster = self.note_roster(seen.epoch.0, seen.rank.0, &seen.members)?;
+        let roster = self.recorder.note_roster(seen.epoch.0, seen.rank.0, &seen.members).map_err(ours)?;
         self.record(Record::Waited(history::Waited {
             step,
             epoch: seen.epoch.0,
@@ -159,41 +163,15 @@ impl Trainer<'_> {
         }))
     }
 
-    fn commit(&mut self) -> Result<(), Error> {
-        let ready = Instant::now();
-        let receipt = self.job.commit()?.map_err(Error::Refused)?;
-        let (epoch, rank) = (receipt.epoch.0, receipt.rank.0);
-        let roster = self.note_roster(epoch, rank, &receipt.members)?;
-        self.record(Record::Receipt(history::Receipt {
-            step: receipt.step.0,
-            epoch,
-            rank,
-            roster,
-            since_ready_us: history::micros(ready.elapsed()),
-            samples: receipt.samples.ranges().to_vec(),
-            next: receipt.cursor.next,
-            owed: receipt.cursor.owed.ranges().to_vec(),
-        }))
-    }
-
-    /// Returns the hash of the members, and puts them in the history if they are new and it is our turn.
-    fn note_roster(&mut self, epoch: u64, rank: u32, members: &Arc<[String]>) -> Result<u32, Error> {
-        match &self.roster {
-            Some((known, list, hash)) if *known == epoch && (Arc::ptr_eq(list, members) || list == members) => {
-                Ok(*hash)
-            }
-            _ => {
-                if history::keeps_roster(rank, members.len()) {
-                    let record = Record::Roster { epoch, members: members.to_vec() };
-                    self.writer.borrow_mut().hold(Instant::now(), &record).map_err(ours)?;
-                }
-                Ok(self.roster.insert((epoch, members.clone(), history::roster_hash(members))).2)
-            }
+    fn finish_step(&mut self) -> Result<(), Error> {
+        match self.finish {
+            Finish::Commit => self.recorder.write_receipt(&self.job.commit()?.map_err(Error::Refused)?).map_err(ours),
+            Finish::Advance => unreachable!("a workload that asks for `advance` is refused when it is read"),
         }
     }
 
     fn record(&self, record: Record) -> Result<(), Error> {
-        self.writer.borrow_mut().write(Instant::now(), &record).map_err(ours)
+        self.recorder.write(&record).map_err(ours)
     }
 }
 

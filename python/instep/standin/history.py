@@ -6,6 +6,10 @@ import zlib
 from collections.abc import Sequence
 from enum import IntEnum
 
+import instep
+
+ROSTER_KEEPERS = 16
+
 Field = int | str | Sequence[int | str | range]
 
 
@@ -23,6 +27,8 @@ class Record(IntEnum):
     MISMATCH = 8
     ENDED = 9
     REFUSED_FOR_MISMATCH = 10
+    SUBMITTED = 11
+    RESTORED = 12
 
 
 def _encode(out: bytearray, fields: Sequence[Field]) -> None:
@@ -62,6 +68,7 @@ class Writer:
         # Losing the core between two readings would make every time late, so the pair that is closest counts.
         self._born = born_us / 1e6 + max(time.monotonic() - time.time() for _ in range(3))
         self._pending = bytearray()
+        self._roster: tuple[int, list[str], int] = (-1, [], 0)
 
     def hold(self, at: float, record: Record, *fields: Field) -> None:
         """Holds a record back for the next `write`."""
@@ -77,3 +84,17 @@ class Writer:
     def flush(self) -> None:
         while self._pending:
             del self._pending[: os.write(self._file, self._pending)]
+
+    def write_receipt(self, receipt: instep.Receipt) -> None:
+        """It needs nothing but the receipt, so it can be called at any time after the step."""
+        roster = self.note_roster(receipt.epoch, receipt.rank, receipt.members)
+        samples = ranges(receipt.samples), receipt.cursor.next, receipt.cursor.owed
+        self.write(Record.RECEIPT, receipt.step, receipt.epoch, receipt.rank, roster, *samples)
+
+    def note_roster(self, epoch: int, rank: int, members: list[str]) -> int:
+        """Returns the hash of the members, and puts them in the history if they are new and it is our turn."""
+        if self._roster[:2] != (epoch, members):
+            self._roster = epoch, members, zlib.crc32("\n".join(members).encode())
+            if rank % -(-len(members) // ROSTER_KEEPERS) == 0:
+                self.hold(time.monotonic(), Record.ROSTER, epoch, members)
+        return self._roster[2]

@@ -85,12 +85,19 @@ class Schedule:
 class Clock:
     """Measures a step's compute, which runs slower or not at all when the drill says so."""
 
-    def __init__(self, control: Control, factor: float, compute_s: float, apply: tuple[float, float] | None) -> None:
-        now = time.monotonic()
+    def __init__(self, control: Control, factor: float, in_apply_s: float) -> None:
+        """Compute includes the `apply` that led to this step, but none of the time that the runtime has taken since."""
         self._control = control
-        self._mark = apply[0] if apply and now - apply[1] <= compute_s else now
-        self._done_s = 0.0
+        self._mark = time.monotonic()
+        self._done_s = in_apply_s / factor
         self._factor = factor
+
+    def __enter__(self) -> None:
+        """Stops the clock for calls to the runtime."""
+        self._stopped = time.monotonic()
+
+    def __exit__(self, *_: object) -> None:
+        self._mark += time.monotonic() - self._stopped
 
     def sleep_until(self, due_s: float) -> None:
         while True:

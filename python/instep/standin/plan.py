@@ -32,6 +32,7 @@ class Plan:
     compute_s: float
     jitter: float
     order: str
+    finish: str
     waits: bool
     give_way_s: float
 

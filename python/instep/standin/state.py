@@ -55,7 +55,8 @@ class State:
         self._head = np.array([0, int.from_bytes(os.urandom(8), "little")], np.uint64)
         body = np.zeros((max(1, -(-plan.state_bytes // ROW_BYTES)), ROW_WORDS), np.uint64)
         self.arrays = {"head": self._head, "body": body}
-        self.last_apply: tuple[float, float] | None = None
+        self._in_apply_s = 0.0
+        self._own_head = self._head.tolist()
         self._history = history
         self._give_way_s = plan.give_way_s
         self._names = frozenset(tensor.name for tensor in plan.tensors)
@@ -75,8 +76,18 @@ class State:
     def depth(self) -> int:
         return int(self._head[0])
 
+    def note_restore(self) -> None:
+        """Records a restore if there has been one. It is made in place with no word to us, but the head shows it."""
+        if (head := self._head.tolist()) != self._own_head:
+            self._own_head, self._in_apply_s = head, 0.0
+            self._history.write(Record.RESTORED, self.depth)
+
+    def take_time_in_apply(self) -> float:
+        """How long the last `apply` took, if it led to this state and has run since this was last asked."""
+        seconds, self._in_apply_s = self._in_apply_s, 0.0
+        return seconds
+
     def digest(self) -> int:
-        # The arrays are restored in place with no word to us, but the head shows it.
         if self._head.tolist() != self._digested_head:
             for block, columns in zip(self._blocks, self._of_body.columns, strict=True):
                 np.add.reduce(block.share, out=columns)
@@ -88,15 +99,16 @@ class State:
         self._digest = mix(mix(self._of_body.finish() ^ depth) ^ chain)
 
     def apply(self, update: instep.Update) -> None:
+        self.note_restore()
         start = time.monotonic()
         if self._give_way_s and not update.replayed:
             time.sleep(self._give_way_s)
         result = self._absorb(update)
         fields = update.step, update.epoch, update.replayed, result, self.depth, self._digest
-        self._history.hold(start, Record.APPLIED, *fields)
-        if update.replayed:
-            self._history.flush()
-        self.last_apply = start, time.monotonic()
+        self._history.hold(start, Record.APPLIED, *fields, int((time.monotonic() - start) * 1e6))
+        self._history.flush()
+        self._own_head = self._head.tolist()
+        self._in_apply_s = time.monotonic() - start
 
     def _absorb(self, update: instep.Update) -> int:
         """Returns the digest of the update."""

@@ -2,7 +2,6 @@
 
 import gc
 import time
-import zlib
 
 import instep
 
@@ -12,8 +11,6 @@ from .pace import WAYS, Clock, Control, Schedule
 from .plan import Plan
 from .recipe import Array, Digest, Gradient, gradient
 from .state import State
-
-ROSTER_KEEPERS = 16
 
 
 def train(plan: Plan) -> None:
@@ -43,14 +40,13 @@ class Trainer:
         self._schedule = Schedule(plan)
         self._gradient = Gradient(plan.tensors)
         self._names = [tensor.name for tensor in plan.tensors]
-        self._roster: tuple[int, list[str], int] = (-1, [], 0)
         self._mismatches_made = 0
 
     def attempt(self, step: instep.Step) -> None:
         orders, schedule, state = self._control.read(), self._schedule, self._state
         schedule.draw(step.number, len(step.samples))
-        clock = Clock(self._control, orders.factor, schedule.compute_s, state.last_apply)
-        state.last_apply = None
+        state.note_restore()
+        clock = Clock(self._control, orders.factor, state.take_time_in_apply())
         samples, digest = ranges(step.samples), state.digest()
         number = gradient(self._worker, samples, digest)
         self._history.write(Record.OFFER, step.number, state.depth, digest, number, samples)
@@ -59,9 +55,11 @@ class Trainer:
         mistake, raised = None, False
         try:
             if orders.mismatches != self._mismatches_made:
-                mistake = self._plan_mistake(step, orders.how)
+                with clock:
+                    mistake = self._plan_mistake(step, orders.how)
             self._backward(step, clock, mistake)
-            self._commit(step)
+            self._history.hold(time.monotonic(), Record.SUBMITTED)
+            self._finish(step)
         except instep.Refused:
             # Only `wait` raises it, and `refusal` has the reason.
             pass
@@ -101,39 +99,25 @@ class Trainer:
         done = 0
         for due_s, count in self._schedule.wakings():
             clock.sleep_until(due_s)
-            for tensor in order[done:count]:
-                if tensor != wrong and tensor != awaited:
-                    submit(names[tensor], views[tensor])
-                    continue
-                submissions = mistake.instead if mistake and tensor == wrong else [(names[tensor], views[tensor])]
-                handles = [submit(name, array) for name, array in submissions]
-                if handles and tensor == awaited:
-                    self._wait(step, tensor, handles[-1])
+            with clock:
+                for tensor in order[done:count]:
+                    if tensor != wrong and tensor != awaited:
+                        submit(names[tensor], views[tensor])
+                        continue
+                    submissions = mistake.instead if mistake and tensor == wrong else [(names[tensor], views[tensor])]
+                    handles = [submit(name, array) for name, array in submissions]
+                    if handles and tensor == awaited:
+                        self._wait(step, tensor, handles[-1])
             done = count
 
     def _wait(self, step: instep.Step, tensor: int, handle: "instep.Handle[Array]") -> None:
         seen = step.membership
         result = Digest.of(handle.wait().tobytes())
-        roster = self._note_roster(seen.epoch, seen.rank, seen.members)
+        roster = self._history.note_roster(seen.epoch, seen.rank, seen.members)
         self._history.write(Record.WAITED, step.number, seen.epoch, roster, tensor, result)
 
-    def _commit(self, step: instep.Step) -> None:
-        ready = time.monotonic()
-        receipt = step.commit()
-        if receipt is None:
-            return
-        roster = self._note_roster(receipt.epoch, receipt.rank, receipt.members)
-        identity = receipt.step, receipt.epoch, receipt.rank, roster
-        samples = ranges(receipt.samples), receipt.cursor.next, receipt.cursor.owed
-        # One reading for both, since the checker subtracts them.
-        now = time.monotonic()
-        self._history.hold(now, Record.RECEIPT, *identity, int((now - ready) * 1e6), *samples)
-        self._history.flush()
-
-    def _note_roster(self, epoch: int, rank: int, members: list[str]) -> int:
-        """Returns the hash of the members, and puts them in the history if they are new and it is our turn."""
-        if self._roster[:2] != (epoch, members):
-            self._roster = epoch, members, zlib.crc32("\n".join(members).encode())
-            if rank % -(-len(members) // ROSTER_KEEPERS) == 0:
-                self._history.hold(time.monotonic(), Record.ROSTER, epoch, members)
-        return self._roster[2]
+    def _finish(self, step: instep.Step) -> None:
+        # A workload that asks for `advance` is refused when it is read.
+        assert self._plan.finish == "commit"
+        if receipt := step.commit():
+            self._history.write_receipt(receipt)

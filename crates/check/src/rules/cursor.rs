@@ -2,60 +2,60 @@
 //!
 //! Working that out also says who contributed what, which the next rule needs.
 
-use crate::history::{Applied, Batch, Offer};
+use std::collections::BTreeMap;
+
+use super::contributions::{self, Contributions, Offers};
+use crate::chain::{Agreed, StepId};
+use crate::history::{Batch, Offer};
 use crate::recipe;
-use crate::run::{Run, Step, by};
+use crate::run::Run;
 use crate::samples::Samples;
 use crate::{Promise, Verdict};
 
-/// What went into one committed step.
-pub struct Contributions {
-    pub step: u64,
-    /// Each member's gradient, by rank. `None` if they can't all be known.
-    pub gradients: Option<Vec<u64>>,
-    /// How many of them were recomputed from a guess at their samples.
-    pub guessed: usize,
-    pub samples: u64,
-}
-
+/// Returns the contributions of every agreed step, in the chain's order.
 pub fn check(run: &Run, verdict: &mut Verdict) -> Vec<Contributions> {
-    let mut cursor = Cursor { run, committed: Some(Samples::default()), step: 0, epoch: 0 };
-    run.committed().map(|(step, commit)| cursor.advance(step, commit, verdict)).collect()
+    let mut cursors = Cursors { run, used: BTreeMap::new() };
+    run.chain.all().map(|agreed| cursors.advance(agreed, verdict)).collect()
 }
 
-struct Cursor<'a> {
+struct Cursors<'a> {
     run: &'a Run<'a>,
-    /// Every sample up to `step`, if that is known.
-    committed: Option<Samples>,
-    step: u64,
-    epoch: u64,
+    /// Every sample up to each agreed step, where that is known.
+    used: BTreeMap<StepId, Samples>,
 }
 
-impl Cursor<'_> {
-    fn advance(&mut self, step: &Step, commit: &Applied, verdict: &mut Verdict) -> Contributions {
-        let number = commit.step;
-        let before = self.committed.take().filter(|_| self.step + 1 == number);
-        let resized = self.epoch != commit.epoch;
-        let claimed = step.receipts.first().map(|receipt| Samples::committed(receipt.next, &receipt.owed));
-        let fresh = claimed.as_ref().zip(before.as_ref()).map(|(claimed, before)| claimed.without(before));
-        (self.step, self.epoch, self.committed) = (number, commit.epoch, claimed.clone());
-        let samples = fresh.as_ref().map_or(0, Samples::len);
-        let mut contributions = Contributions { step: number, gradients: None, guessed: 0, samples };
-
-        let Some(&roster) = self.run.rosters.get(&commit.epoch) else {
-            verdict.could_not_check(number, format!("no record is left of the members of epoch {}", commit.epoch));
-            return contributions;
+impl Cursors<'_> {
+    fn advance(&mut self, agreed: &Agreed, verdict: &mut Verdict) -> Contributions {
+        let (run, number) = (self.run, agreed.step);
+        let last = run.chain.before(agreed.id());
+        let before = match last {
+            Some(last) => self.used.get(&last.id()).cloned(),
+            None => (number == 1).then(Samples::default),
         };
-        let Some(offers) = self.offers(step, number, roster, verdict) else { return contributions };
+        let claimed = agreed.receipts.first().map(|receipt| Samples::committed(receipt.next, &receipt.owed));
+        self.used.extend(claimed.clone().map(|claimed| (agreed.id(), claimed)));
+        let fresh = claimed.as_ref().zip(before.as_ref()).map(|(claimed, before)| claimed.without(before));
+        let samples = fresh.as_ref().map_or(0, Samples::len);
+
+        let Some(&roster) = run.rosters.get(&agreed.epoch) else {
+            if agreed.is_committed() {
+                verdict.could_not_check(number, format!("no record is left of the members of epoch {}", agreed.epoch));
+            }
+            return Contributions { samples, ..contributions::without_roster(run, agreed, verdict) };
+        };
+        let Some(Offers { by_rank: offers, is_guess }) = contributions::of_members(run, agreed, roster, verdict) else {
+            return Contributions { samples, ..Contributions::default() };
+        };
+        let mut contributions = Contributions { samples, is_guess, ..Contributions::default() };
         let lost = offers.iter().filter(|offer| offer.is_none()).count();
         let ranges = || offers.iter().flatten().flat_map(|offer| offer.samples.iter().cloned());
         let computed = Samples::gather(ranges()).0;
         if lost == 0 {
             contributions.samples = computed.len();
-            contributions.gradients = offers.iter().map(|offer| offer.map(|offer| offer.gradient)).collect();
+            contributions.candidates.push(offers.iter().flatten().map(|offer| offer.gradient).collect());
         }
-        let Some(before) = before else {
-            verdict.could_not_check(number, "its samples: no record is left of the cursor before it");
+        let Some(before) = before.filter(|_| !is_guess) else {
+            verdict.could_not_check(number, "its samples: the cursor before it, or who computed what, isn't on record");
             return contributions;
         };
 
@@ -63,15 +63,12 @@ impl Cursor<'_> {
         if !twice.is_empty() {
             verdict.broke(Promise::Saved, number, format!("samples {twice} were applied twice"));
         }
-        let Some(claimed) = claimed else {
-            self.committed = (lost == 0).then_some(known);
-            return contributions;
-        };
+        let Some(claimed) = claimed.or_else(|| (lost == 0).then(|| known.clone())) else { return contributions };
         let (forgotten, unclaimed) = (claimed.without(&known), known.without(&claimed));
         if !unclaimed.is_empty() {
             verdict.broke(Promise::Saved, number, format!("samples {unclaimed} were applied, but the cursor says not"));
         }
-        let due = match self.run.job.batch {
+        let due = match run.job.batch {
             Batch::PerWorker(each) => each * roster.len() as u64,
             Batch::Global(total) => total,
         };
@@ -81,39 +78,17 @@ impl Cursor<'_> {
         } else if computed.len() + forgotten.len() != due {
             let message = format!("it had {} samples instead of {due}", computed.len() + forgotten.len());
             verdict.broke(Promise::Saved, number, message);
-        } else if !resized {
+        } else if last.is_some_and(|last| last.epoch == agreed.epoch) {
             owed_first(number, &before, &claimed, verdict);
         }
         if lost > 0 {
-            contributions.gradients = recompute(step, roster, &offers, forgotten, due);
-            contributions.guessed = lost;
+            let state = last.map(|last| last.state).or(run.steps[&number].offers.first().map(|offer| offer.state));
+            contributions.candidates.extend(state.map(|state| recompute(state, roster, &offers, forgotten, due)));
+            contributions.is_guess = true;
+            contributions.recomputed = lost;
         }
+        self.used.insert(agreed.id(), claimed);
         contributions
-    }
-
-    /// What each member computed, or `None` for one whose record is lost for a good reason. `None` altogether if a
-    /// record is missing for no good reason.
-    fn offers<'s>(
-        &self,
-        step: &Step<'s>,
-        number: u64,
-        roster: &[String],
-        verdict: &mut Verdict,
-    ) -> Option<Vec<Option<&'s Offer>>> {
-        let offer = |worker: &String| {
-            let history = self.run.history_of(worker);
-            match history.and_then(|history| by(&step.offers, history).last()) {
-                _ if self.run.may_be_lost(worker, number) => Some(None),
-                Some(offer) => Some(Some(offer.record)),
-                None => {
-                    let name = history.map_or(worker.as_str(), |history| self.run.label(history));
-                    let message = format!("{name} was a member, but its history is missing or lacks this step");
-                    verdict.broke(Promise::Evidence, number, message);
-                    None
-                }
-            }
-        };
-        roster.iter().map(offer).collect()
     }
 }
 
@@ -128,18 +103,11 @@ fn owed_first(number: u64, before: &Samples, after: &Samples, verdict: &mut Verd
 }
 
 /// Deals the samples that no record accounts for to the members whose records are lost, in rank order.
-fn recompute(
-    step: &Step,
-    roster: &[String],
-    offers: &[Option<&Offer>],
-    mut left: Samples,
-    due: u64,
-) -> Option<Vec<u64>> {
-    let state = step.offers.first()?.state;
+fn recompute(state: u64, roster: &[String], offers: &[Option<&Offer>], mut left: Samples, due: u64) -> Vec<u64> {
     let members = roster.len() as u64;
     let gradient = |(rank, (worker, offer)): (u64, (&String, &Option<&Offer>))| match offer {
         Some(offer) => offer.gradient,
         None => recipe::gradient(worker, left.take(due / members + u64::from(rank < due % members)).ranges(), state),
     };
-    Some((0..).zip(roster.iter().zip(offers)).map(gradient).collect())
+    (0..).zip(roster.iter().zip(offers)).map(gradient).collect()
 }

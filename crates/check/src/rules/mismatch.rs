@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use instep_workload::How;
 
+use crate::chain::StepId;
 use crate::history::{Mismatch, Record, Wrong};
 use crate::run::{Run, Seen, Step, by};
 use crate::{Promise, Verdict};
@@ -32,9 +33,8 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
 /// Members of the step before count first, and then all members. That is all that a runtime can go by.
 fn culprits_outweigh_the_rest(run: &Run, number: u64, epoch: u64, culprits: &[&Seen<Wrong>]) -> bool {
     let Some(members) = run.rosters.get(&epoch) else { return true };
-    let last_commit = run.steps.get(&number.saturating_sub(1)).and_then(Step::commit);
-    let rosters_since: Vec<_> = match last_commit.filter(|commit| commit.epoch <= epoch) {
-        Some(commit) => run.rosters.range(commit.epoch..=epoch).map(|(_, roster)| *roster).collect(),
+    let rosters_since: Vec<_> = match run.chain.before(StepId { step: number, epoch }) {
+        Some(before) => run.rosters.range(before.epoch..=epoch).map(|(_, roster)| *roster).collect(),
         None => Vec::new(),
     };
     let weight = |wrong: bool| {
@@ -86,15 +86,27 @@ fn let_through(run: &Run, verdict: &mut Verdict) {
     for history in run.histories {
         let mut wrong: Option<&Wrong> = None;
         for (_, record) in &history.records {
-            match (record, wrong) {
-                (Record::Offer(_), _) => wrong = None,
-                (Record::Wrong(now), _) => wrong = Some(now),
-                (Record::Receipt(_), Some(wrong)) if !all_wrong_alike(run, &run.steps[&wrong.step], wrong.epoch) => {
-                    let (label, how, tensor) = (&history.birth.label, wrong.how, wrong.tensors.join(" / "));
-                    let message = format!("{label} was wrong about {tensor} ({how}), and the step was committed");
-                    verdict.broke(Promise::Mismatch, wrong.step, message);
+            let agreed_step = match record {
+                Record::Applied(applied) if !applied.replayed => applied.step,
+                Record::Receipt(receipt) => receipt.step,
+                Record::Offer(_) => {
+                    wrong = None;
+                    continue;
                 }
-                _ => {}
+                Record::Wrong(now) => {
+                    wrong = Some(now);
+                    continue;
+                }
+                _ => continue,
+            };
+            let Some(wrong) = wrong.take_if(|wrong| wrong.step == agreed_step) else { continue };
+            if !all_wrong_alike(run, &run.steps[&wrong.step], wrong.epoch) {
+                let (label, how, tensor) = (&history.birth.label, wrong.how, wrong.tensors.join(" / "));
+                let is_committed =
+                    run.chain.numbered(wrong.step).any(|it| it.epoch == wrong.epoch && it.is_committed());
+                let outcome = if is_committed { "committed" } else { "agreed" };
+                let message = format!("{label} was wrong about {tensor} ({how}), and the step was {outcome}");
+                verdict.broke(Promise::Mismatch, wrong.step, message);
             }
         }
     }

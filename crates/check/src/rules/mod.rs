@@ -3,7 +3,9 @@
 pub mod admission;
 pub mod agreement;
 pub mod conduct;
+pub mod contributions;
 pub mod cursor;
 pub mod mismatch;
 pub mod progress;
+pub mod reloads;
 pub mod sums;

@@ -1,10 +1,11 @@
-//! Is every result, to the bit, the mean of exactly one contribution from each member?
+//! Is every result, to the bit, the mean of exactly one contribution from each member? That goes for steps that were
+//! given up too.
 
 use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 
-use super::cursor::Contributions;
+use super::contributions::Contributions;
 use crate::history::{Applied, roster_hash};
 use crate::recipe::{self, Pattern};
 use crate::run::{Run, Step, by};
@@ -14,32 +15,33 @@ use crate::{Promise, Verdict};
 const EXPLAINED: usize = 3;
 
 pub fn check(run: &Run, contributions: &[Contributions], verdict: &mut Verdict) {
-    let steps: Vec<_> = run.committed().zip(contributions).collect();
+    let steps: Vec<_> = run.chain.all().zip(contributions).collect();
     let right: Vec<_> = steps
         .par_iter()
-        .map(|((_, commit), contributions)| {
-            let gradients = contributions.gradients.as_ref()?;
-            Some(gives(run, commit, &recipe::sum(gradients.iter().copied()), gradients.len()))
+        .map(|(agreed, Contributions { candidates, .. })| {
+            candidates.iter().any(|all| gives(run, agreed, &recipe::sum(all.iter().copied()), all.len()))
         })
         .collect();
     let mut wrong = 0;
-    for (((step, commit), contributions), right) in steps.into_iter().zip(right) {
-        match (right, &contributions.gradients) {
-            (Some(true), _) => {
+    for ((agreed, contributions), right) in steps.into_iter().zip(right) {
+        let step = &run.steps[&agreed.step];
+        match &contributions.candidates[..] {
+            _ if right && agreed.is_committed() => {
                 verdict.coverage.results += 1;
-                verdict.coverage.recomputed += contributions.guessed;
+                verdict.coverage.recomputed += contributions.recomputed;
             }
-            _ if super::mismatch::all_wrong_alike(run, step, commit.epoch) => {
-                verdict.could_not_check(commit.step, "its result: all members were wrong in the same way");
+            _ if right => verdict.coverage.uncommitted_results += 1,
+            _ if super::mismatch::all_wrong_alike(run, step, agreed.epoch) => {
+                verdict.could_not_check(agreed.step, "its result: all members were wrong in the same way");
             }
-            (Some(false), Some(gradients)) if contributions.guessed == 0 => {
+            [gradients] if !contributions.is_guess => {
                 wrong += 1;
-                let explanation = (wrong <= EXPLAINED).then(|| explain(run, step, commit, gradients)).flatten();
+                let explanation = (wrong <= EXPLAINED).then(|| explain(run, step, agreed, gradients)).flatten();
                 let (promise, why) = explanation.unwrap_or((Promise::OneOfEach, String::new()));
                 let message = format!("the result is not the mean of its {} members{why}", gradients.len());
-                verdict.broke(promise, commit.step, message);
+                verdict.broke(promise, agreed.step, message);
             }
-            _ => verdict.could_not_check(commit.step, "its result: not every contribution is on record"),
+            _ => verdict.could_not_check(agreed.step, "its result: not every contribution is on record"),
         }
     }
     run.steps.iter().for_each(|(&number, step)| early_results(run, number, step, verdict));

@@ -1,12 +1,13 @@
 //! A runtime that does nothing but write histories: right ones, unless a test bends them.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use instep_check::digest::mix;
 use instep_check::history::{self, Applied, Batch, Birth, History, Job, Offer, Ranges, Receipt, Record};
 use instep_check::recipe::{self, Model};
 use instep_check::{Circumstances, Promise, Verdict};
-use instep_workload::Element;
+use instep_workload::{Element, Finish};
 
 pub const BATCH: u64 = 8;
 
@@ -19,13 +20,16 @@ pub struct Fake {
     /// Indices of histories, in rank order.
     pub members: Vec<usize>,
     pub epoch: u64,
-    /// The last that was committed.
+    /// The last that was agreed.
     pub step: u64,
     pub state: u64,
     pub next: u64,
     pub owed: Ranges,
     /// Each member's open offer.
     pub offers: Vec<Offer>,
+    /// Of steps that are agreed, each with the history that it is for.
+    pub receipts_due: Vec<(usize, Receipt)>,
+    rosters: BTreeMap<u64, Vec<String>>,
 }
 
 impl Fake {
@@ -34,11 +38,19 @@ impl Fake {
         Self::of(workers, &[Element::F32, Element::Bf16, Element::I32, Element::F64, Element::F16, Element::I64])
     }
 
+    /// The same, but its workers end their steps with `advance`.
+    pub fn advancing(workers: usize) -> Self {
+        let mut fake = Self::new(workers);
+        fake.job.finish = Finish::Advance;
+        fake.histories.iter_mut().for_each(|history| history.birth.job.finish = Finish::Advance);
+        fake
+    }
+
     pub fn of(workers: usize, dtypes: &[Element]) -> Self {
         let tensors = dtypes.iter().copied().cycle().zip([3001, 1, 77, 2048, 5, 900, 13]).collect();
-        let job =
-            Job { model: Model { tensors, seed: 1, skip: 0 }, compute_us: 300_000, batch: Batch::PerWorker(BATCH) };
-        let (histories, circumstances, members, owed, offers) = Default::default();
+        let model = Model { tensors, seed: 1, skip: 0 };
+        let job = Job { model, compute_us: 300_000, batch: Batch::PerWorker(BATCH), finish: Finish::Commit };
+        let (histories, circumstances, members, owed, offers, receipts_due, rosters) = Default::default();
         let mut fake = Self {
             job,
             histories,
@@ -51,6 +63,8 @@ impl Fake {
             next: 0,
             owed,
             offers,
+            receipts_due,
+            rosters,
         };
         fake.join(workers).steps(2);
         fake
@@ -66,15 +80,19 @@ impl Fake {
             let birth = Birth { label: format!("w{index}"), at_us: self.now_us, job: self.job.clone() };
             self.histories.push(History { birth, records: Vec::new() });
             self.write(index, Record::Joined { worker: format!("id{index}") });
+            self.circumstances.faults.insert(format!("w{index}"), Default::default());
             self.members.push(index);
         }
         self.epoch += 1;
         self
     }
 
-    /// Kills a member. Its samples are owed, and the others' gradients are carried.
+    /// Kills a member, with its host. Its samples are owed, and the others' gradients are carried.
     pub fn kill(&mut self, rank: usize) -> &mut Self {
-        self.circumstances.stopped.insert(format!("w{}", self.members.remove(rank)));
+        let member = self.members.remove(rank);
+        self.circumstances.stopped.insert(format!("w{member}"));
+        self.circumstances.faults.entry(format!("w{member}")).or_default().of_host.push(self.now_us..u64::MAX);
+        self.receipts_due.retain(|(history, _)| *history != member);
         if !self.offers.is_empty() {
             self.owed.extend(self.offers.remove(rank).samples);
         }
@@ -117,23 +135,55 @@ impl Fake {
     }
 
     pub fn commit_sum_of(&mut self, gradients: Vec<u64>) -> &mut Self {
+        self.agree_on_sum_of(gradients).deliver_receipts()
+    }
+
+    /// Every member applies the step, and none has its receipt yet.
+    pub fn agree(&mut self) -> &mut Self {
+        self.agree_on_sum_of(self.gradients())
+    }
+
+    pub fn agree_on_sum_of(&mut self, gradients: Vec<u64>) -> &mut Self {
         (self.step, self.now_us) = (self.step + 1, self.now_us + 300_000);
         let (step, epoch, members) = (self.step, self.epoch, self.roster());
         let result = recipe::update_digest(&self.job.model, step, &recipe::sum(gradients), members.len());
         let (state, roster) = (mix(self.state ^ result), history::roster_hash(&members));
+        self.members.clone().into_iter().for_each(|member| self.write(member, Record::Submitted));
         for (rank, (member, offer)) in (0..).zip(self.members.clone().into_iter().zip(std::mem::take(&mut self.offers)))
         {
-            self.write(member, Record::Applied(Applied { step, epoch, replayed: false, result, depth: step, state }));
-            if history::keeps_roster(rank, members.len()) {
-                self.write(member, Record::Roster { epoch, members: members.clone() });
-            }
+            let applied = Applied { step, epoch, replayed: false, result, depth: step, state, took_us: 0 };
+            self.write(member, Record::Applied(applied));
             let (samples, next, owed) = (offer.samples, self.next, self.owed.clone());
-            self.write(
-                member,
-                Record::Receipt(Receipt { step, epoch, rank, roster, since_ready_us: 9, samples, next, owed }),
-            );
+            self.receipts_due.push((member, Receipt { step, epoch, rank, roster, samples, next, owed }));
         }
+        self.rosters.insert(epoch, members);
         self.state = state;
+        self
+    }
+
+    pub fn deliver_receipts(&mut self) -> &mut Self {
+        for (member, receipt) in std::mem::take(&mut self.receipts_due) {
+            let members = &self.rosters[&receipt.epoch];
+            if history::keeps_roster(receipt.rank, members.len()) {
+                self.write(member, Record::Roster { epoch: receipt.epoch, members: members.clone() });
+            }
+            self.write(member, Record::Receipt(receipt));
+        }
+        self
+    }
+
+    /// Starts an epoch at the step where `earlier` stood. Nobody has reloaded yet.
+    pub fn give_up_steps_since(&mut self, earlier: &Self) -> &mut Self {
+        (self.step, self.state, self.next, self.owed) =
+            (earlier.step, earlier.state, earlier.next, earlier.owed.clone());
+        self.offers.clear();
+        self.epoch += 1;
+        self
+    }
+
+    pub fn reload(&mut self, history: usize) -> &mut Self {
+        self.write(history, Record::Restored { depth: self.step });
+        self.receipts_due.retain(|(member, _)| *member != history);
         self
     }
 

@@ -1,9 +1,11 @@
 //! Synthetic histories: right ones pass, and each kind of violation is caught and named.
 
 mod admission;
+mod advance;
 mod fake;
 mod losses;
 mod mismatches;
+mod timeline;
 
 use fake::Fake;
 use instep_check::Promise::{OneEpoch, OneOfEach, Progress, SameState, Saved};
