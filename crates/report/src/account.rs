@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use instep_check::Circumstances;
 use instep_check::history::History;
+use instep_check::{Circumstances, FaultTimes};
 use instep_workload::events::{Applied, Effect, Event, Record};
 use instep_workload::{Do, Target, Workload};
 
@@ -31,6 +31,8 @@ impl Fault {
 struct Spell {
     time: Range<u64>,
     kind: Do,
+    /// It hit the worker alone, and not its host.
+    is_own: bool,
     effect: Effect,
     speed: f64,
 }
@@ -38,7 +40,7 @@ struct Spell {
 pub struct Worker {
     pub due_us: u64,
     machine: Option<u32>,
-    host: Option<String>,
+    pub host: Option<String>,
     spells: Vec<Spell>,
     /// Its machine really lost power, or was destroyed.
     unsynced: bool,
@@ -80,6 +82,9 @@ pub struct Account {
     pub started_us: Option<u64>,
     pub ended_us: Option<u64>,
     watched_us: Option<u64>,
+    destroyed_us: Option<u64>,
+    /// The worker that was to resume from the store, and when it was started.
+    pub resume: Option<(String, u64)>,
     pub workers: BTreeMap<String, Worker>,
     pub faults: Vec<Fault>,
     /// Machines of the drill whose events are not here.
@@ -108,6 +113,8 @@ impl Account {
                 Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
                 Event::End => (account.ended_us, ends) = (account.ended_us.or(Some(*t_us)), ends + 1),
                 Event::StoodStill => gave_up_us.push(*t_us),
+                Event::Destroyed => account.destroyed_us = account.destroyed_us.or(Some(*t_us)),
+                Event::Resume { label } => account.resume = Some((label.clone(), *t_us)),
                 Event::Fault(applied) => account.add_fault(applied, *t_us),
                 Event::Undo { id } => {
                     let fault = account.faults.iter_mut().find(|fault| fault.applied.id == *id);
@@ -117,7 +124,8 @@ impl Account {
                 Event::Exited { name, how } if account.ended_us.is_none() => {
                     account.errors.push(format!("{name} ended although no fault ended it: {how}"));
                 }
-                Event::Exited { .. } | Event::Started { .. } | Event::Usage { .. } | Event::Status(_) => {}
+                Event::Exited { .. } | Event::Started { .. } | Event::Status(_) => {}
+                Event::Usage { .. } | Event::Cpu { .. } | Event::Store(_) => {}
             }
         }
         // Once any machine has seen enough, or given up, it stops its share, and the job is no longer left alone.
@@ -152,7 +160,8 @@ impl Account {
         self.histories_lost = true;
         for worker in self.workers.values_mut().filter(|worker| worker.machine == Some(machine)) {
             worker.unsynced = true;
-            worker.spells.push(Spell { time: at_us..u64::MAX, kind: Do::PowerLoss, effect: Effect::Gone, speed: 0.0 });
+            let time = at_us..u64::MAX;
+            worker.spells.push(Spell { time, kind: Do::PowerLoss, is_own: false, effect: Effect::Gone, speed: 0.0 });
         }
     }
 
@@ -164,7 +173,9 @@ impl Account {
                 Effect::Gone | Effect::Unable => 0.0,
                 Effect::Slow => 1.0 / factor.unwrap_or(1.0),
                 Effect::Able => 1.0,
+                Effect::Healthy => continue,
             };
+            let is_own = fault.applied.target == Target::Worker;
             // A mere kill from outside loses nothing that was written.
             let wiped = effect == Effect::Gone && !machines.is_empty() && !matches!(kind, Do::Kill | Do::Notice);
             self.histories_lost |= wiped;
@@ -173,7 +184,7 @@ impl Account {
                 let there = worker.machine.is_some_and(|machine| machines.contains(&machine))
                     && (effect != Effect::Gone || worker.due_us <= fault.at_us);
                 if there || named.contains(label) {
-                    worker.spells.push(Spell { time: time.clone(), kind, effect, speed });
+                    worker.spells.push(Spell { time: time.clone(), kind, is_own, effect, speed });
                     worker.unsynced |= wiped;
                 }
             }
@@ -185,7 +196,8 @@ impl Account {
             self.workers.iter().filter(|(_, worker)| wanted(worker)).map(|(label, _)| label.clone()).collect()
         };
         let end_us = self.ended_us.unwrap_or(u64::MAX - 1);
-        let wanted = self.workers.iter().filter(|(_, worker)| worker.host.is_some() && !self.capped);
+        let known = || self.workers.iter().filter(|(_, worker)| worker.host.is_some());
+        let wanted = known().filter(|_| !self.capped);
         Circumstances {
             ended_us: self.ended_us,
             watched_us: self.watched_us,
@@ -196,14 +208,27 @@ impl Account {
             slowdown: self.faults.iter().filter_map(|fault| fault.applied.factor).fold(1.0, f64::max),
             healthy: wanted.map(|(label, worker)| (label.clone(), self.healthy_spans(worker))).collect(),
             state_bytes: workload.map_or(0, |workload| workload.model.state_bytes()),
+            faults: known().map(|(label, worker)| (label.clone(), self.fault_times(worker))).collect(),
+            destroyed_us: self.destroyed_us,
+            resumed_by: self.resume.as_ref().map(|(label, _)| label.clone()),
         }
     }
 
-    /// The times between the faults on a worker, and on its host, where it may have been started in the middle of one.
+    /// The faults on its host are found by name too, since it may have been started in the middle of one.
+    fn fault_times(&self, worker: &Worker) -> FaultTimes {
+        let on_host = |Fault { applied, .. }: &&Fault| {
+            applied.effect != Effect::Healthy && worker.host.as_ref().is_some_and(|host| applied.names.contains(host))
+        };
+        let spells = |is_own| worker.spells.iter().filter(move |it| it.is_own == is_own).map(|it| it.time.clone());
+        let of_host = spells(false).chain(self.faults.iter().filter(on_host).map(Fault::in_force));
+        let destroyed = self.destroyed_us.map(|at_us| at_us..u64::MAX);
+        FaultTimes { own: spells(true).collect(), of_host: of_host.chain(destroyed).collect() }
+    }
+
+    /// The times between the faults on a worker, and on its host.
     fn healthy_spans(&self, worker: &Worker) -> Vec<Range<u64>> {
-        let on_host = |fault: &&Fault| worker.host.as_ref().is_some_and(|host| fault.applied.names.contains(host));
-        let own = worker.spells.iter().map(|spell| spell.time.clone());
-        let mut troubles: Vec<_> = own.chain(self.faults.iter().filter(on_host).map(Fault::in_force)).collect();
+        let FaultTimes { own, of_host } = self.fault_times(worker);
+        let mut troubles = [own, of_host].concat();
         troubles.sort_by_key(|time| time.start);
         let (mut spans, mut from_us) = (Vec::new(), worker.due_us);
         for time in troubles.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
@@ -213,26 +238,36 @@ impl Account {
         spans
     }
 
-    /// When there was no worker with a disk to write to, or no majority of control machines; and all the time after the
-    /// saved steps were destroyed.
+    /// When there was no worker with a disk to write to, no majority of control machines, or no store; and all the time
+    /// after the saved steps, or at the end the whole fleet, were destroyed.
     fn halts(&self, workload: Option<&Workload>) -> Vec<Range<u64>> {
         let (coordinators, store) = workload.map_or((1, false), |it| (it.fleet.coordinators as usize, it.fleet.store));
         let edges = self.faults.iter().map(Fault::in_force).flat_map(|time| [time.start, time.end]);
-        let marks: BTreeSet<_> =
-            self.workers.values().flat_map(Worker::changes).chain(edges).chain([u64::MAX]).collect();
+        let marks: BTreeSet<_> = self
+            .workers
+            .values()
+            .flat_map(Worker::changes)
+            .chain(edges)
+            .chain(self.destroyed_us)
+            .chain([u64::MAX])
+            .collect();
         let mut halts = Vec::new();
         for (&from, &to) in marks.iter().zip(marks.iter().skip(1)) {
             let useful = |it: &Worker| it.speed(from) > 0.0 && it.spells_at(from).all(|it| it.kind != Do::DiskFull);
             let in_force = self.faults.iter().filter(|fault| fault.in_force().contains(&from));
+            let is_store_out = in_force.clone().any(|fault| fault.applied.kind == Do::Outage);
             let controls_down = in_force.map(|fault| match fault.applied.target {
                 Target::Leader | Target::Standby => fault.applied.names.len().max(1),
                 Target::All => coordinators,
-                Target::Worker | Target::Host => 0,
+                Target::Worker | Target::Host | Target::Store => 0,
             });
-            if !store && self.destroyed(from) {
+            if !store && self.destroyed(from) || self.destroyed_us == Some(from) {
                 halts.push(from..u64::MAX);
                 break;
-            } else if 2 * controls_down.sum::<usize>() >= coordinators || !self.workers.values().any(useful) {
+            } else if 2 * controls_down.sum::<usize>() >= coordinators
+                || is_store_out
+                || !self.workers.values().any(useful)
+            {
                 halts.push(from..to);
             }
         }

@@ -4,6 +4,7 @@
 //! comes from the drill's events. The runtime's own account is shown for explanation, and decides nothing.
 
 mod account;
+mod environment;
 mod figures;
 mod inputs;
 mod page;

@@ -1,14 +1,15 @@
 //! The figures that a run is scored by, as the workload format defines them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use instep_check::{Commit, Phases, Timeline};
 use instep_workload::Workload;
-use instep_workload::events::{EpochChange, Event, Record};
+use instep_workload::events::{EpochChange, Event, Record, Status};
 use serde::Serialize;
 
 use crate::account::Account;
+use crate::environment::{CpuSteal, SlowestHost, StoreUse};
 use crate::figures::{Spread, millis, rounded};
 use crate::page::Series;
 use crate::stalls::{self, Stall};
@@ -29,9 +30,15 @@ pub struct Scores {
     pub step_ms: Spread,
     /// The mean step, in the parts that workers can see.
     pub step_phases: Phases,
-    /// From that of the first commit to that of the last.
-    pub epochs: u64,
+    /// From a step's first `apply` to the receipt of its last member under no fault.
+    pub commit_lag_ms: Spread,
+    /// The share of steps whose last round was announced in advance and used, by the leader's account.
+    pub plan_hit_rate: Option<f64>,
+    /// The distinct epochs in which a step was committed.
+    pub epochs: usize,
     pub healthy_removed: usize,
+    /// Times that a worker under no fault had an applied step taken out of its state.
+    pub reloads: usize,
     /// Tries at a step that a worker computed in vain.
     pub refusals: usize,
     /// From the drill's launch.
@@ -40,6 +47,11 @@ pub struct Scores {
     pub admit_s: Spread,
     /// Workers that never were, although under no fault and due before the last ten seconds.
     pub never_admitted: usize,
+    /// From the start of the final resume until its worker was offered a step. `None` if there was none, or it failed.
+    pub resume_s: Option<f64>,
+    pub store: Option<StoreUse>,
+    pub cpu_steal: Option<CpuSteal>,
+    pub slowest_host: Option<SlowestHost>,
     pub leader_cpu_cores: f64,
     pub runtime: Usage,
     pub stall_ms: Spread,
@@ -104,7 +116,7 @@ impl Scores {
         gaps.push(until_end.last().map_or(window.start, |commit| commit.at_us)..window.end);
         let stalls = stalls::each(account, &window, &gaps, step_ms.p50);
 
-        let joiners = account.workers.iter().filter(|(_, worker)| worker.due_us >= window.start);
+        let joiners = account.workers.iter().filter(|(_, worker)| window.contains(&worker.due_us));
         let admit_s =
             joiners.filter_map(|(label, it)| Some(millis(&(it.due_us..*timeline.admitted_us.get(label)?)) / 1e3));
         let never_admitted = account.workers.iter().filter(|(label, worker)| {
@@ -115,6 +127,8 @@ impl Scores {
         let runtime = Usage::of(events, &window);
         let statuses =
             events.iter().filter_map(|it| if let Event::Status(status) = &it.event { Some(status) } else { None });
+        let lags_ms = commits.iter().filter_map(|commit| Some(commit.lag_us? as f64 / 1e3));
+        let resume = account.resume.as_ref().and_then(|(label, at_us)| Some(*at_us..*timeline.admitted_us.get(label)?));
         Self {
             goodput: run.goodput(&window).or((workload.step.compute_ms > 0.0).then_some(0.0)),
             duration_s: rounded(millis(&window) / 1e3),
@@ -124,12 +138,19 @@ impl Scores {
             reports_per_s: per_s(commits.iter().map(|commit| commit.members * commit.tensors).sum()).round(),
             step_ms,
             step_phases: mean_phases(commits),
-            epochs: first.zip(until_end.last()).map_or(0, |(first, last)| last.epoch.saturating_sub(first.epoch) + 1),
+            commit_lag_ms: Spread::of(lags_ms.collect()),
+            plan_hit_rate: plan_hit_rate(statuses.clone(), commits),
+            epochs: until_end.chunk_by(|one, next| one.epoch == next.epoch).count(),
             healthy_removed: healthy_removed_labels.len(),
+            reloads: timeline.reloads.len(),
             refusals: timeline.refusals,
             first_commit_s: account.launched_us.zip(first).map(|(at_us, it)| rounded(millis(&(at_us..it.at_us)) / 1e3)),
             admit_s: Spread::of(admit_s.collect()),
             never_admitted: never_admitted.count(),
+            resume_s: resume.map(|time| rounded(millis(&time) / 1e3)),
+            store: StoreUse::of(events, millis(&window) / 1e3),
+            cpu_steal: CpuSteal::of(events),
+            slowest_host: SlowestHost::of(commits, account),
             leader_cpu_cores: runtime.leader.cpu_cores,
             runtime,
             stall_ms: Spread::of(stalls.iter().map(|stall| stall.stall_ms).collect()),
@@ -140,6 +161,15 @@ impl Scores {
             series: Series::of(&run, &window),
         }
     }
+}
+
+/// Statuses hold a sample of the steps. If one was given up and done again, the later account counts.
+fn plan_hit_rate<'a>(statuses: impl Iterator<Item = &'a Status>, commits: &[Commit]) -> Option<f64> {
+    let planned: HashMap<u64, bool> =
+        statuses.flat_map(|status| &status.steps).map(|it| (it.step, it.planned)).collect();
+    let sampled: Vec<bool> = commits.iter().filter_map(|commit| planned.get(&commit.step).copied()).collect();
+    let hits = sampled.iter().filter(|&&hit| hit).count();
+    (!sampled.is_empty()).then(|| rounded(hits as f64 / sampled.len() as f64))
 }
 
 /// Those that were in one commit and not in the next, with no fault on them. A label is here once for each time.

@@ -38,7 +38,8 @@ pub struct Kind {
     pub worst_ms: f64,
 }
 
-/// `gaps` are those between commits, and the one from the last commit to the end of the run.
+/// `gaps` are those between the first `apply` of one committed step and that of the next, and the one from the last to
+/// the end of the run.
 pub fn each(account: &Account, window: &Range<u64>, gaps: &[Range<u64>], median_gap_ms: f64) -> Vec<Stall> {
     let mut stalls = Vec::new();
     for fault in account.faults.iter().filter(|fault| fault.applied.undoes.is_none()) {

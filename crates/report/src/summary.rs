@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::Scores;
 use crate::account::Account;
+use crate::environment::{CpuSteal, SlowestHost, StoreUse};
 
 /// How many of a list are printed, and how many are kept in the report.
 const SHOWN: usize = 8;
@@ -34,9 +35,17 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub(crate) fn new(account: &Account, verdict: Verdict, scores: Option<Scores>, workload: Option<Workload>) -> Self {
+    pub(crate) fn new(
+        account: &Account,
+        mut verdict: Verdict,
+        scores: Option<Scores>,
+        workload: Option<Workload>,
+    ) -> Self {
         let errors: Vec<_> =
             account.errors.iter().cloned().chain(mismatches_not_made(account, &verdict.timeline)).collect();
+        if workload.as_ref().is_some_and(|workload| workload.fleet.store) && account.resume.is_none() {
+            verdict.unchecked.insert(0, "the final resume from the store was not tried".to_owned());
+        }
         Self {
             passed: verdict.passed() && errors.is_empty(),
             violations: verdict.violations,
@@ -119,7 +128,13 @@ impl fmt::Display for Scores {
             "mean ms   {compute_ms:.1} compute + {stragglers_ms:.1} stragglers + {commit_ms:.1} commit + \
              {delivery_ms:.1} delivery + {restart_ms:.1} restarts"
         )?;
-        write!(f, "members   {epochs} epochs, {healthy_removed} healthy workers removed")?;
+        let lag = self.commit_lag_ms;
+        write!(f, "commit    lag p50 {:.1} ms, p99 {:.1} ms, worst {:.1} ms", lag.p50, lag.p99, lag.max)?;
+        if let Some(rate) = self.plan_hit_rate {
+            write!(f, "; the last round was planned in {:.0}% of steps", 100.0 * rate)?;
+        }
+        writeln!(f)?;
+        write!(f, "members   {epochs} epochs, {healthy_removed} healthy workers removed, {} reloads", self.reloads)?;
         if admit_s.count > 0 {
             write!(f, ", joiners admitted in {:.2} s (worst {:.2} s)", admit_s.p50, admit_s.max)?;
         }
@@ -135,11 +150,32 @@ impl fmt::Display for Scores {
                 it.count, it.median_ms, it.worst_ms
             )?;
         }
+        self.fmt_environment(f)?;
         let (leader, total) = (self.leader_cpu_cores, &self.runtime.total);
         writeln!(
             f,
             "runtime   {:.2} cores (the leader {leader:.2}), {:.0} MiB at most",
             total.cpu_cores, total.peak_mib
         )
+    }
+}
+
+impl Scores {
+    fn fmt_environment(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(StoreUse { puts_per_s, bytes_put, bytes_got, .. }) = self.store {
+            let [put, got] = [bytes_put, bytes_got].map(|bytes| bytes as f64 / f64::from(1 << 20));
+            writeln!(f, "store     {puts_per_s:.1} puts a second, {put:.1} MiB put, {got:.1} MiB got")?;
+        }
+        if let Some(resume_s) = self.resume_s {
+            writeln!(f, "resume    from the store alone, in {resume_s:.2} s")?;
+        }
+        if let Some(SlowestHost { name, last_in, late_ms }) = &self.slowest_host {
+            writeln!(f, "slowest   {name}: last to be ready in {:.0}% of steps, by {late_ms:.1} ms", 100.0 * last_in)?;
+        }
+        if let Some(CpuSteal { mean, worst, worst_machine }) = self.cpu_steal {
+            let [mean, worst] = [mean, worst].map(|share| 100.0 * share);
+            writeln!(f, "steal     {mean:.1}% of CPU time; at worst {worst:.1}%, on machine {worst_machine}")?;
+        }
+        Ok(())
     }
 }

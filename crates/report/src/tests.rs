@@ -42,7 +42,15 @@ fn score(more: &[(f64, &str)], commits: impl IntoIterator<Item = (f64, u64)>) ->
         let members = 1 + epoch as usize % 2;
         timeline.rosters.insert(epoch, ["a", "b"][..members].iter().map(|label| label.to_string()).collect());
         let samples = 8 * members as u64;
-        timeline.commits.push(Commit { step, epoch, at_us: us(at_s), members, samples, tensors: 4, phases: None });
+        timeline.commits.push(Commit {
+            step,
+            epoch,
+            at_us: us(at_s),
+            members,
+            samples,
+            tensors: 4,
+            ..Commit::default()
+        });
     }
     let events = events(more);
     Scores::of(&workload(), &Account::of(&events, &[]), &events, &timeline)
@@ -151,4 +159,44 @@ fn the_wait_after_the_end_counts_only_if_every_machine_waited_in_vain() {
     let more = [(20.1, r#""end""#), (50.0, r#""stood_still""#), (51.0, r#""stood_still""#)];
     let watched_us = |more| Account::of(&events(more), &[]).circumstances(None).watched_us;
     assert_eq!((watched_us(&more), watched_us(&more[..2])), (Some(us(50.0)), None));
+}
+
+#[test]
+fn epochs_that_skip_ahead_count_once_each() {
+    assert_eq!(score(&[], every_half_second(0.0, 10.0, 1).chain(every_half_second(10.5, 20.0, 1_000_001))).epochs, 2);
+}
+
+#[test]
+fn a_host_that_cannot_reach_the_leader_is_healthy_and_an_outage_excuses_only_a_silence() {
+    let cut =
+        r#""fault","id":"c","do":"cut_control","target":"host","effect":"healthy","names":["h1"],"workers":["b"]"#;
+    let outage = r#""fault","id":"o","do":"outage","target":"store","effect":"healthy""#;
+    let more = [(9.0, cut), (12.0, outage), (14.0, r#""undo","id":"o""#)];
+    let scores = score(&more, every_half_second(0.0, 10.0, 1).chain(every_half_second(10.5, 20.0, 2)));
+    assert_eq!((scores.healthy_removed, scores.goodput, scores.stalls.len()), (1, Some(0.75), 3));
+    let circumstances = Account::of(&events(&more), &[]).circumstances(Some(&workload()));
+    assert_eq!(circumstances.halts, std::slice::from_ref(&(us(12.0)..us(14.0))));
+    assert!(circumstances.faults["b"].of_host.is_empty());
+}
+
+#[test]
+fn a_fault_of_a_worker_is_no_fault_of_its_host() {
+    let cut = r#""fault","id":"c","do":"cut","target":"host","effect":"unable","names":["h0"],"workers":["a"]"#;
+    let faults = Account::of(&events(&[(2.0, cut), (4.0, PAUSE)]), &[]).circumstances(None).faults;
+    assert!(faults["a"].own.is_empty() && faults["a"].of_host.contains(&(us(2.0)..u64::MAX)));
+    assert!(faults["b"].of_host.is_empty() && faults["b"].own.contains(&(us(4.0)..u64::MAX)));
+}
+
+#[test]
+fn samples_of_the_store_the_cores_and_the_plan_are_added_up() {
+    let store = r#""store","requests":300,"puts":200,"bytes_put":7,"bytes_got":5"#;
+    let cpu = |machine, steal_s| format!(r#""cpu","machine":{machine},"total_s":40,"steal_s":{steal_s}"#);
+    let status = r#""status","leader":"","committed":9,"epoch":1,"members":2,"learners":0,"epochs":[],
+        "steps":[{"step":1},{"step":2},{"step":3,"planned":true},{"step":4,"planned":true},{"step":5,"planned":true}]"#;
+    let cpus = [cpu(0, 0), cpu(1, 4), cpu(1, 12)];
+    let more = [(10.0, store), (20.0, store), (20.0, &cpus[0]), (10.0, &cpus[1]), (20.0, &cpus[2]), (5.0, status)];
+    let scores = score(&more, every_half_second(0.0, 20.0, 1));
+    assert_eq!(scores.store.map(|it| (it.puts_per_s, it.bytes_put, it.bytes_got)), Some((20.0, 14, 10)));
+    assert_eq!(scores.cpu_steal.map(|it| (it.mean, it.worst, it.worst_machine)), Some((0.1, 0.2, 1)));
+    assert_eq!(scores.plan_hit_rate, Some(0.75));
 }

@@ -3,14 +3,14 @@
 const FAULT_COLORS = {
   kill: "#d1495b", vanish: "#c93030", power_loss: "#a1408a", old_disk: "#8c5e34", pause: "#8659d6", stall: "#b07ad9",
   slow: "#b8960c", cut: "#e06c1f", cut_link: "#e8955a", disk_full: "#77703a", notice: "#3d8fb0", join: "#2e9e5b",
-  mismatch: "#d6409f",
+  mismatch: "#d6409f", outage: "#5a6b8c", damage: "#7a4b4b", throttle: "#9aa30f", cut_control: "#c9893a",
 };
 const PHASES = [
   ["compute", "Compute", "the median worker"],
   ["stragglers", "Stragglers", "until the last one is ready"],
-  ["commit", "Commit", "last round, saving, resizes"],
-  ["delivery", "Delivery", "until workers hear of it"],
-  ["restart", "Restarts", "refused tries, blackouts"],
+  ["commit", "Commit", "last round, resizes, any wait for saving"],
+  ["delivery", "Delivery", "from apply to the next offer"],
+  ["restart", "Restarts", "refused tries"],
 ];
 const PROMISES = {
   one_of_each: "Promise 1", saved: "Promise 2", same_state: "Promise 3", mismatch: "Promise 4", one_epoch: "Promise 5",
@@ -66,7 +66,8 @@ function tiles() {
     tile("Steps a second", number(report.steps_per_s, 2), `${number(report.reports_per_s)} reports/s`),
     tile("Median step", ms(step.p50), `p99 ${ms(step.p99)}`),
     tile("Median stall", stall.count ? ms(stall.p50) : "–", stall.count ? `worst ${ms(stall.max)}` : "no faults"),
-    tile("Epochs", number(report.epochs), `${number(report.healthy_removed)} healthy removed`),
+    tile("Epochs", number(report.epochs), `${number(report.healthy_removed)} healthy removed, ${counted(report.reloads, "reload")}`),
+    tile("Median commit lag", ms(report.commit_lag_ms.p50), `p99 ${ms(report.commit_lag_ms.p99)}`),
     tile("Joiner admitted in", admit.count ? ms(admit.p50 * 1000) : "–",
       admit.count ? `worst ${ms(admit.max * 1000)}` : first == null ? "" : `first commit in ${ms(first * 1000)}`));
 }
@@ -115,8 +116,21 @@ function stepTime() {
     el("span", {}, keyed(`var(--${name})`, title), el("span", { class: "note" }, ` ${meaning}`)),
     ms(spent(name)), `${number((100 * spent(name)) / (total || 1), 1)}%`,
   ];
-  return card("Where a step’s time goes", note(`The mean step of ${ms(total)}, faults included, by the workers’ clocks.`),
+  return card("Where a step’s time goes", note(`The mean step of ${ms(total)}, faults included, as each worker timed it on its own clock.`),
     el("div", { class: "bar" }, PHASES.map(part)), table(null, PHASES.map(row)));
+}
+
+function environment() {
+  const { slowest_host: host, cpu_steal: steal, plan_hit_rate: planned, store, resume_s: resume } = report;
+  const percent = (share) => `${number(100 * share, 1)}%`;
+  const rows = [
+    host && ["Slowest host", `${host.name}: last to be ready in ${percent(host.last_in)} of steps, by ${ms(host.late_ms)}`],
+    steal && ["CPU steal", `${percent(steal.mean)}; at worst ${percent(steal.worst)}, on machine ${steal.worst_machine}`],
+    planned != null && ["Last round planned", `in ${percent(planned)} of steps`],
+    store && ["Store", `${number(store.puts_per_s, 1)} puts a second, ${mib(store.bytes_put / 2 ** 20)} put, ${mib(store.bytes_got / 2 ** 20)} got`],
+    resume != null && ["Resumed from the store alone", `in ${ms(resume * 1000)}`],
+  ];
+  return card("Machines and store", table(null, rows.filter(Boolean), "words"));
 }
 
 function stalls() {
@@ -142,6 +156,7 @@ function checked() {
   const it = report.checked;
   const rows = [
     ["Results worked out to the bit", `${number(it.results)} of ${number(it.steps)}`],
+    it.uncommitted_steps > 0 && ["The same, of steps that were not committed", `${number(it.uncommitted_results)} of ${number(it.uncommitted_steps)}`],
     ["Receipts matched to samples and cursors", number(it.receipts)],
     ["Admissions whose state was compared", number(it.admissions)],
     ["Replayed updates", number(it.replayed_updates)],
@@ -163,6 +178,6 @@ function lists() {
 }
 
 const pair = (...cards) => el("div", { class: "pair" }, cards);
-const figures = series ? [tiles(), overTime(), pair(stepTime(), stalls()), pair(checked(), runtime())] : [checked()];
+const figures = series ? [tiles(), overTime(), pair(stepTime(), stalls()), pair(checked(), runtime()), environment()] : [checked()];
 document.querySelector("main").replaceChildren(...[header(), problems(), ...figures, ...lists()].filter(Boolean));
 document.body.append(el("div", { id: "tip" }));
