@@ -46,6 +46,43 @@ it frees. Setting `reserved_clusters` to the whole volume refuses every allocati
 full drill although its test passed: the test's size was round, and for other sizes mkfs drops a small last block group.
 Sizes are now rounded, and the test's is odd.
 
+## A store that is slow, goes down and loses objects
+The drill may use only what a user can, so the faults must be in the store and not in the runtime's client.
+
+| option | outcome |
+| --- | --- |
+| a folder, with `?delay_ms=N` | It has one fixed delay, and no outage in which a failed put has taken effect. Nothing counts its requests. |
+| a folder under FUSE | not built: it needs a privilege, and a filesystem can't fail a `link` that it has made |
+| a proxy in front of `s3s-fs` | not built: every byte is copied twice, and that server's conditional put is not atomic ([store.md](store.md)) |
+| a small S3 server in the drill, on hyper | chosen: five kinds of request, and the drill then exercises the S3 client that a spot fleet uses |
+
+Bodies go to files in parts of 4 MiB, so a large model doesn't have to fit in memory, and one lock over the index makes
+conditional puts atomic. Requests are not signed, so the client's cost of hashing each body is not in a drill's figures.
+On 32 cores that other work had loaded to about 70, the whole drill took 0.06 cores to serve 40 puts and 35 MiB a second, which is over twice
+the bytes of the main job. With steps of 1 GiB and 3 GiB of state it took 0.38 cores and 425 MiB. It was not measured with 32 hosts.
+
+A request takes effect at a random moment of its delay, and goes on when its sender dies, so a dead leader's put can land after
+its successor's listing. In an outage a request that hangs may take effect when the outage ends, seconds after it was sent.
+
+## The final resume
+The leader's status can't say when to strike: a runtime that hands out receipts too early would still report the right
+committed step. So the drill follows four workers' histories, looks every 0.25 ms, and at the first new receipt stops its store
+from carrying out any request, even one that has arrived. Only then does it kill. With no `store_ms` a step is saved within a few
+milliseconds, so an early receipt is caught reliably only with a slow store.
+
+One worker on one host resumes, since the state's digest and the cursor are what is in doubt, and a second fleet would double a short drill.
+
+After `damage` the job gets a fixed time. Ending the wait early would need the drill to know which objects the job still needs,
+or to believe its status.
+
+## `throttle` and `cut_control`
+A cgroup's CPU limit would need root, and would hardly touch a stand-in, which mostly sleeps. So the host's thread stops and
+continues its process group. Being stopped doesn't lengthen a sleep either, so the stand-ins are also told to compute
+`factor` times as long. Otherwise they would work at full speed while the score counts them at 1 / `factor`.
+
+`cut_control` names no control machine in the plan. The filter is moved whenever another leader is seen. So the fault holds through a
+takeover, and on many machines the draw doesn't depend on when each of them saw the leader.
+
 ## Holding a fault for its moment, on many machines
 One machine draws the target when the moment comes. Many machines see that moment at different times, and would draw
 from different fleets. So they draw when the fault falls due, and hold the orders instead. For `leader` each aims at the

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -65,6 +66,7 @@ class Drill:
         assert self.report["violations"] == []
         assert re.search(r"goodput \d\.\d{3}", self.stdout.splitlines()[-1])
         assert self.report["errors"] == []
+        assert (self.report["resume_s"] is not None) == self.report["workload"]["fleet"]["store"]
         applied = {event["id"].split(".")[0] for event in self.events("fault")}
         assert applied == {str(index) for index in range(len(self.faults))}
         return self
@@ -196,6 +198,87 @@ def test_a_trace_sizes_the_fleet(tmp_path):
     faults = [{"do": "trace", "target": "host", "file": "fleet.csv", "speedup": 60}]
     members = Drill(tmp_path, 6, faults, hosts=4, workers_per_host=2, store=True).passes().members()
     assert (max(members), members[-1]) == (8, 6)
+
+
+@pytest.mark.parametrize("stand_in", ["rust", "python"])
+def test_a_slow_store_with_outages(tmp_path, stand_in):
+    faults = [fault("outage", "store", 1, 2), fault("vanish", "host", 4, 1), fault("outage", "store", 7)]
+    drill = Drill(tmp_path, 8, faults, hosts=4, workers_per_host=2, store=True, store_ms=[10, 50])
+    report = drill.passes("--stand-in", stand_in).report
+    assert report["store"]["bytes_put"] > report["steps"] * 65536 / 2
+    assert report["store"]["puts_per_s"] > 0 and report["store"]["bytes_got"] > 0
+    assert (report["reloads"], report["commit_lag_ms"]["count"]) == (0, report["steps"])
+    assert 0 <= report["plan_hit_rate"] <= 1 and 0 <= report["cpu_steal"]["worst"] <= 1
+    # Nothing can be committed in an outage. A step that was saved just before it may still be announced.
+    began, ended = drill.events("fault")[0]["t_us"], drill.events("undo")[0]["t_us"]
+    committed = [status["committed"] for status in drill.events("status") if began < status["t_us"] < ended]
+    assert not committed or committed[-1] - committed[0] <= 1
+
+
+def test_damage_to_the_store_is_repaired_before_the_final_resume(tmp_path):
+    faults = [fault("damage", "store", 1, count=3), fault("damage", "store", 3, share=1.0)]
+    drill = Drill(tmp_path, 5, faults, hosts=3, workers_per_host=2, store=True).passes()
+    first, second = (event["names"] for event in drill.events("fault"))
+    assert len(first) == 3 and any("deleted" in name for name in second) and any("flipped" in name for name in second)
+
+
+def test_a_store_that_holds_nothing_sound_fails_the_final_resume(tmp_path):
+    store = tmp_path / "store"
+    drill = Drill(tmp_path, 2, [fault("kill", "host", 1, count=2)], hosts=2, workers_per_host=1, store=True)
+    process = drill.start("--store", store.as_uri())
+    try:
+        # Behind the drill's back, with no host left to repair it.
+        wait_until(lambda: drill.events("fault"), "the hosts to be killed")
+        shutil.rmtree(store / "data", ignore_errors=True)
+    finally:
+        output = process.communicate()
+    assert process.returncode == 1, output
+    assert [violation["promise"] for violation in drill.report["violations"]] == ["saved"]
+    assert "did not resume from its store" in drill.report["violations"][0]["message"]
+
+
+def test_a_throttled_host_is_the_slowest(tmp_path):
+    drill = Drill(tmp_path, 5, [fault("throttle", "host", 0.5, 4, factor=3)], hosts=3, workers_per_host=2)
+    process = drill.start("--coordinator-flags", "--patience 20")
+    try:
+        wait_until(lambda: drill.events("fault") and drill.events("usage"), "the fault")
+        (host,) = drill.events("fault")[0]["names"]
+        agent = wait_until(lambda: [event["pid"] for event in drill.events("usage") if event["name"] == host], host)[0]
+        # Its agent is stopped and continued, over and over.
+        for is_stopped in [True, False] * 3:
+            wait_until(lambda wanted=is_stopped: (") T " in Path(f"/proc/{agent}/stat").read_text()) == wanted, host)
+    finally:
+        output = process.communicate()
+    assert process.returncode == 0, output
+    assert drill.report["slowest_host"]["name"] == host
+
+
+@needs_firewall
+def test_a_host_that_cannot_reach_the_leader_counts_as_healthy(tmp_path):
+    faults = [fault("cut_control", "host", 0.5, 0.3, count=2), fault("cut_control", "host", 3, 2)]
+    drill = Drill(tmp_path, 8, faults, coordinators=3).passes()
+    assert {event["effect"] for event in drill.events("fault")} == {"healthy"}
+
+
+def test_an_external_store_cannot_be_delayed_or_harmed(tmp_path):
+    url = (tmp_path / "store").as_uri()
+    assert "`fleet.store_ms`" in Drill(tmp_path, 1, store=True, store_ms=[5, 9]).run("--store", url, code=2).stderr
+    assert (
+        "`fault[0]`" in Drill(tmp_path, 1, [fault("damage", "store", 0)], store=True).run("--store", url, code=2).stderr
+    )
+
+
+def test_three_machines_resume_from_an_external_store(tmp_path):
+    drill = Drill(tmp_path, 3, hosts=4, workers_per_host=1, store=True)
+    machines = ",".join(f"127.11.{os.getpid() % 250}.{index + 1}" for index in range(3))
+    flags = ["--machines", machines, "--start-at", time.time() + 3, "--store", (tmp_path / "store").as_uri()]
+    outs = [tmp_path / f"out{index}" for index in range(3)]
+    for machine in [drill.start(*flags, "--index", index, out=out) for index, out in enumerate(outs)]:
+        output = machine.communicate()
+        assert machine.returncode == 0, output
+    check = subprocess.run([INSTEP, "check", *outs, "--out", drill.out], capture_output=True, text=True)
+    assert check.returncode == 0, check.stdout + check.stderr
+    assert drill.report["resume_s"] is not None and drill.report["store"] is None
 
 
 def test_stand_ins_in_python(tmp_path):

@@ -40,7 +40,7 @@ pub struct Args {
     /// Leave the disks in place, to look at them
     #[arg(long)]
     pub keep_data: bool,
-    /// The store of a workload that has one, as file:// or s3://. It must be empty [default: a folder in --data]
+    /// An empty external store, as file:// or s3://, for a workload that has a store [default: an S3 server in the drill]
     #[arg(long, value_name = "URL")]
     pub store: Option<String>,
     /// More flags for every coordinator, as in "--copies 2"

@@ -8,18 +8,21 @@ use instep_protocol::status::Status;
 use instep_workload::events::{self, Applied, EpochChange, Event, StepTimes, now_us};
 use instep_workload::{Do, During, Target, Workload};
 
+use crate::cpu::CpuTimes;
 use crate::layout::Layout;
 use crate::news::News;
-use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, applied};
+use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, StoreOrder, Turn, applied, shortlist};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::Rig;
+use crate::store::Store;
 use crate::vigil::Vigil;
 use crate::watch::{self, Wish};
 
 const SECOND: Duration = Duration::from_secs(1);
-const GLANCE: Duration = Duration::from_millis(100);
-const WHILE_STARTING: Duration = Duration::from_millis(25);
+pub const GLANCE: Duration = Duration::from_millis(100);
+pub const WHILE_STARTING: Duration = Duration::from_millis(25);
+const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 /// With no compute there are hundreds of steps a second, and a sample of them tells as much.
 const STEPS_PER_STATUS: usize = 10;
 
@@ -51,6 +54,8 @@ pub struct Conductor<'a> {
     pub layout: Arc<Layout>,
     pub agenda: Agenda,
     pub rig: Rig,
+    /// `None` if the job has no store, or an external one.
+    pub store: Option<Store>,
     pub recorder: Recorder,
     pub news: Receiver<News>,
     pub wish: tokio::sync::watch::Sender<Wish>,
@@ -69,11 +74,19 @@ pub struct State {
     latest: Option<Box<Status>>,
     /// When a status was last recorded, with the newest step and epoch in it.
     recorded: Option<(Instant, u64, u64)>,
+    /// When the store's traffic and the cores' time were last read.
+    sampled: Option<(Instant, Option<CpuTimes>)>,
+    damaged_at: Option<Instant>,
 }
 
 impl State {
     pub fn new(capped: bool) -> Self {
         Self { capped, ..Self::default() }
+    }
+
+    /// When an object of the store was last damaged.
+    pub fn damaged_at(&self) -> Option<Instant> {
+        self.damaged_at
     }
 }
 
@@ -85,12 +98,18 @@ impl Conductor<'_> {
             Err(ending) => ending,
         };
         self.recorder.record(self.last_word(ending));
-        if ending == Ending::Completed && self.agenda.could_step() {
-            self.keep_vigil();
-        }
-        if ending != Ending::NeverStarted {
-            self.wind_down();
-        }
+        self.sample();
+        let end_outage = self.agenda.end_outage();
+        self.perform(end_outage);
+        let is_sound = ending == Ending::Completed && (!self.agenda.could_step() || self.keep_vigil());
+        let ending = if is_sound && self.can_resume() {
+            self.destroy_and_resume()
+        } else {
+            if ending != Ending::NeverStarted {
+                self.wind_down();
+            }
+            ending
+        };
         self.progress.clear();
         ending
     }
@@ -106,7 +125,7 @@ impl Conductor<'_> {
     }
 
     /// A time in which anything that isn't stuck has happened, even on a crowded machine.
-    fn patience(&self) -> Duration {
+    pub fn patience(&self) -> Duration {
         let Workload { fleet, model, step, .. } = self.workload;
         let peak: u32 = (0..fleet.hosts).map(|host| fleet.workers_on(host)).sum();
         let bytes = (model.bytes + model.state_bytes()) as f64 * f64::from(peak) / f64::from(self.layout.place().1);
@@ -118,7 +137,10 @@ impl Conductor<'_> {
         self.ask_every(WHILE_STARTING, true);
         let why = loop {
             match self.news.recv_timeout(patience.saturating_sub(began.elapsed())) {
-                Ok(News::Status(_, status)) if status.committed.0 > 0 => break None,
+                Ok(News::Status(leader, status)) if status.committed.0 > 0 => {
+                    self.set_leader(leader);
+                    break None;
+                }
                 Ok(News::Status(_, status)) => self.state.latest = Some(status),
                 Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
                 Ok(News::Interrupted) => return Err(Ending::Interrupted),
@@ -152,6 +174,9 @@ impl Conductor<'_> {
                 let data = self.layout.data.display();
                 self.fail(format!("stopped early: the disk of {data} is nearly full; choose another with --data"));
                 return Ending::Flawed;
+            }
+            if now >= 0.0 && self.state.sampled.is_none_or(|(at, _)| at.elapsed() >= SAMPLE_EVERY) {
+                self.sample();
             }
             self.watch_as_needed(now);
             let next = self.agenda.next_due(now).unwrap_or(f64::MAX).min(self.workload.duration_s);
@@ -215,7 +240,54 @@ impl Conductor<'_> {
         if !action.headline.is_empty() && !events.is_empty() {
             self.progress.tell(self.clock.map(Clock::now), &action.headline);
         }
+        events.extend(action.store.and_then(|order| self.harm_store(order)));
         events.into_iter().for_each(|event| self.recorder.record_at(t_us, event));
+    }
+
+    /// A workload with such faults is refused unless the store is the drill's own.
+    fn harm_store(&mut self, order: StoreOrder) -> Option<Event> {
+        let store = self.store.as_ref()?;
+        let fault = |turn: Turn, kind, names| {
+            Event::Fault(Applied { names, ..applied(turn.to_string(), kind, Target::Store, String::new(), Vec::new()) })
+        };
+        let (event, headline) = match order {
+            StoreOrder::BeginOutage(turn) => {
+                store.set_outage(true);
+                (fault(turn, Do::Outage, Vec::new()), "outage store".to_owned())
+            }
+            StoreOrder::EndOutage(turn) => {
+                store.set_outage(false);
+                (Event::Undo { id: turn.to_string() }, "outage store is over".to_owned())
+            }
+            StoreOrder::Damage(turn, amount, random) => match store.damage(amount, random) {
+                Ok(names) => {
+                    self.state.damaged_at = Some(Instant::now());
+                    let headline = format!("damage store: {}", shortlist(&names));
+                    (fault(turn, Do::Damage, names), headline)
+                }
+                Err(error) => {
+                    let message = format!("`fault[{}]` (damage store) can't be applied: {error}", turn.rule);
+                    return Some(Event::Error { message });
+                }
+            },
+        };
+        self.progress.tell(self.clock.map(Clock::now), &headline);
+        Some(event)
+    }
+
+    /// Records what the store has served and what the hypervisor has taken since the last call. The first only starts
+    /// the count.
+    fn sample(&mut self) {
+        let (traffic, cpu) = (self.store.as_ref().map(Store::take_traffic), CpuTimes::read());
+        let Some((_, earlier)) = self.state.sampled.replace((Instant::now(), cpu)) else { return };
+        let cpu = cpu.zip(earlier).map(|(now, earlier)| now.since(earlier, self.layout.place().0));
+        traffic.map(Event::Store).into_iter().chain(cpu).for_each(|event| self.recorder.record(event));
+    }
+
+    fn set_leader(&mut self, leader: u32) {
+        if let Err(error) = self.rig.set_leader(leader) {
+            self.fail(format!("a `cut_control` could not follow the leader: {error}"));
+        }
     }
 
     /// Statuses cost the leader time, so they are asked for no more often than a fault needs them, and on many machines
@@ -226,7 +298,7 @@ impl Conductor<'_> {
         self.ask_every(urgent.unwrap_or(SECOND), urgent.is_some());
     }
 
-    fn ask_every(&self, every: Duration, anywhere: bool) {
+    pub fn ask_every(&self, every: Duration, anywhere: bool) {
         let controls = self.agenda.healthy_controls().into_iter();
         let controls = controls.filter(|&index| anywhere || self.layout.is_here(Node::Control(index)));
         let controls = controls.map(|index| (index, self.layout.address(Node::Control(index)).to_string())).collect();
@@ -239,13 +311,13 @@ impl Conductor<'_> {
         if self.agenda.healthy_controls().contains(&leader) {
             self.agenda.saw_leader(leader, now);
         }
-        self.rig.set_leader(leader);
+        self.set_leader(leader);
         self.progress.show(now, self.workload.duration_s, &status);
         let recent = self.state.recorded.is_some_and(|(at, ..)| at.elapsed() < SECOND - GLANCE);
         if self.layout.is_here(Node::Control(leader)) && !recent {
             let (step, epoch) = self.state.recorded.map_or((0, 0), |(_, step, epoch)| (step, epoch));
             self.recorder.record(Event::Status(digest(&status, step, epoch)));
-            self.state.recorded = Some((Instant::now(), status.committed.0, status.epoch.0));
+            self.state.recorded = Some((Instant::now(), status.agreed.0, status.epoch.0));
         }
     }
 
@@ -258,38 +330,45 @@ impl Conductor<'_> {
         }
     }
 
-    fn fail(&mut self, message: String) {
+    pub fn fail(&mut self, message: String) {
         self.state.flawed = true;
         self.progress.warn(None, &format!("error: {message}"));
         self.recorder.record(Event::Error { message });
     }
 
-    fn keep_vigil(&mut self) {
+    /// Returns whether the job was seen to be sound.
+    fn keep_vigil(&mut self) -> bool {
         let (began, among_others) = (Instant::now(), self.layout.place().1 > 1);
         let crews = if self.state.capped { Default::default() } else { self.agenda.healthy_crews() };
         let mut vigil = Vigil::new(crews, among_others);
         self.ask_every(if among_others { 2 * GLANCE } else { WHILE_STARTING }, true);
         while !vigil.is_over() {
             if began.elapsed() > vigil.limit(self.workload, self.patience()) {
-                return self.recorder.record(Event::StoodStill);
+                self.recorder.record(Event::StoodStill);
+                return false;
             }
             match self.news.recv_timeout(GLANCE) {
                 Ok(News::Status(_, status)) => vigil.observe(&status),
-                Ok(News::Interrupted) => return,
+                Ok(News::Interrupted) => return false,
                 _ => {}
             }
         }
+        true
     }
 
     /// Lets workers leave and close their histories, which tells the checker that none of them had hung.
-    fn wind_down(&mut self) {
+    pub fn wind_down(&mut self) {
         self.progress.tell(self.clock.map(Clock::now), "stopping");
         let can_step = 2 * self.agenda.live_controls() > self.workload.fleet.coordinators as usize;
         let deadline = Instant::now() + if can_step { self.patience() } else { SECOND };
         if let Err(error) = self.rig.dismiss_hosts(deadline) {
             self.progress.warn(None, &format!("a cut could not be healed: {error}"));
         }
-        // Hosts on other machines need the coordinators here until they have left too.
+        self.await_departures(deadline);
+    }
+
+    /// Waits until the hosts here are gone. Hosts on other machines need the coordinators here until they have left too.
+    pub fn await_departures(&mut self, deadline: Instant) {
         let serves = |index| self.layout.is_here(Node::Control(index));
         let mut needed = self.layout.place().1 > 1 && (0..self.workload.fleet.coordinators).any(serves);
         self.ask_every(if needed { 2 * GLANCE } else { SECOND }, needed);
@@ -332,6 +411,7 @@ fn digest(status: &Status, step: u64, epoch: u64) -> events::Status {
                 straggle_ms: times.straggle_ms,
                 exchange_ms: times.exchange_ms,
                 ledger_ms: times.ledger_ms,
+                planned: times.planned,
             })
             .collect(),
         epochs: epochs

@@ -4,6 +4,8 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
+use instep_workload::events::HISTORIES;
+
 use crate::args::Spread;
 use crate::plan::Node;
 
@@ -32,17 +34,34 @@ pub struct Layout {
     /// For sockets, whose paths must be short, and for the stand-ins' orders.
     pub scratch: tempfile::TempDir,
     network: Network,
+    /// Keeps the logs of the final resume apart from those of the run.
+    log_prefix: &'static str,
 }
 
 impl Layout {
     pub fn on_one_machine(out: &Path, data: Option<&Path>) -> io::Result<Self> {
+        Self::new(out, data, Self::reserve_loopback()?)
+    }
+
+    /// New addresses, disks and sockets on this machine, for the job that resumes from the store.
+    pub fn for_resume(&self) -> io::Result<Self> {
+        Ok(Self {
+            out: self.out.clone(),
+            data: self.data.join("resume"),
+            scratch: tempfile::Builder::new().prefix("").tempdir_in(self.scratch.path())?,
+            network: Self::reserve_loopback()?,
+            log_prefix: "resume-",
+        })
+    }
+
+    fn reserve_loopback() -> io::Result<Network> {
         let reserve = |block: u8| {
             let reservation = TcpListener::bind((Ipv4Addr::new(127, block, 255, 254), LOCAL_PORT - 1)).ok()?;
             Some(Network::Loopback { block, _reservation: reservation })
         };
         // Beginning at a block of its own keeps a drill from the addresses of one that is still dying.
         let network = (64..=250).cycle().skip(std::process::id() as usize % 187).take(187).find_map(reserve);
-        Self::new(out, data, network.ok_or_else(|| io::Error::other("no block of loopback addresses is free"))?)
+        network.ok_or_else(|| io::Error::other("no block of loopback addresses is free"))
     }
 
     pub fn on_many_machines(out: &Path, data: Option<&Path>, spread: &Spread, coordinators: u32) -> io::Result<Self> {
@@ -67,6 +86,7 @@ impl Layout {
             data,
             scratch: if short { scratch().tempdir()? } else { scratch().tempdir_in("/tmp")? },
             network,
+            log_prefix: "",
         })
     }
 
@@ -120,6 +140,16 @@ impl Layout {
         [2, 3].map(|offset| SocketAddrV4::new(*coordinator.ip(), coordinator.port() + offset))
     }
 
+    /// Where the drill's own store listens. On many machines there is none.
+    pub fn store_address(&self) -> Option<SocketAddrV4> {
+        match &self.network {
+            Network::Loopback { block, .. } => {
+                Some(SocketAddrV4::new(Ipv4Addr::new(127, *block, 255, 254), LOCAL_PORT))
+            }
+            Network::Machines { .. } => None,
+        }
+    }
+
     /// Everywhere that a node listens.
     pub fn addresses(&self, node: Node) -> Vec<SocketAddrV4> {
         let mut addresses = vec![self.address(node)];
@@ -143,7 +173,11 @@ impl Layout {
 
     /// A host's workers write to the log of their agent.
     pub fn log(&self, node: Node, etcd: bool) -> PathBuf {
-        self.out.join(LOGS).join(format!("{node}{}.log", if etcd { "-etcd" } else { "" }))
+        self.out.join(LOGS).join(format!("{}{node}{}.log", self.log_prefix, if etcd { "-etcd" } else { "" }))
+    }
+
+    pub fn history(&self, label: &str) -> PathBuf {
+        self.out.join(HISTORIES).join(format!("{label}.history"))
     }
 
     pub fn socket(&self, node: Node) -> PathBuf {

@@ -5,6 +5,7 @@
 
 mod args;
 mod conductor;
+mod cpu;
 mod folders;
 mod init;
 mod layout;
@@ -12,8 +13,10 @@ mod news;
 mod plan;
 mod progress;
 mod recorder;
+mod resume;
 mod rig;
 mod setup;
+mod store;
 mod vigil;
 mod watch;
 

@@ -47,7 +47,10 @@ fn write(mut file: File, queue: &Receiver<Record>, durable: bool) -> io::Result<
     while let Ok(first) = queue.recv() {
         let (mut lines, mut vital) = (Vec::new(), false);
         for record in std::iter::once(first).chain(queue.try_iter()) {
-            vital |= !matches!(record.event, Event::Usage { .. } | Event::Status(_) | Event::Started { .. });
+            vital |= !matches!(
+                record.event,
+                Event::Usage { .. } | Event::Cpu { .. } | Event::Status(_) | Event::Started { .. }
+            );
             serde_json::to_writer(&mut lines, &record)?;
             lines.push(b'\n');
         }

@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 
 use instep_net::{Security, TOKEN_ENV};
 use instep_workload::events::{EVENTS_FILE, Event, now_us};
-use instep_workload::{Do, Workload};
+use instep_workload::{Do, Target, Workload};
 
 use crate::args::{Args, StandIn};
 use crate::conductor::{Clock, Conductor, Ending, State};
@@ -16,6 +16,7 @@ use crate::plan::{Agenda, Node, note_starting_hosts};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
+use crate::store::Store;
 use crate::watch;
 
 /// Runs this machine's share of the drill. When it returns, nothing of the cluster is left.
@@ -36,7 +37,8 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
         progress.warn(None, &format!("`fault[{fault}]` never falls due in a run of {} s", workload.duration_s));
     }
     let layout = Arc::new(lay_out(args, &workload)?);
-    let mut commands = commands(args, &workload, &layout)?;
+    check_store(args, &workload, &layout)?;
+    let mut commands = commands(args, &workload)?;
     let security = Security::new(Some(&commands.token), !args.security.no_tls).map_err(|error| error.to_string())?;
 
     let identity = start_at.map(|start_at| format!("started at {start_at}\n"));
@@ -49,6 +51,9 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
         janitor.remove_later(&layout.data).map_err(in_out)?;
     }
     let needs = secure_disks(args, &mut workload, &layout, &progress)?;
+
+    let store = commands.is_own_store.then(|| start_store(&workload, &layout)).transpose()?;
+    commands.store = commands.store.or(store.as_ref().map(|store| store.url().to_owned()));
 
     commands.rejoining = claim.resumed || late_by.is_some();
     let suffix = if commands.rejoining { format!(".r{:x}", now_us() / 100_000 % 0x100_0000) } else { String::new() };
@@ -76,8 +81,20 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     progress.tell(None, &introduce(&workload));
 
     let (workload, state) = (&workload, State::new(args.caps_workers()));
-    let ending =
-        Conductor { workload, layout: layout.clone(), agenda, rig, recorder, news, wish, progress, clock, state }.run();
+    let conductor = Conductor {
+        workload,
+        layout: layout.clone(),
+        agenda,
+        rig,
+        store,
+        recorder,
+        news,
+        wish,
+        progress,
+        clock,
+        state,
+    };
+    let ending = conductor.run();
     writer.join().map_err(|_| "the recorder panicked")?.map_err(in_out)?;
     if start_at.is_some() {
         folders::trim_logs(&layout).map_err(in_out)?;
@@ -96,6 +113,32 @@ fn new_job(commands: &Commands, layout: &Layout) -> std::io::Result<Option<NewJo
     let mut init = commands.init(layout);
     init.stdout(log.try_clone()?).stderr(log);
     Ok(Some(NewJob { init, coordinators: commands.coordinator_addresses(layout) }))
+}
+
+fn start_store(workload: &Workload, layout: &Layout) -> Result<Store, String> {
+    let address = layout.store_address().ok_or("the store has no address")?;
+    Store::start(workload, address, &layout.data.join("store"), &random_name()?)
+        .map_err(|error| format!("can't start the store at {address}: {error}"))
+}
+
+/// Fails if the workload's store is missing, or is one that the drill can't do to what the workload asks.
+fn check_store(args: &Args, workload: &Workload, layout: &Layout) -> Result<(), String> {
+    let is_delayed = workload.fleet.store_ms.is_some_and(|[median, _]| median > 0.0);
+    let fault = workload.faults.iter().position(|fault| fault.target == Target::Store);
+    match (&args.store, fault) {
+        (Some(_), _) if !workload.fleet.store => Err("--store is given, but `fleet.store` is false".to_owned()),
+        (Some(_), _) if is_delayed => Err("`fleet.store_ms`: the drill can't delay an external store\n\
+             hint: leave out --store, or use the store as it is with --set 'fleet.store_ms=[0,0]'"
+            .to_owned()),
+        (Some(_), Some(index)) => {
+            Err(format!("`fault[{index}]`: the drill can't harm an external store\nhint: leave out --store"))
+        }
+        (None, _) if workload.fleet.store && layout.store_address().is_none() => {
+            let hint = "hint: give --store a URL that every machine can reach, or --set fleet.store=false";
+            Err(format!("`fleet.store` is true, and on many machines the drill has no store of its own\n{hint}"))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn lay_out(args: &Args, workload: &Workload) -> Result<Layout, String> {
@@ -125,19 +168,9 @@ fn secure_disks(args: &Args, workload: &mut Workload, layout: &Layout, progress:
     Ok(Needs::of(workload))
 }
 
-fn commands(args: &Args, workload: &Workload, layout: &Layout) -> Result<Commands, String> {
+fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
     let program = std::env::current_exe().map_err(|error| format!("can't find this program: {error}"))?;
     let etcd = (workload.fleet.coordinators > 1).then(instep_storage::etcd_member::binary).transpose();
-    let store = match (workload.fleet.store, &args.store) {
-        (false, None) => None,
-        (false, Some(_)) => return Err("--store is given, but `fleet.store` is false".to_owned()),
-        (true, Some(url)) => Some(url.clone()),
-        (true, None) if layout.place().1 == 1 => Some(format!("file://{}", layout.data.join("store").display())),
-        (true, None) => {
-            let hint = "hint: give --store a URL that every machine can reach, or --set fleet.store=false";
-            return Err(format!("`fleet.store` is true, and no machine's folder outlives every host\n{hint}"));
-        }
-    };
     let words = |flags: &[String]| {
         let no_tls = args.security.no_tls.then(|| "--no-tls".to_owned());
         flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(no_tls).collect()
@@ -149,7 +182,8 @@ fn commands(args: &Args, workload: &Workload, layout: &Layout) -> Result<Command
         etcd: etcd.map_err(|error| error.to_string())?,
         rejoining: false,
         coordinators: workload.fleet.coordinators,
-        store,
+        store: args.store.clone(),
+        is_own_store: workload.fleet.store && args.store.is_none(),
         token: token(args)?,
         no_tls: args.security.no_tls,
         coordinator_flags: words(&args.coordinator_flags),
@@ -174,13 +208,14 @@ fn token(args: &Args) -> Result<String, String> {
         Err(_) if args.spread.start_at.is_some() => {
             Err(format!("many machines need the same token\nhint: set {TOKEN_ENV}, or give --token-file"))
         }
-        Err(_) => {
-            let mut bytes = [0; 16];
-            rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
-                .map_err(|error| error.to_string())?;
-            Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
-        }
+        Err(_) => random_name(),
     }
+}
+
+fn random_name() -> Result<String, String> {
+    let mut bytes = [0; 16];
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty()).map_err(|error| error.to_string())?;
+    Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
 }
 
 fn introduce(workload: &Workload) -> String {

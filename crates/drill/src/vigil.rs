@@ -10,7 +10,7 @@ use instep_protocol::status::{HostStatus, Status, WorkerState};
 use instep_workload::Workload;
 
 pub struct Vigil {
-    /// The newest step when it began.
+    /// The newest agreed step when it began. Every step that was applied within the run must get its receipt.
     at_end: Option<Step>,
     moved: bool,
     /// Hosts that have yet to be seen with this many members, by name.
@@ -29,7 +29,7 @@ impl Vigil {
         if status.recovering {
             return;
         }
-        self.moved |= status.committed > *self.at_end.get_or_insert(status.committed);
+        self.moved |= status.committed > *self.at_end.get_or_insert(status.agreed.max(status.committed));
         let members = |host: &HostStatus| {
             host.workers.iter().filter(|(_, it)| matches!(it, WorkerState::Computing | WorkerState::Waiting)).count()
         };
@@ -71,6 +71,15 @@ mod tests {
         let mut vigil = Vigil::new([("h0".into(), 2)].into(), false);
         for (step, second, over) in [(5, Learning, false), (6, Learning, false), (6, Computing, true)] {
             vigil.observe(&status(step, &[Computing, second]));
+            assert_eq!(vigil.is_over(), over);
+        }
+    }
+
+    #[test]
+    fn steps_that_were_agreed_at_the_end_must_be_committed_first() {
+        let mut vigil = Vigil::new(BTreeMap::new(), false);
+        for (committed, over) in [(5, false), (8, false), (9, true)] {
+            vigil.observe(&Status { agreed: Step(committed + 3), ..status(committed, &[]) });
             assert_eq!(vigil.is_over(), over);
         }
     }

@@ -8,7 +8,7 @@ use super::leaders::Leaders;
 use super::random::Random;
 use super::schedule::{Due, Schedule};
 use super::world::{Victim, World};
-use super::{Action, Backlog, Hold, Order, Turn};
+use super::{Action, Amount, Backlog, Hold, Node, Order, StoreOrder, Turn};
 
 /// One `[[fault]]` of the workload, under way.
 struct Rule {
@@ -47,6 +47,8 @@ pub struct Agenda {
     /// Hosts whose disk was copied for an `old_disk` to come. Other faults spare them if they can.
     promised: BTreeMap<Turn, Vec<Victim>>,
     leaders: Leaders,
+    /// The outage that the store is in.
+    outage: Option<Turn>,
     seed: u64,
     /// Long enough for a `mismatch` to be over.
     few_steps_s: f64,
@@ -93,6 +95,7 @@ impl Agenda {
             rules,
             promised: BTreeMap::new(),
             leaders: Leaders::default(),
+            outage: None,
             seed: workload.seed,
             few_steps_s: (workload.step.compute_ms * 0.004).max(1.0),
             many_machines,
@@ -129,16 +132,22 @@ impl Agenda {
     /// Whether a worker and most control machines are under no fault.
     pub fn could_step(&self) -> bool {
         let most_controls = 2 * self.healthy_controls().len() > self.world.places(Target::Leader).len();
-        most_controls && !self.world.healthy(Target::Worker).is_empty()
+        most_controls && !self.healthy_crews().is_empty()
     }
 
     /// How many workers are under no fault, by the name of their host.
     pub fn healthy_crews(&self) -> BTreeMap<String, usize> {
         let mut crews = BTreeMap::new();
-        for worker in self.world.healthy(Target::Worker) {
+        for worker in self.world.places(Target::Worker).into_iter().filter(|&it| self.world.counts_as_healthy(it)) {
             *crews.entry(self.world.seats[worker.seat].node.to_string()).or_default() += 1;
         }
         crews
+    }
+
+    /// The workers that are under no fault, each with its host.
+    pub fn healthy_workers(&self) -> Vec<(Node, String)> {
+        let workers = self.world.healthy(Target::Worker).into_iter();
+        workers.map(|worker| (self.world.seats[worker.seat].node, self.world.name(worker))).collect()
     }
 
     /// The faults that have no turn left.
@@ -152,9 +161,17 @@ impl Agenda {
         times.filter(|&at| at > now).reduce(f64::min)
     }
 
-    /// Whether a fault will soon need to know who leads.
+    /// Whether a fault needs to know who leads, now or soon.
     pub fn needs_leader(&self, now: f64) -> bool {
-        self.rules.iter().any(|rule| rule.hits_control() && rule.due().is_some_and(|due| due < now + 1.5))
+        let follows_leader = |fault: &Fault| fault.kind == Do::CutControl;
+        let mut soon = self.rules.iter().filter(|rule| rule.due().is_some_and(|due| due < now + 1.5));
+        soon.any(|rule| rule.hits_control() || follows_leader(&rule.fault))
+            || self.world.blows.values().any(|blow| follows_leader(&blow.fault))
+    }
+
+    /// Ends the store's outage, if it is in one.
+    pub fn end_outage(&mut self) -> Action {
+        Action { store: self.outage.take().map(StoreOrder::EndOutage), ..Action::default() }
     }
 
     /// The moments that faults are being held for.
@@ -206,6 +223,9 @@ impl Agenda {
     }
 
     fn undo(&mut self, turn: Turn) -> Action {
+        if self.outage == Some(turn) {
+            return self.end_outage();
+        }
         let fault = &self.rules[turn.rule].fault;
         let was_held = self.many_machines && fault.during != During::Any;
         let hold =
@@ -276,6 +296,9 @@ impl Agenda {
         if let Some(after) = fault.back_after_s.or((fault.kind == Do::Mismatch).then_some(self.few_steps_s)) {
             self.chores.push((at + after, Chore::Undo(turn)));
         }
+        if fault.target == Target::Store {
+            return Action { store: Some(self.strike_store(turn, fault)), ..Action::default() };
+        }
         let mut action = self.world.strike(turn, fault, victims);
         if fault.kind == Do::OldDisk {
             let others = self.world.places(fault.target).into_iter().map(|victim| self.world.seats[victim.seat].node);
@@ -287,15 +310,32 @@ impl Agenda {
         action
     }
 
+    fn strike_store(&mut self, turn: Turn, fault: &Fault) -> StoreOrder {
+        if fault.kind == Do::Damage {
+            return StoreOrder::Damage(turn, Amount::for_fault(fault), self.random(turn));
+        }
+        self.outage = Some(turn);
+        StoreOrder::BeginOutage(turn)
+    }
+
+    fn draw_store(&self) -> Draw {
+        match self.outage {
+            None => Draw::Ready(Vec::new()),
+            Some(turn) if self.rules[turn.rule].fault.back_after_s.is_some() => Draw::Wait("the store to be back"),
+            Some(_) => Draw::Impossible("the store is in an outage that never ends".to_owned()),
+        }
+    }
+
     fn draw(&mut self, turn: Turn, fault: &Fault, due_at: f64, now: f64) -> Draw {
         let chosen = self.promised.get(&turn).or(self.rules[turn.rule].first_victims.as_ref());
-        if let Some(victims) = chosen.filter(|_| fault.target != Target::All) {
+        if let Some(victims) = chosen.filter(|_| !matches!(fault.target, Target::All | Target::Store)) {
             let free = victims.iter().all(|&victim| self.world.is_healthy(victim));
             return if free { Draw::Ready(victims.clone()) } else { Draw::Wait("its target to be back") };
         }
         let mut candidates = self.world.healthy(fault.target);
         let leader = self.leaders.aim(due_at, now, self.many_machines);
         match fault.target {
+            Target::Store => self.draw_store(),
             Target::All => Draw::Ready(self.world.places(Target::All)),
             Target::Leader => {
                 candidates.retain(|victim| Some(victim.seat) == leader);
@@ -316,7 +356,7 @@ impl Agenda {
 
     fn pick(&self, turn: Turn, fault: &Fault, mut candidates: Vec<Victim>) -> Draw {
         let ends = if fault.kind == Do::CutLink { 2 } else { 1 };
-        let (wanted, found) = (ends * how_many(fault, candidates.len()), candidates.len());
+        let (wanted, found) = (ends * Amount::for_fault(fault).of(candidates.len()), candidates.len());
         if wanted > found {
             if wanted <= self.world.places(fault.target).len() && self.some_may_return() {
                 return Draw::Wait("enough targets to be back");
@@ -333,7 +373,7 @@ impl Agenda {
 
     /// Makes places for those that join. New workers are spread over healthy hosts.
     fn arrivals(&mut self, turn: Turn, fault: &Fault, present: usize) -> Draw {
-        let count = how_many(fault, present);
+        let count = Amount::for_fault(fault).of(present);
         if fault.target == Target::Host {
             return Draw::Ready((0..count).map(|_| self.world.add_host()).collect());
         }
@@ -355,11 +395,6 @@ impl Agenda {
     fn random(&self, turn: Turn) -> Random {
         Random::new(self.seed, [turn.rule as u64, u64::from(turn.nth)])
     }
-}
-
-fn how_many(fault: &Fault, candidates: usize) -> usize {
-    let by_share = fault.share.map(|share| ((share * candidates as f64).round() as usize).max(1));
-    by_share.unwrap_or(fault.count.unwrap_or(1) as usize)
 }
 
 fn describe(fault: &Fault, due: &Due) -> String {

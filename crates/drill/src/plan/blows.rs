@@ -10,7 +10,8 @@ fn effect(kind: Do) -> Effect {
     match kind {
         Do::Kill | Do::Vanish | Do::PowerLoss | Do::OldDisk | Do::Notice => Effect::Gone,
         Do::Pause | Do::Stall | Do::Cut => Effect::Unable,
-        Do::Slow => Effect::Slow,
+        Do::Slow | Do::Throttle => Effect::Slow,
+        Do::CutControl | Do::Outage | Do::Damage => Effect::Healthy,
         Do::CutLink | Do::DiskFull | Do::Mismatch | Do::Join | Do::Trace => Effect::Able,
     }
 }
@@ -113,6 +114,9 @@ impl World {
             Do::OldDisk => vec![Order::Kill(None), Order::Rewind(turn)],
             Do::Stall => vec![Order::Stall(name, true)],
             Do::Slow => self.paces(victim),
+            // A stand-in's compute is a sleep, which being stopped would not lengthen.
+            Do::Throttle => [self.paces(victim), vec![Order::Throttle(fault.factor)]].concat(),
+            Do::CutControl => vec![Order::Reach(Reach::AllButLeader)],
             Do::Cut => vec![Order::Reach(Reach::Island { cut: turn, one_way: fault.one_way })],
             Do::CutLink => {
                 let other = victims.iter().position(|&end| end == victim).and_then(|at| victims.get(at ^ 1));
@@ -120,7 +124,7 @@ impl World {
             }
             Do::DiskFull => vec![Order::DiskFull(true)],
             Do::Mismatch => vec![Order::Mismatch(name, fault.how.unwrap_or(How::Shape))],
-            Do::Join | Do::Trace => Vec::new(),
+            Do::Join | Do::Trace | Do::Outage | Do::Damage => Vec::new(),
         };
         action.orders.extend(orders.into_iter().map(|order| (self.seats[victim.seat].node, order)));
         self.record(turn, victim, self.labels(victim), action);
@@ -133,7 +137,8 @@ impl World {
             Do::Pause => vec![Order::Resume(victim.slot.map(|_| name))],
             Do::Stall => vec![Order::Stall(name, false)],
             Do::Slow => self.paces(victim),
-            Do::Cut | Do::CutLink => vec![Order::Reach(Reach::Everyone)],
+            Do::Throttle => [self.paces(victim), vec![Order::Throttle(None)]].concat(),
+            Do::Cut | Do::CutLink | Do::CutControl => vec![Order::Reach(Reach::Everyone)],
             Do::DiskFull => vec![Order::DiskFull(false)],
             _ => Vec::new(),
         };
@@ -182,7 +187,7 @@ pub fn applied(id: String, kind: Do, target: Target, name: String, workers: Vec<
     Applied { id, kind, target, names, effect: effect(kind), workers, machines, factor: None, how: None, undoes: None }
 }
 
-fn shortlist(names: &[String]) -> String {
+pub fn shortlist(names: &[String]) -> String {
     match names.split_at_checked(4) {
         Some((first, rest)) if rest.len() > 1 => format!("{} and {} more", first.join(", "), rest.len()),
         _ => names.join(", "),

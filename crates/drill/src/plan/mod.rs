@@ -14,11 +14,12 @@ mod world;
 use std::fmt;
 
 use instep_workload::events::Event;
-use instep_workload::{During, How};
+use instep_workload::{During, Fault, How};
 
 pub use agenda::Agenda;
 pub use backlog::Backlog;
-pub use blows::applied;
+pub use blows::{applied, shortlist};
+pub use random::Random;
 pub use schedule::note_starting_hosts;
 
 /// One machine of the imitated fleet.
@@ -67,6 +68,8 @@ pub enum Reach {
         one_way: bool,
     },
     AllBut(Node),
+    /// Whichever control machine leads at the time.
+    AllButLeader,
 }
 
 /// Something to do to one node.
@@ -93,14 +96,46 @@ pub enum Order {
     DiskFull(bool),
     Stall(String, bool),
     Slow(String, f64),
+    /// All processes run only one part of the time in so many. `None` ends that.
+    Throttle(Option<f64>),
     Mismatch(String, How),
     Reach(Reach),
+}
+
+/// Something to do to the store.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StoreOrder {
+    BeginOutage(Turn),
+    EndOutage(Turn),
+    /// The objects are drawn when it is carried out, since only the store knows which there are.
+    Damage(Turn, Amount, Random),
+}
+
+/// How many targets a fault has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Amount {
+    Count(u32),
+    Share(f64),
+}
+
+impl Amount {
+    fn for_fault(fault: &Fault) -> Self {
+        fault.share.map_or(Self::Count(fault.count.unwrap_or(1)), Self::Share)
+    }
+
+    pub fn of(self, candidates: usize) -> usize {
+        match self {
+            Self::Count(count) => count as usize,
+            Self::Share(share) => ((share * candidates as f64).round() as usize).max(1),
+        }
+    }
 }
 
 /// Everything that one fault, or its undoing, does at one moment.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Action {
     pub orders: Vec<(Node, Order)>,
+    pub store: Option<StoreOrder>,
     /// To be recorded by the machine that runs the node, when the orders go out.
     pub events: Vec<(Node, Event)>,
     /// One line for whoever watches; empty if there is nothing to tell.

@@ -1,5 +1,6 @@
 //! SplitMix64. It is written out here so that a seed means the same schedule in every version of the drill.
 
+#[derive(Clone, Debug, PartialEq)]
 pub struct Random(u64);
 
 impl Random {
@@ -19,9 +20,18 @@ impl Random {
         least + (most - least) * (self.next() >> 11) as f64 / (1u64 << 53) as f64
     }
 
+    pub fn below(&mut self, limit: u64) -> u64 {
+        self.next() % limit
+    }
+
+    /// From the standard normal distribution, by Box and Muller's method.
+    pub fn normal(&mut self) -> f64 {
+        (-2.0 * self.between(1.0, 0.0).ln()).sqrt() * self.between(0.0, std::f64::consts::TAU).cos()
+    }
+
     pub fn shuffle<T>(&mut self, items: &mut [T]) {
         for last in (1..items.len()).rev() {
-            items.swap(last, (self.next() % (last as u64 + 1)) as usize);
+            items.swap(last, self.below(last as u64 + 1) as usize);
         }
     }
 }

@@ -3,11 +3,11 @@
 use instep_workload::{During, Workload};
 
 use super::schedule::scale;
-use super::{Action, Agenda, Backlog, Order, note_starting_hosts};
+use super::{Action, Agenda, Backlog, Order, StoreOrder, note_starting_hosts};
 
 fn workload(faults: &[&str]) -> Workload {
     let text = format!(
-        "seed = 7\nduration_s = 60\nfault = [{}]\nfleet = {{ hosts = 4, workers_per_host = [2, 1], coordinators = 3 }}\n\
+        "seed = 7\nduration_s = 60\nfault = [{}]\nfleet = {{ hosts = 4, workers_per_host = [2, 1], coordinators = 3, store = true }}\n\
          model = {{ tensors = 4, bytes = 64 }}\nstep = {{ compute_ms = 10 }}",
         faults.iter().map(|fault| format!("{{ {fault} }}")).collect::<Vec<_>>().join(", ")
     );
@@ -202,4 +202,33 @@ fn a_repeating_fault_that_is_still_held_is_an_error_unless_the_end_overtook_it()
         assert!(!errors(9, 17), "the first turn had to wait as well");
         assert!(errors(9, 30));
     }
+}
+
+#[test]
+fn faults_of_the_store_wait_for_its_outage_to_end() {
+    let mut agenda = agenda(&[
+        "do = 'outage', target = 'store', at_s = 1, back_after_s = 3",
+        "do = 'damage', target = 'store', at_s = 2",
+        "do = 'outage', target = 'store', at_s = 5",
+        "do = 'damage', target = 'store', at_s = 6",
+    ]);
+    let mut until = |now| Vec::from_iter(drain(&mut agenda, now).into_iter().filter_map(|action| action.store));
+    assert!(matches!(until(3.9)[..], [StoreOrder::BeginOutage(_)]));
+    assert!(matches!(until(4.0)[..], [StoreOrder::EndOutage(_), StoreOrder::Damage(..)]));
+    assert!(matches!(until(5.0)[..], [StoreOrder::BeginOutage(_)]));
+    assert!(agenda.poll(6.0, &[]).unwrap().unwrap_err().contains("never ends"));
+    assert!(matches!(agenda.end_outage().store, Some(StoreOrder::EndOutage(_))));
+}
+
+#[test]
+fn a_throttled_host_computes_slowly_too_and_one_cut_from_the_leader_is_still_awaited() {
+    let mut agenda = agenda(&[
+        "do = 'throttle', target = 'host', count = 2, factor = 3, at_s = 1, back_after_s = 2",
+        "do = 'cut_control', target = 'host', count = 2, at_s = 1",
+    ]);
+    let struck = drain(&mut agenda, 1.0);
+    assert_eq!(count(&struck, |order| *order == Order::Throttle(Some(3.0))), 2);
+    assert!(count(&struck, |order| matches!(order, Order::Slow(_, 3.0))) >= 2);
+    assert!(agenda.healthy_crews().len() == 2 && agenda.needs_leader(30.0));
+    assert_eq!(count(&drain(&mut agenda, 3.0), |order| *order == Order::Throttle(None)), 2);
 }

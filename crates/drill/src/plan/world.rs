@@ -91,9 +91,15 @@ impl World {
 
     /// Up, and under no fault. A host is healthy whatever has happened to single workers on it.
     pub fn is_healthy(&self, victim: Victim) -> bool {
+        self.counts_as_healthy(victim) && self.seats[victim.seat].faults.is_empty()
+    }
+
+    /// The same, except that it may be under a `cut_control`, which the job is expected to ride out.
+    pub fn counts_as_healthy(&self, victim: Victim) -> bool {
         let seat = &self.seats[victim.seat];
         let slot = victim.slot.map(|slot| &seat.slots[slot]);
-        seat.running && seat.faults.is_empty() && slot.is_none_or(|slot| slot.label.is_some() && slot.fault.is_none())
+        let is_unharmed = seat.faults.iter().all(|turn| self.blows[turn].fault.kind == Do::CutControl);
+        seat.running && is_unharmed && slot.is_none_or(|slot| slot.label.is_some() && slot.fault.is_none())
     }
 
     /// Everything of the target's sort, healthy or not. `leader` and `standby` both give the control machines.
@@ -101,6 +107,7 @@ impl World {
         let controls = self.fleet.coordinators as usize;
         let seats = match target {
             Target::All => 0..self.seats.len(),
+            Target::Store => 0..0,
             Target::Leader | Target::Standby => 0..controls,
             Target::Host | Target::Worker => controls..self.seats.len(),
         };
@@ -128,7 +135,7 @@ impl World {
         victim.slot.and_then(|slot| seat.slots[slot].label.clone()).unwrap_or_else(|| seat.node.to_string())
     }
 
-    /// How much longer compute takes for a worker: its own `slow` times its host's.
+    /// How much longer compute takes for a worker: its own `slow` times its host's `slow` or `throttle`.
     pub fn factor(&self, seat: usize, slot: usize) -> f64 {
         let seat = &self.seats[seat];
         seat.faults.iter().chain(&seat.slots[slot].fault).filter_map(|turn| self.blows[turn].fault.factor).product()

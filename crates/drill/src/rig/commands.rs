@@ -4,11 +4,15 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use instep_storage::etcd_member::{Cluster, Member};
-use instep_workload::events::{HISTORIES, WORKLOAD_FILE};
+use instep_workload::events::WORKLOAD_FILE;
 
 use crate::layout::Layout;
 use crate::plan::Node;
 
+/// The ledger is new, so the store is taken over only once it has stood still. Its last writer is known to be dead.
+const RESUME_FLAGS: [&str; 2] = ["--takeover-wait", "0.2"];
+
+#[derive(Clone)]
 pub struct Commands {
     /// The `instep` binary.
     pub program: PathBuf,
@@ -20,6 +24,8 @@ pub struct Commands {
     pub rejoining: bool,
     pub coordinators: u32,
     pub store: Option<String>,
+    /// The store is the drill's own, so the user's settings for S3 and for proxies must not apply to it.
+    pub is_own_store: bool,
     pub token: String,
     pub no_tls: bool,
     pub coordinator_flags: Vec<String>,
@@ -27,9 +33,21 @@ pub struct Commands {
 }
 
 impl Commands {
+    /// For one coordinator with a ledger of its own. The user's flags are left out: they may ask for a larger fleet.
+    pub fn for_resume(&self) -> Self {
+        let flags = RESUME_FLAGS.into_iter().chain(self.no_tls.then_some("--no-tls"));
+        Self { etcd: None, coordinators: 1, coordinator_flags: flags.map(str::to_owned).collect(), ..self.clone() }
+    }
+
     fn instep(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.program);
         command.arg(subcommand).env(instep_net::TOKEN_ENV, &self.token);
+        for (name, _) in std::env::vars_os().filter(|_| self.is_own_store) {
+            let capitals = name.to_string_lossy().to_uppercase();
+            if capitals.starts_with("AWS_") || capitals.ends_with("_PROXY") {
+                command.env_remove(name);
+            }
+        }
         command
     }
 
@@ -77,7 +95,7 @@ impl Commands {
         let mut command = self.instep("stand-in");
         command.env("INSTEP_AGENT", layout.socket(node)).args(["--label", label]);
         command.arg("--workload").arg(layout.out.join(WORKLOAD_FILE)).arg("--control").arg(layout.control_file(label));
-        command.arg("--history").arg(layout.out.join(HISTORIES).join(format!("{label}.history")));
+        command.arg("--history").arg(layout.history(label));
         if let Some(python) = &self.python {
             // Hundreds of workers share the cores, so none should start a pool of threads.
             command.arg("--python").arg(python).env("OMP_NUM_THREADS", "1").env("OPENBLAS_NUM_THREADS", "1");

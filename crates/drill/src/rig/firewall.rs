@@ -24,6 +24,8 @@ pub struct Firewall {
     cgroups: BTreeMap<Node, u64>,
     /// Of every node, here or elsewhere.
     reach: BTreeMap<Node, Reach>,
+    /// The control machine last seen in charge.
+    leader: Node,
     blocked: HashSet<Path>,
 }
 
@@ -33,7 +35,8 @@ impl Firewall {
         fs::create_dir_all(&folder)?;
         janitor.remove_later(&folder)?;
         let filter = Filter::attach(&File::open(&folder)?)?;
-        Ok(Self { layout, folder, filter, cgroups: BTreeMap::new(), reach: BTreeMap::new(), blocked: HashSet::new() })
+        let (cgroups, reach, blocked) = Default::default();
+        Ok(Self { layout, folder, filter, cgroups, reach, leader: Node::Control(0), blocked })
     }
 
     pub fn add(&mut self, node: Node) -> io::Result<()> {
@@ -55,6 +58,11 @@ impl Firewall {
         self.reach.insert(node, reach);
     }
 
+    /// Moves every `cut_control` to this leader.
+    pub fn set_leader(&mut self, leader: Node) -> io::Result<()> {
+        if std::mem::replace(&mut self.leader, leader) == leader { Ok(()) } else { self.enforce() }
+    }
+
     pub fn heal(&mut self) -> io::Result<()> {
         self.reach.values_mut().for_each(|reach| *reach = Reach::Everyone);
         self.enforce()
@@ -63,7 +71,8 @@ impl Firewall {
     /// Brings the kernel up to date with what was added and set.
     pub fn enforce(&mut self) -> io::Result<()> {
         let mut wanted = HashSet::new();
-        let all = || self.reach.iter().map(|(&node, &reach)| (node, reach));
+        let resolved = |reach| if reach == Reach::AllButLeader { Reach::AllBut(self.leader) } else { reach };
+        let all = || self.reach.iter().map(|(&node, &reach)| (node, resolved(reach)));
         for one in all().filter(|&(_, reach)| reach != Reach::Everyone) {
             for (from, to) in
                 all().flat_map(|other| [(one, other), (other, one)]).filter(|&(from, to)| is_lost(from, to))
@@ -153,7 +162,9 @@ mod tests {
         let cuts = [(0, island(0, false), true), (1, island(0, true), true), (0, island(0, true), true)];
         let links =
             [(0, Reach::AllBut(HOSTS[1]), true), (0, Reach::AllBut(HOSTS[2]), false), (2, island(0, false), false)];
-        for (host, reach, blocks) in cuts.into_iter().chain(links) {
+        let leader = [(0, Reach::AllButLeader, true), (2, Reach::AllButLeader, false)];
+        firewall.set_leader(HOSTS[1]).unwrap();
+        for (host, reach, blocks) in cuts.into_iter().chain(links).chain(leader) {
             firewall.set(HOSTS[host], reach);
             firewall.enforce().unwrap();
             stream.write_all(b"?").unwrap();

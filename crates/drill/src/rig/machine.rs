@@ -17,6 +17,7 @@ use super::disk::Disk;
 use super::etcd::Rejoiner;
 use super::process::{Group, Part, Process};
 use super::silence::Silenced;
+use super::throttle::Throttle;
 use crate::plan::{Node, Order};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -59,6 +60,7 @@ pub struct Machine {
     /// Whether its etcd member has been part of the cluster before.
     veteran: bool,
     paused: bool,
+    throttle: Option<Throttle>,
     fate: Fate,
     ticks: u64,
 }
@@ -76,6 +78,7 @@ impl Machine {
             rejoiner,
             veteran,
             paused: false,
+            throttle: None,
             fate: Fate::Staying,
             ticks: 0,
         }
@@ -84,8 +87,13 @@ impl Machine {
     pub fn run(mut self, messages: &Receiver<Message>) {
         let mut next_tick = Instant::now() + TICK;
         while !matches!(self.fate, Fate::Gone) {
-            let outcome = match messages.recv_timeout(next_tick.saturating_duration_since(Instant::now())) {
+            if self.throttle.as_mut().is_some_and(|throttle| throttle.switch_if_due(Instant::now())) {
+                self.stop_or_continue();
+            }
+            let wake_at = self.throttle.as_ref().map_or(next_tick, |throttle| next_tick.min(throttle.next_switch()));
+            let outcome = match messages.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
                 Ok(message) => self.handle(message),
+                Err(_) if Instant::now() < next_tick => Ok(()),
                 Err(_) => {
                     next_tick = Instant::now() + TICK;
                     self.tick()
@@ -137,6 +145,10 @@ impl Machine {
             | Order::Resume(Some(label)) => self.hit_worker(label, order)?,
             Order::Stall(label, stalled) => self.control(label)?.stall(*stalled)?,
             Order::Slow(label, factor) => self.control(label)?.slow(*factor)?,
+            Order::Throttle(factor) => {
+                self.throttle = factor.map(Throttle::new);
+                self.stop_or_continue();
+            }
             Order::Mismatch(label, how) => self.control(label)?.mismatch(*how)?,
             Order::PowerOff | Order::Remember(_) | Order::Rewind(_) | Order::Forget(_) | Order::DiskFull(_) => {
                 self.hit_disk(order)?;
@@ -231,7 +243,7 @@ impl Machine {
             }
             Order::Remember(turn) => {
                 let outcome = disk.remember(turn, || self.group.signal(Signal::STOP));
-                self.set_paused(self.paused);
+                self.stop_or_continue();
                 outcome
             }
             Order::Rewind(turn) => disk.rewind(turn),
@@ -245,9 +257,14 @@ impl Machine {
 
     fn set_paused(&mut self, paused: bool) {
         self.paused = paused;
+        self.stop_or_continue();
+    }
+
+    fn stop_or_continue(&self) {
+        let is_throttled = self.throttle.as_ref().is_some_and(|throttle| !throttle.is_running());
         match self.fate {
             Fate::Vanished(..) => {}
-            _ if paused => self.group.signal(Signal::STOP),
+            _ if self.paused || is_throttled => self.group.signal(Signal::STOP),
             _ => self.group.resume(),
         }
     }
@@ -296,6 +313,7 @@ impl Machine {
                 control.stall(false).and_then(|()| control.slow(1.0))?;
             }
         }
+        self.throttle = None;
         self.set_paused(false);
         self.disk.as_mut().filter(|disk| disk.is_full()).map_or(Ok(()), |disk| disk.set_full(false))
     }

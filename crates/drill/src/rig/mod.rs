@@ -13,6 +13,7 @@ mod janitor;
 mod machine;
 mod process;
 mod silence;
+mod throttle;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -63,7 +64,7 @@ impl Needs {
         Self {
             host_volumes: on_disk(&[Target::Host, Target::All]),
             control_volumes: on_disk(&[Target::Leader, Target::Standby, Target::All]),
-            firewall: workload.faults.iter().any(|fault| matches!(fault.kind, Do::Cut | Do::CutLink)),
+            firewall: workload.faults.iter().any(|fault| matches!(fault.kind, Do::Cut | Do::CutLink | Do::CutControl)),
             // Sparse, so only a bound: room for several snapshots and the log between them.
             volume_bytes: (8 << 30) + 8 * workload.model.state_bytes() + 64 * workload.model.bytes,
         }
@@ -99,7 +100,7 @@ impl Rig {
     ) -> Result<Self, String> {
         let firewall = needs.firewall.then(|| Firewall::new(layout.clone(), janitor)).transpose().map_err(|error| {
             format!(
-                "`cut` and `cut_link` need a packet filter, and none can be installed: {error}\n\
+                "`cut`, `cut_link` and `cut_control` need a packet filter, and none can be installed: {error}\n\
                  hint: they need root, cgroup v2 and Linux 5.8 or later"
             )
         })?;
@@ -109,8 +110,18 @@ impl Rig {
         Ok(Self { shared, firewall, machines: BTreeMap::new() })
     }
 
-    pub fn set_leader(&self, control: u32) {
+    /// A rig with nothing on it, for the job that resumes from the store after this one's is destroyed.
+    pub fn successor(&self, layout: Arc<Layout>) -> Self {
+        let Shared { commands, recorder, .. } = &*self.shared;
+        let (graveyard, leader, needs) = Default::default();
+        let shared =
+            Shared { layout, commands: commands.for_resume(), recorder: recorder.clone(), graveyard, leader, needs };
+        Self { shared: Arc::new(shared), firewall: None, machines: BTreeMap::new() }
+    }
+
+    pub fn set_leader(&mut self, control: u32) -> io::Result<()> {
         self.shared.leader.store(control, Ordering::Relaxed);
+        self.firewall.as_mut().map_or(Ok(()), |firewall| firewall.set_leader(Node::Control(control)))
     }
 
     /// Hands out the orders that are this machine's to carry out. It doesn't wait for them.
@@ -164,15 +175,21 @@ impl Rig {
     pub fn hosts_are_gone(&self) -> bool {
         self.machines.iter().all(|(node, (_, thread))| matches!(node, Node::Control(_)) || thread.is_finished())
     }
+
+    /// Kills these nodes' processes all at once, with no warning, and waits until they are dead.
+    pub fn destroy(&mut self, is_wanted: impl Fn(Node) -> bool) {
+        let doomed: Vec<_> = self.machines.extract_if(.., |node, _| is_wanted(*node)).map(|(_, it)| it).collect();
+        for (mailbox, _) in &doomed {
+            mailbox.send(Message::Finish(Instant::now())).ok();
+        }
+        for (_, thread) in doomed {
+            thread.join().ok();
+        }
+    }
 }
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        for (mailbox, _) in self.machines.values() {
-            mailbox.send(Message::Finish(Instant::now())).ok();
-        }
-        for (_, thread) in std::mem::take(&mut self.machines).into_values() {
-            thread.join().ok();
-        }
+        self.destroy(|_| true);
     }
 }
