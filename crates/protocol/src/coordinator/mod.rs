@@ -226,7 +226,9 @@ impl Coordinator {
         let watching = self.cx.config.shared_ledger || matches!(self.role, Role::Standby(_));
         let idle = self.reading.is_none() && (self.is_leader() || self.appending.is_none());
         if watching && idle && self.cx.since(self.last_read) >= READ_EVERY {
-            self.read(self.position);
+            // Recovery may wait long without an append, so it reads its own last item again to see that it is still there.
+            let is_recovering = matches!(self.role, Role::Recovering(_));
+            self.read(self.position.saturating_sub(is_recovering.into()));
         }
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;

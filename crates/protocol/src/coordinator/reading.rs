@@ -34,11 +34,20 @@ impl Coordinator {
     /// A leader with nothing to append would otherwise never learn that it was deposed.
     fn check_office(&mut self, from: u64, page: &Page) {
         let foreign = |item: &Item| match item {
-            Item::Entry(entry) => matches!(entry.body, Body::Term { .. }),
+            Item::Entry(entry) => {
+                matches!(entry.body, Body::Term { nonce, .. } if Some(&nonce) != self.cx.record.claims.back())
+            }
             Item::Checkpoint(record) => record.term != self.cx.record.term,
         };
         // A read may overtake the answer to our own append, and recovery's checkpoint begins a term.
         let ours = |item: &Item| self.appending.as_ref().is_some_and(|(own, _)| own == item);
+        let last =
+            self.position.checked_sub(1).filter(|last| matches!(self.role, Role::Recovering(_)) && *last == from);
+        let is_replaced = last == Some(page.first) && page.items.first().map(Item::mark) != self.newest;
+        if is_replaced && self.appending.is_none() {
+            self.step_down("the ledger has lost our claim".into());
+            return self.start_over();
+        }
         if page.first < from || page.items.iter().any(|item| foreign(item) && !ours(item)) {
             self.step_down("the ledger has another leader, or has gone back".into());
             return;

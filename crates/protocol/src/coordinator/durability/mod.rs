@@ -58,7 +58,7 @@ impl Durability {
         Self {
             segments,
             records: RecordWriter::new(cx),
-            scrub: Scrub::new(cx),
+            scrub: Scrub::new(cx, start.adopted),
             store_move: None,
             outcome: start.outcome.clone(),
             result_hash: None,

@@ -4,6 +4,7 @@
 //! committed no further step is.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ impl StoreHealth {
 pub struct Scrub {
     /// This term's first record. Hosts read it to make sure that they share our store.
     fence: Arc<CommitRecord>,
+    /// The sequence numbers of the last term's records after its fence, up to the one that this term adopted.
+    inherited: RangeInclusive<u64>,
     /// The record that was committed when the listing in progress began.
     listing: Option<Arc<CommitRecord>>,
     next_listing: Time,
@@ -49,9 +52,12 @@ pub struct Scrub {
 }
 
 impl Scrub {
-    pub fn new(cx: &Context) -> Self {
+    /// `adopted` is the sequence number of the record that this term's fence was made from.
+    pub fn new(cx: &Context, adopted: u64) -> Self {
+        let last_fence = cx.record.commit.lineage.fences().nth_back(1).map_or(adopted, |fence| fence.sequence);
         Self {
             fence: cx.record.commit.clone(),
+            inherited: last_fence.saturating_add(1)..=adopted,
             listing: None,
             next_listing: cx.now,
             last_read: ObjectName::default(),
@@ -99,7 +105,7 @@ impl Scrub {
             (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => self.compare(cx, &url, objects),
             (StoreRequest::ListObjects, _) => self.compare(cx, &url, Vec::new()),
             (StoreRequest::ReadObject(object), StoreAnswer::Pieces(found)) => self.check_pieces(cx, object, found),
-            (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => delete_old_records(cx, &url, numbers),
+            (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.delete_old_records(cx, &url, numbers),
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
                 cx.note("the store has lost this term's fence; putting it back".into());
                 cx.call_store(&url, StoreRequest::CreateRecord { sequence, record });
@@ -132,6 +138,20 @@ impl Scrub {
         }
     }
 
+    fn delete_old_records(&self, cx: &mut Context, url: &str, mut numbers: Vec<u64>) {
+        let newest = cx.record.commit.id.sequence;
+        if numbers.last().is_some_and(|highest| *highest > newest.saturating_add(1)) {
+            cx.restart = Some(Restart { why: "another leader has written to the store".into(), is_trusted: false });
+            return;
+        }
+        // Fences stay for ever, since a deposed leader may wake at any time. Any record that we can't place may be one.
+        let is_plain = |number: u64| number > self.fence.id.sequence || self.inherited.contains(&number);
+        numbers.retain(|number| is_plain(*number) && number.saturating_add(KEPT_RECORDS) < newest);
+        if !numbers.is_empty() {
+            cx.call_store(url, StoreRequest::Delete { records: numbers, objects: Vec::new() });
+        }
+    }
+
     fn check_pieces(&mut self, cx: &mut Context, object: ObjectName, found: Vec<PieceKey>) {
         let found: BTreeSet<PieceKey> = found.into_iter().collect();
         let needed: Vec<_> = cx.committed.needed().filter(|location| location.object == object).collect();
@@ -157,22 +177,6 @@ fn is_released(committed: &CommitRecord, object: &ObjectName) -> bool {
     let is_given_up = named.map(|owner| owner.generation).min().is_some_and(|oldest| object.owner.generation < oldest);
     let is_ours = object.owner.job == committed.job && object.owner <= committed.owner();
     is_ours && (object.step < committed.keep_from || is_given_up)
-}
-
-fn delete_old_records(cx: &mut Context, url: &str, mut numbers: Vec<u64>) {
-    let newest = cx.record.commit.id.sequence;
-    if numbers.last().is_some_and(|highest| *highest > newest.saturating_add(1)) {
-        cx.restart = Some(Restart { why: "another leader has written to the store".into(), is_trusted: false });
-        return;
-    }
-    // Fences stay for ever, since a deposed leader may wake at any time. Before the oldest that we know, any may be one.
-    let fences: BTreeSet<u64> = cx.committed.lineage.fences().map(|fence| fence.sequence).collect();
-    let oldest = fences.first().copied().unwrap_or(u64::MAX);
-    numbers
-        .retain(|number| *number > oldest && number.saturating_add(KEPT_RECORDS) < newest && !fences.contains(number));
-    if !numbers.is_empty() {
-        cx.call_store(url, StoreRequest::Delete { records: numbers, objects: Vec::new() });
-    }
 }
 
 #[cfg(test)]

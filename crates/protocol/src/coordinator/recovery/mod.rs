@@ -29,6 +29,8 @@ use crate::{AttemptId, HostId, JobId, Time};
 /// How often the answers are judged, and how often hosts that have not promised are asked again.
 const JUDGE_EVERY: Duration = ms(10);
 const ASK_EVERY: Duration = ms(500);
+/// A host that has promised may since have followed a later term, on another ledger or on one that was rolled back.
+const ASK_ALL_EVERY: Duration = ms(2_000);
 
 /// How a term begins.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,8 @@ pub struct Start {
     pub state: Record,
     /// The URL of the job's store, with its options.
     pub store: Option<String>,
+    /// The sequence number of the record that the fence was made from.
+    pub adopted: u64,
     /// The hosts that hold the results of each pending step.
     pub holders: Vec<Vec<HostId>>,
     /// The id of the operator's decision that this carries out, and what to tell the operator.
@@ -61,6 +65,7 @@ pub struct Recovery {
     /// When the hosts were first asked with this ballot, and when last.
     asked: Time,
     last_asked: Time,
+    all_asked: Time,
     last_judged: Time,
     /// This process committed the ledger's newest record itself a moment ago, so it needs no quorum to believe it.
     is_trusted: bool,
@@ -90,6 +95,7 @@ impl Recovery {
             began: cx.now,
             asked: cx.now,
             last_asked: cx.now,
+            all_asked: cx.now,
             last_judged: Time::ZERO,
             is_trusted,
             was_out_of_touch: false,
@@ -222,7 +228,10 @@ impl Recovery {
         }
         self.last_judged = cx.now;
         self.answers.retain(|host, _| cx.fleet.get(*host).is_some());
-        if cx.since(self.last_asked) >= ASK_EVERY {
+        if cx.since(self.all_asked) >= ASK_ALL_EVERY {
+            (self.all_asked, self.last_asked) = (cx.now, cx.now);
+            self.ask(cx, cx.fleet.ids().collect());
+        } else if cx.since(self.last_asked) >= ASK_EVERY {
             self.last_asked = cx.now;
             let has_promised = |host: &HostId| {
                 self.answers.get(host).is_some_and(|it| self.is_promised(it) && it.promise == Promise::Synced)

@@ -37,6 +37,8 @@ const ALIVE: Duration = ms(600);
 const ANSWER: Duration = ms(250);
 /// How long hosts get to answer before agreed steps that none of the others holds are given up.
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
+/// After an accepted loss, epoch numbers go on from the next multiple of this.
+const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
 const IF_GONE: &str = "If they are gone for good, run `instep recover`";
 
 pub enum Plan {
@@ -57,6 +59,13 @@ impl Recovery {
     pub(super) fn plan(&mut self, cx: &mut Context) -> Result<Plan, Holdup> {
         self.is_misconfigured = false;
         let decision = cx.decisions.current().cloned();
+        // A move whose closing record is written goes on under any coordinator, while its command still runs.
+        if let Some(Decision { kind: DecisionKind::Store(url), .. }) = &decision
+            && cx.record.commit.is_closing
+            && cx.record.commit.store == url.as_deref().map(store_name)
+        {
+            cx.config.store.clone_from(url);
+        }
         // An operator who gives the job's store up names the one to go on with.
         let (store, abandons_store) = match &decision {
             Some(Decision { kind: DecisionKind::Store(url), accept_data_loss: true, .. }) => (url.clone(), true),
@@ -446,6 +455,11 @@ impl Recovery {
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
+        // What an operator gives up may include records that reserved further epochs.
+        let next_epoch = match is_new_generation && commit.id != RecordId::default() {
+            true => Epoch((next_epoch.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_mul(EPOCHS_AFTER_LOSS)),
+            false => next_epoch,
+        };
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
         let generation = if is_new_generation { generation.next() } else { generation };
         let listed = listing.and_then(|listing| listing.highest);
@@ -476,7 +490,7 @@ impl Recovery {
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
         state.open(None, None);
-        Start { state, store, holders, outcome: None }
+        Start { state, store, adopted: commit.id.sequence, holders, outcome: None }
     }
 }
 
