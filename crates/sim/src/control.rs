@@ -52,7 +52,7 @@ pub struct Control {
     pub pid: Pid,
     pub seat: usize,
     pub machine: Coordinator,
-    /// Its `--store`.
+    /// Its `--store`, or the one that it has since led the job to.
     pub store: Option<StoreId>,
     links: BTreeMap<HostId, usize>,
 }
@@ -81,6 +81,7 @@ impl Control {
             ledger,
             claimed: world.now,
             heard: BTreeMap::new(),
+            read: None,
             remembered: None,
             accepted: None,
         });
@@ -102,6 +103,13 @@ impl Control {
             Input::Page(page) => self.machine.handle_page(now, page),
             Input::Store(id, answer) => {
                 trace!(world, Messages, "c{} <- store: {id} {answer:?}", self.seat);
+                if let StoreAnswer::Record(record) = &answer
+                    && self.machine.record().recovering
+                {
+                    let read = &mut world.knowledge[self.pid].read;
+                    *read =
+                        read.take().filter(|old| old.job == record.job && old.id > record.id).or(Some(record.clone()));
+                }
                 self.machine.handle_store(now, id, answer);
             }
             Input::Command(command) => drop(self.machine.handle_command(now, command)),
@@ -116,6 +124,9 @@ impl Control {
         }
         let (record, remembered) = (self.machine.record(), &mut world.knowledge[self.pid].remembered);
         let is_leading = self.machine.is_leader() && !record.recovering;
+        if is_leading && !record.commit.is_closing {
+            self.store = StoreId::of(&record.commit);
+        }
         let is_newer =
             |old: &Arc<CommitRecord>| record.commit.id > old.id || (is_leading && record.commit.id != old.id);
         if record.job.is_some() && remembered.as_ref().is_none_or(is_newer) {
@@ -184,11 +195,13 @@ impl Control {
                 }
             }
             Action::Disconnect(host) => {
+                world.knowledge[control].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
                 self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
             }
             Action::Append { position, after, item } => {
                 if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                     world.knowledge[control].heard.clear();
+                    world.knowledge[control].read = None;
                     world.knowledge[control].claimed = world.now;
                 }
                 call(world, Request::Append(position, after, Rc::new(item)));

@@ -129,10 +129,12 @@ impl Cluster {
         waits
     }
 
-    /// The records that the leader's process has had from its ledger or from hosts.
+    /// The records that the leader's process has had from its ledger, its store or hosts.
     fn leaders_memory(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
         let knowledge = self.leader().map(|leader| &self.world.knowledge[leader.pid]);
-        knowledge.into_iter().flat_map(|it| it.heard.values().flat_map(|host| &host.records).chain(&it.remembered))
+        knowledge
+            .into_iter()
+            .flat_map(|it| it.heard.values().flat_map(|host| &host.records).chain(&it.remembered).chain(&it.read))
     }
 
     /// The records on a machine's disk and in its agent's memory.

@@ -35,6 +35,8 @@ pub struct LeaderKnowledge {
     pub claimed: Time,
     /// The hosts whose answers it has had since.
     pub heard: BTreeMap<DiskId, HostKnowledge>,
+    /// The newest record that it has read from a store since.
+    pub read: Option<Arc<CommitRecord>>,
     /// The newest record that it has had since it last led.
     pub remembered: Option<Arc<CommitRecord>>,
     /// When the operator made the newest decision to accept a loss that it was told of.
@@ -86,8 +88,14 @@ impl World {
         let damaged = stored.and_then(|it| it.newest()).filter(|slot| slot.is_damaged).map(|slot| slot.record.clone());
         let in_store = stored.and_then(|it| it.sound_records().last());
         let with_hosts = leader.heard.values().flat_map(|host| &host.records);
-        let mut evidence: Vec<_> =
-            in_ledger.into_iter().chain(in_store).chain(&leader.remembered).chain(with_hosts).cloned().collect();
+        let mut evidence: Vec<_> = in_ledger
+            .into_iter()
+            .chain(in_store)
+            .chain(&leader.remembered)
+            .chain(&leader.read)
+            .chain(with_hosts)
+            .cloned()
+            .collect();
         let newest = evidence.iter().filter(|known| known.job == record.job).max_by_key(|known| known.id).cloned();
         let had_quorum = newest.as_ref().is_none_or(|newest| {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
@@ -110,12 +118,12 @@ impl World {
         let takeover = Takeover { lineage, evidence, had_quorum: had_quorum || accepted.is_some(), fence };
         self.oracle.records.begins(record.ballot(), takeover);
         if is_new_job && is_overtaken && stored_nothing && self.job != Some(record.job) {
-            self.oracle.fork = Some("excused: a late put created a job in an emptied store");
+            self.oracle.fork = Some("excused: two jobs met in an emptied store");
         } else if is_new_job {
             demand!(!knew_a_job, Saved, "a job is created although another is in sight");
             self.count("jobs created");
             if is_stray {
-                self.oracle.fork = Some("excused: a stray run created a job in an emptied store");
+                self.oracle.fork = Some("excused: two jobs met in an emptied store");
             } else if self.job.replace(record.job) != Some(record.job) {
                 self.job_created = self.now;
                 self.forget_old_job(StoreId::of(record));

@@ -45,7 +45,7 @@ impl Storage {
         let mut foreign = Store::default();
         let record = foreign_record(Some(FOREIGN_STORE), 0);
         foreign.contents.objects.extend(record.needed().map(|location| (location.object, Object::new())));
-        foreign.contents.records.insert(record.id.sequence, Slot { record, is_damaged: false });
+        foreign.contents.records.insert(record.id.sequence, Slot { record, is_damaged: false, is_stale: false });
         let mut stores = vec![foreign, Store::default()];
         for store in &mut stores {
             store.contents.has_folders = true;

@@ -51,6 +51,8 @@ pub type Object = Vec<StoredPiece>;
 pub struct Slot {
     pub record: Arc<CommitRecord>,
     pub is_damaged: bool,
+    /// It filled a number that had been deleted, so it never counted.
+    pub is_stale: bool,
 }
 
 #[derive(Clone, Default)]
@@ -226,7 +228,7 @@ impl World {
                 None => self.land_record(call, *sequence, record),
             },
             StoreRequest::RepairRecord(record) => {
-                let slot = Slot { record: record.clone(), is_damaged: false };
+                let slot = Slot { record: record.clone(), is_damaged: false, is_stale: false };
                 contents.records.insert(record.id.sequence, slot);
                 self.count("commit records repaired");
                 StoreAnswer::Done
@@ -247,19 +249,28 @@ impl World {
     fn land_record(&mut self, call: &StoreCall, sequence: u64, record: &Arc<CommitRecord>) -> StoreAnswer {
         trace!(self, Story, "store{} {sequence}: {}", call.store.0, crate::ledger::describe_record(record));
         self.note_record(Authority::Store(call.store), call.control, record);
-        let slot = Slot { record: record.clone(), is_damaged: false };
+        let is_stale = self.storage.store(call.store).contents.records.range(sequence..).next().is_some();
+        let slot = Slot { record: record.clone(), is_damaged: false, is_stale };
         self.storage.store_mut(call.store).contents.records.insert(sequence, slot);
         self.tempt_fate(if is_fence(record) { 4 } else { 20 });
         StoreAnswer::Done
     }
 
     /// Nobody may delete, replace or supersede what belongs to another job.
-    fn check_ownership(&self, call: &StoreCall) -> Result<(), Violation> {
+    fn check_ownership(&mut self, call: &StoreCall) -> Result<(), Violation> {
         let contents = &self.storage.store(call.store).contents;
         let job_at = |sequence: &u64| contents.records.get(sequence).map(|slot| slot.record.job);
         match &call.request {
             StoreRequest::CreateRecord { sequence, record } if !contents.records.contains_key(sequence) => {
                 let is_ours = contents.sound_records().all(|other| other.job == record.job);
+                // A put that was on its way as the store was emptied can't know of the job that was created there.
+                if !is_ours
+                    && self.storage.store(call.store).was_emptied
+                    && Some(record.job) != self.job
+                    && call.job != self.job
+                {
+                    self.oracle.fork = Some("excused: two jobs met in an emptied store");
+                }
                 demand!(is_ours, Saved, "a commit record is put into another job's store");
             }
             StoreRequest::RepairRecord(record) => {
@@ -286,7 +297,8 @@ impl World {
             demand!(needed.is_none(), Saved, "the newest commit record needs the deleted {needed:?}");
         }
         for sequence in records {
-            let was_fence = contents.records.remove(sequence).is_some_and(|slot| is_fence(&slot.record));
+            let was_fence =
+                contents.records.remove(sequence).is_some_and(|slot| is_fence(&slot.record) && !slot.is_stale);
             demand!(!was_fence || !is_sound, Saved, "the fence at {sequence} is deleted");
         }
         for name in objects {
