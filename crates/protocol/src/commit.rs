@@ -236,6 +236,11 @@ impl CommitRecord {
             self.snapshot = None;
             return self.log.clear();
         };
+        // The first step that goes has the only hash of the state that is left.
+        let attempt = self.logged(last).map(|it| it.attempt).or(self.snapshot.as_ref().map(|it| it.attempt));
+        if let Some((attempt, next)) = attempt.zip(self.logged(last.next())) {
+            self.result_hash = Some(ResultHash { attempt, hash: next.state_hash });
+        }
         self.step = last;
         self.log.retain(|segment| segment.steps.first().is_some_and(|first| first.step <= last));
         if let Some(segment) = self.log.back_mut().filter(|segment| segment.last > last) {

@@ -17,7 +17,7 @@ use crate::piece::{ObjectName, Owner, PieceKey};
 use crate::record::{Entry, Record};
 use crate::saved::{Extent, Segment};
 use crate::tensor::{Key, Signature};
-use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Term};
+use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step};
 
 /// The first message on a connection to a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -278,8 +278,8 @@ pub struct Inventory {
     /// The highest ballot that it has promised. It is the inquiry's if the promise was given.
     pub promised: Ballot,
     pub promise: Promise,
-    /// The term of that inquiry.
-    pub asked: Term,
+    /// The ballot of that inquiry. After a rollback, one coordinator may ask twice with the same term.
+    pub asked: Ballot,
     pub job: Option<JobId>,
     /// The id of its newest commit record.
     pub newest: Option<RecordId>,

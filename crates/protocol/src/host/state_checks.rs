@@ -23,6 +23,8 @@ const REPORT_DELAY: Duration = ms(500);
 pub struct StateChecks {
     /// The last step at which the present replay was compared with a saved hash.
     compared: Option<Step>,
+    /// The last step that was replayed has not been compared, since a newer one was to follow.
+    is_deferred: bool,
     reported: Option<Reported>,
     drifts: u32,
 }
@@ -54,6 +56,7 @@ impl StateChecks {
         };
         let has_veterans = record.membership.len() > record.newcomers.len();
         let is_due = step == newest && (!has_veterans || self.compared.is_none_or(is_affordable));
+        self.is_deferred = step < newest;
         if is_due {
             self.compared = Some(step);
         }
@@ -66,7 +69,12 @@ impl StateChecks {
         follows_snapshot(record, step)
     }
 
+    pub fn is_deferred(&self) -> bool {
+        self.is_deferred
+    }
+
     pub fn handle_loaded(&mut self) {
+        self.is_deferred = false;
         self.compared = None;
     }
 

@@ -140,15 +140,13 @@ impl Supply {
                 self.next(cx, None);
             }
         }
-        let is_needed = std::mem::take(&mut self.image_needed);
-        if !is_needed {
+        if !std::mem::take(&mut self.image_needed) {
             self.image = None;
         }
-        // The lease also lasts between two tries, or the hosts that have the snapshot would be dismissed.
-        let lacks_image = is_needed && self.image.as_ref().is_none_or(|(_, here)| !here);
         let asked = std::mem::take(&mut self.asked);
         let oldest = asked.first().copied();
-        self.lease = oldest.filter(|oldest| *oldest < cx.committed.step || lacks_image);
+        self.lease =
+            oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
         let reach = 2 * depth(&cx.record);
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         self.steps.retain(|step, _| {

@@ -145,7 +145,7 @@ impl Witness {
         Inventory {
             promised: self.promised,
             promise: self.promise_state(cx),
-            asked: inquiry.ballot.term,
+            asked: inquiry.ballot,
             job: self.job(),
             newest: self.newest.as_ref().map(|newest| newest.id),
             record: self.newest.clone().filter(|record| !is_known(record)),

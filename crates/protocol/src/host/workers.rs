@@ -252,7 +252,9 @@ impl Host {
                 let why = "the job has gone back to its very beginning, so this worker must be started again";
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
             }
-            if !shared.includes(worker.sent) {
+            // The step whose hash was to check the replay may be among those given up.
+            let is_unchecked = worker.checks.is_deferred() && worker.sent == cx.record.commit.state();
+            if !shared.includes(worker.sent) || is_unchecked {
                 worker.forget_state();
             }
         }

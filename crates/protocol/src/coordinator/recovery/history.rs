@@ -38,6 +38,10 @@ impl Sightings {
         sighting.committed = sighting.committed.max(committed);
     }
 
+    pub fn any_job(&self) -> Option<JobId> {
+        self.0.keys().next().map(|(job, _)| *job)
+    }
+
     /// The job's records, newest first.
     pub fn of(&self, job: JobId) -> impl Iterator<Item = &Sighting> {
         self.0.values().rev().filter(move |sighting| sighting.record.job == job)

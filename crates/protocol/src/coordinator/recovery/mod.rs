@@ -137,7 +137,7 @@ impl Recovery {
     }
 
     pub fn handle_inventory(&mut self, cx: &Context, host: HostId, mut inventory: Inventory) {
-        if inventory.asked != self.ballot.term {
+        if inventory.asked != self.ballot {
             return;
         }
         match inventory.record.take() {

@@ -59,16 +59,12 @@ impl Recovery {
     pub(super) fn plan(&mut self, cx: &mut Context) -> Result<Plan, Holdup> {
         self.is_misconfigured = false;
         let decision = cx.decisions.current().cloned();
-        // A move whose closing record is written goes on under any coordinator, while its command still runs.
-        if let Some(Decision { kind: DecisionKind::Store(url), .. }) = &decision
-            && cx.record.commit.is_closing
-            && cx.record.commit.store == url.as_deref().map(store_name)
-        {
-            cx.config.store.clone_from(url);
-        }
         // An operator who gives the job's store up names the one to go on with.
         let (store, abandons_store) = match &decision {
             Some(Decision { kind: DecisionKind::Store(url), accept_data_loss: true, .. }) => (url.clone(), true),
+            Some(Decision { kind: DecisionKind::Store(url), .. }) if self.is_moving_to(cx, url.as_deref()) => {
+                (url.clone(), false)
+            }
             _ => (cx.config.store.clone(), false),
         };
         let listing = self.list_store(cx, store.as_deref(), abandons_store)?;
@@ -146,6 +142,12 @@ impl Recovery {
         Ok(Plan::Begin(Box::new(Start { outcome, ..start })))
     }
 
+    /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
+    fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
+        let newest = cx.record.job.and_then(|job| self.sightings.of(job).next());
+        newest.is_some_and(|newest| newest.record.is_closing && newest.record.store == url.map(store_name))
+    }
+
     /// The listing of the store, if there is one.
     fn list_store(&mut self, cx: &mut Context, url: Option<&str>, prepare: bool) -> Result<Option<Listing>, Holdup> {
         let Some(url) = url else { return Ok(None) };
@@ -189,7 +191,7 @@ impl Recovery {
             self.answers.values().filter_map(|it| it.job).chain(self.remembered_job).collect();
         // A host that has left still shows that there is a job, but stopping it must settle which one it is.
         if jobs.is_empty() {
-            jobs.extend(self.states.values().find_map(|state| state.job));
+            jobs.extend(self.sightings.any_job());
         }
         if jobs.len() <= 1 {
             return Ok(jobs.first().copied());
@@ -377,7 +379,7 @@ impl Recovery {
 
     /// Whether a host that is alive has been asked only a moment ago, and has yet to answer.
     fn is_any_answer_due(&self, cx: &Context) -> bool {
-        let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot.term);
+        let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot);
         let mut alive = cx.fleet.iter().filter(|peer| cx.since(peer.heard) < ALIVE);
         cx.since(self.asked) < ANSWER && alive.any(|peer| !has_answered(peer.info().id))
     }
@@ -450,7 +452,11 @@ impl Recovery {
         let is_cut = self.sightings.of(commit.job).any(|it| it.record.id == commit.id && *it.record != commit);
         let known = self.known_state(cx, &commit).filter(|_| !is_cut);
         let is_held = |attempt| !self.holders(attempt).is_empty();
-        let steps = known.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
+        // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
+        let keeps_store = !is_new_generation
+            || (commit.store == store.as_deref().map(store_name) && listing.is_none_or(|it| it.highest.is_some()));
+        let continued = known.filter(|_| keeps_store);
+        let steps = continued.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
         let holders = steps.iter().map(|step| self.holders(step.attempt)).collect();
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
