@@ -5,15 +5,15 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, TICK};
-use instep_protocol::message::{Command, Decision, Hello, ToHost, ToLeader};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
+use instep_protocol::message::{Answer, Command, Decision, Hello, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Time, encode};
 
 use crate::Promise;
 use crate::ledger::{Call, Request};
 use crate::oracle::{HostKnowledge, LeaderKnowledge, broken};
-use crate::storage::{StoreCall, StoreId};
+use crate::storage::{StoreCall, StoreId, is_fence};
 use crate::world::{Event, Pid, StoreMistake, World, trace};
 
 pub enum Packet {
@@ -81,6 +81,7 @@ impl Control {
             ledger,
             claimed: world.now,
             heard: BTreeMap::new(),
+            heard_at_fence: BTreeMap::new(),
             read: None,
             remembered: None,
             accepted: None,
@@ -119,6 +120,9 @@ impl Control {
                 }
                 let id = decision.id;
                 let answer = self.machine.handle_command(now, Command::Decide(decision));
+                if matches!(answer, Answer::Done(_) | Answer::Refused(_)) {
+                    world.knowledge[self.pid].accepted.take_if(|accepted| *accepted == since);
+                }
                 world.hear_answer(id, answer);
             }
         }
@@ -147,8 +151,15 @@ impl Control {
                 }
                 self.machine.handle_hello(world.now, hello);
             }
-            Packet::Inventory(message, knowledge) if current && !reset => {
-                world.knowledge[self.pid].heard.insert(host.disk, *knowledge);
+            Packet::Inventory(message, mut knowledge) if current && !reset => {
+                let heard = &mut world.knowledge[self.pid].heard;
+                // The disk may have had more at an earlier answer.
+                let earlier = heard.remove(&host.disk).into_iter().flat_map(|earlier| earlier.records);
+                let is_forgotten =
+                    |old: &Arc<CommitRecord>| knowledge.records.iter().all(|it| it.job != old.job || it.id < old.id);
+                let forgotten: Vec<_> = earlier.filter(is_forgotten).collect();
+                knowledge.records.extend(forgotten);
+                heard.insert(host.disk, *knowledge);
                 self.receive(world, connection, Packet::Message(message));
             }
             Packet::Message(message) if current && !reset => {
@@ -184,7 +195,12 @@ impl Control {
             Action::Send(hosts, message) => {
                 match &message {
                     ToHost::Committed(_) => world.oracle.commits_in(self.machine.record().commit.ballot()),
-                    ToHost::TurnedAway(why) => self.check_rejection(world, &hosts, why),
+                    ToHost::TurnedAway(why) => {
+                        self.check_rejection(world, &hosts, why);
+                        for host in &hosts {
+                            world.knowledge[control].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
+                        }
+                    }
                     ToHost::Welcome { .. } | ToHost::Save(_) | ToHost::Order(_) => {
                         world.check_size("a message to a host", encode(&message).len());
                     }
@@ -204,6 +220,9 @@ impl Control {
                     world.knowledge[control].read = None;
                     world.knowledge[control].claimed = world.now;
                 }
+                if matches!(&item, Item::Checkpoint(state) if is_fence(&state.commit)) {
+                    world.knowledge[control].note_fence();
+                }
                 call(world, Request::Append(position, after, Rc::new(item)));
             }
             Action::Read { from } => call(world, Request::Read(from)),
@@ -211,6 +230,9 @@ impl Control {
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::Store { id, url, request } => {
                 trace!(world, Messages, "store <- c{seat}: {id} {request:?}");
+                if matches!(&request, StoreRequest::CreateRecord { record, .. } if is_fence(record)) {
+                    world.knowledge[control].note_fence();
+                }
                 let job = self.machine.record().job;
                 world.call_store(StoreCall { control, store: StoreId::parse(&url), request, job, id: Some(id) });
             }

@@ -125,6 +125,9 @@ impl World {
             kept.insert(state.commit.id);
         }
         self.oracle.records.loses(Authority::Ledger(id), |record| !kept.contains(&record));
+        if !kept.contains(&ledger.state.commit.id) && ledger.state.job.is_some() {
+            self.oracle.records.note_rollback(Authority::Ledger(id));
+        }
         ledger.rewind(end);
         ledger.restored = self.now;
         for call in std::mem::take(&mut ledger.recent) {

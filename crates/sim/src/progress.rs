@@ -47,6 +47,8 @@ pub struct Progress {
     understaffed: Time,
     /// When a mismatch last had to wait for a leader that was rightly still in recovery.
     held_in_recovery: Time,
+    /// The operator's `stop` has reached the ledger.
+    is_stopped: bool,
     inspections: u64,
 }
 
@@ -62,6 +64,7 @@ impl Cluster {
     pub fn inspect(&mut self) {
         self.progress.inspections += 1;
         self.world.repeat_decision();
+        self.nemesis.note_aside(self.world.aside_until);
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_recovery());
         self.world.check(judged);
@@ -168,7 +171,8 @@ impl Cluster {
         let drifting = self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some());
         let ends = scenario.ends() || self.world.operator.has_stopped;
         if ends {
-            self.progress.is_done = self.progress.finished.len() == scenario.crews.len();
+            self.insist_on_stop();
+            self.progress.is_done = self.progress.finished.len() == self.world.fleet().len();
         } else if steady && !drifting {
             let (running, is_store_whole) = (self.world.operator.running(), self.is_store_whole());
             demand!(now < calm + GATHER_WITHIN || running.is_none(), Progress, "{running:?} never ends");
@@ -179,6 +183,7 @@ impl Cluster {
             }
         }
 
+        let oracle = &self.world.oracle;
         let moved = oracle.log().last().map_or(calm, |last| last.at.max(calm));
         if now < moved + ms(2_000) && now < calm + GATHER_WITHIN {
             return Ok(());
@@ -212,6 +217,17 @@ impl Cluster {
         );
         demand!(now < calm + GATHER_WITHIN || ends, Progress, "never steady with all {staff} workers");
         Ok(())
+    }
+
+    /// The command is repeated until it is in the ledger, as the real client does.
+    fn insist_on_stop(&mut self) {
+        self.progress.is_stopped |= self.world.ledgers[LedgerId::FLEET.0].state.stopped;
+        let is_due = self.world.operator.has_stopped && !self.progress.is_stopped;
+        if let Some(leader) =
+            self.leader().map(|leader| leader.pid).filter(|_| is_due && self.progress.inspections.is_multiple_of(30))
+        {
+            self.world.after(ms(1), Event::Control(leader, Input::Command(Command::Stop)));
+        }
     }
 
     fn stop_or_leave_it(&mut self) {

@@ -15,7 +15,7 @@ use rustc_hash::FxHashSet;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
 use crate::oracle::{Authority, has_quorum, rebuildable};
-use crate::storage::{DiskContents, FOREIGN_JOB, StoreId};
+use crate::storage::{DiskContents, FOREIGN_JOB, Store, StoreId};
 use crate::world::{Event, ms, trace};
 
 /// A reason for which the design lets a job stand still.
@@ -47,7 +47,10 @@ impl Wait {
         match self {
             Self::NoJob => says("instep init"),
             Self::OtherJob => status.job.as_ref().is_none_or(|job| *job == FOREIGN_JOB.to_string()),
-            Self::OtherStore(_) => says("--store"),
+            Self::OtherStore(None) => says("without --store") || says("that job's --store"),
+            Self::OtherStore(Some(store)) => {
+                says(&format!("with --store {};", store.name())) || says("that job's --store")
+            }
             Self::DataLost => status.data_lost && says("instep recover"),
             Self::NoQuorum | Self::RecordLost | Self::OnlyStart => says("instep recover"),
             Self::StoreEmptied(_) => says("instep store") && says("--accept-data-loss"),
@@ -90,8 +93,13 @@ impl Cluster {
         waits.extend(self.newest_record(with_hosts.iter()).is_none().then_some(Wait::NoJob));
         let Some(in_sight) = self.newest_record(with_hosts.iter().chain(self.leaders_memory())) else { return waits };
         waits.extend(world.oracle.records.excuse_for_any_fork().map(Wait::TwoHistories));
-        if self.fleet_controls().any(|control| control.store != StoreId::of(&in_sight)) {
-            waits.push(Wait::OtherStore(StoreId::of(&in_sight)));
+        // The newest record may be a fence that knew nothing of the ledger's steps, and that a leader passes over.
+        let passed_over =
+            ledger.newest_record().filter(|it| it.id.generation == in_sight.id.generation && it.step > in_sight.step);
+        for store in [&in_sight].into_iter().chain(passed_over).map(|record| StoreId::of(record)) {
+            if self.fleet_controls().any(|control| control.store != store) {
+                waits.push(Wait::OtherStore(store));
+            }
         }
         let newer = |record: &Arc<CommitRecord>| self.newest_in(StoreId::of(record)?).filter(|it| it.id > record.id);
         let newest = std::iter::successors(Some(in_sight), newer).last().expect("it starts with one");
@@ -102,11 +110,21 @@ impl Cluster {
         let on_disks = machines().flat_map(|machine| world.storage.disks[machine].contents.pieces.keys().copied());
         let pieces: FxHashSet<PieceKey> = on_disks.chain(contents.into_iter().flat_map(|it| it.pieces())).collect();
         let was_destroyed = |key: PieceKey| {
-            world.storage.destroyed.contains(&key)
-                || store.is_some_and(|it| world.storage.store(it).destroyed.contains(&key))
+            let mut stores = world.storage.own_stores().map(|id| (id, world.storage.store(id)));
+            // A store that an operator has given up counts as destroyed.
+            let is_lost = |(id, it): (StoreId, &Store)| {
+                it.destroyed.contains(&key)
+                    || (Some(id) != store
+                        && world.operator.has_accepted_a_loss
+                        && it.contents.pieces().any(|it| it == key))
+            };
+            world.storage.destroyed.contains(&key) || stores.any(is_lost)
         };
-        let has_cause =
-            absent.is_some() || newest.needed().any(|it| !pieces.contains(&it.key) && was_destroyed(it.key));
+        // The other history of an excused fork lets go of what it doesn't need.
+        let is_forked = waits.iter().any(|wait| matches!(wait, Wait::TwoHistories(_)));
+        let has_cause = absent.is_some()
+            || is_forked
+            || newest.needed().any(|it| !pieces.contains(&it.key) && was_destroyed(it.key));
         if rebuildable(&newest, &pieces) < newest.state() && has_cause {
             waits.push(Wait::DataLost);
         }

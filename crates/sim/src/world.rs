@@ -111,6 +111,8 @@ pub struct World {
     pub net: Net,
     pub ledgers: [Ledger; 3],
     pub storage: Storage,
+    /// A worker steps aside only at the end of a step, which may be long after the fault that told it to.
+    pub aside_until: Time,
     /// When the last fault ends that may keep sound machines from reaching the leader.
     pub unsettled_until: Time,
 
@@ -147,6 +149,7 @@ impl World {
             knowledge: Vec::new(),
             ledgers: Default::default(),
             storage,
+            aside_until: Time::ZERO,
             unsettled_until: Time::ZERO,
             job: None,
             job_created: Time::ZERO,

@@ -92,6 +92,8 @@ pub struct Agent {
     /// A coordinator has told it to go, for this reason.
     pub turned_away: Option<String>,
     store: Option<StoreId>,
+    /// Its disk had pieces and no commit record when it started.
+    had_unknown_data: bool,
     /// The newest record that it has reason to know as committed.
     committed: Option<Arc<CommitRecord>>,
 
@@ -112,6 +114,7 @@ impl Agent {
         let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
         let mut host = Host::new(info, DiskContents { record, promised, has_pieces: !disk.contents.pieces.is_empty() });
+        let had_unknown_data = disk.contents.record.is_none() && !disk.contents.pieces.is_empty();
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {
             Some(seat) => seat..seat + 1,
@@ -134,6 +137,7 @@ impl Agent {
             exited: false,
             turned_away: None,
             store: None,
+            had_unknown_data,
             committed,
             begun: AttemptId::default(),
             exchanging: None,

@@ -96,6 +96,11 @@ impl Agent {
 
     pub(super) fn trim(&mut self, world: &mut World, before: Step) {
         self.check_disk_is_ours(world, "trims");
+        if self.had_unknown_data && self.host.job() != world.job {
+            // A fault has destroyed the record that said whose pieces these are.
+            let lost = world.storage.last_copies(self.machine, &Default::default());
+            world.storage.destroyed.extend(lost);
+        }
         world.storage.disks[self.machine].contents.pieces.retain(|key, _| key.step >= before);
         let judged = world.oracle.trimmed(&world.storage);
         world.check(judged);

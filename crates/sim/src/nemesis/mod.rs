@@ -140,6 +140,13 @@ pub struct Nemesis {
     renewals: u32,
 }
 
+impl Nemesis {
+    pub fn note_aside(&mut self, until: Time) {
+        self.troubled_until = self.troubled_until.max(until);
+        self.widespread_until = self.widespread_until.max(until);
+    }
+}
+
 /// A pause is never made longer, since the events that are held for its end would then be overtaken.
 fn pause(end: &mut Time, now: Time, until: Time) {
     if *end < now {

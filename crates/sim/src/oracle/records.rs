@@ -125,6 +125,10 @@ impl Records {
         self.takeovers.insert(ballot, takeover);
     }
 
+    pub fn has_begun(&self, ballot: Ballot) -> bool {
+        self.takeovers.contains_key(&ballot)
+    }
+
     /// A host that knew this record to be committed has gone on to follow that term.
     pub fn follows(&mut self, ballot: Ballot, committed: Arc<CommitRecord>) {
         if let Some(takeover) = self.takeovers.get_mut(&ballot) {
@@ -144,6 +148,11 @@ impl Records {
             landing.is_lost = true;
             self.damaged.insert(authority);
         }
+    }
+
+    /// A ledger has lost a record, perhaps only its copy of one in a store.
+    pub fn note_rollback(&mut self, ledger: Authority) {
+        self.damaged.insert(ledger);
     }
 
     pub fn has_lost(&self, authority: Authority) -> bool {

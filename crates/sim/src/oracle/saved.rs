@@ -136,7 +136,15 @@ impl Oracle {
                 }
                 Authority::Ledger(_) => is_on_disks(storage, &key),
             };
-            is_recorded && applied.shards().all(is_kept)
+            // Deletions are judged as they happen, so the whole of the store needs a look only when a term is new.
+            let before = self.log.iter().nth_back(1).and_then(|before| self.records.namings(before.attempt).next());
+            let is_whole = match landing.authority {
+                Authority::Store(store) if before.is_none_or(|it| it.ballot != landing.ballot) => {
+                    self.is_in_store(store, storage, true)
+                }
+                _ => true,
+            };
+            is_recorded && applied.shards().all(is_kept) && is_whole
         });
         demand!(is_saved, Saved, "step {} is reported unsaved", applied.step);
         Ok(())

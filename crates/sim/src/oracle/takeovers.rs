@@ -24,7 +24,7 @@ pub struct HostKnowledge {
     pub records: Vec<Arc<CommitRecord>>,
     /// The process had followed a leader.
     pub has_followed: bool,
-    /// Its link has closed since.
+    /// Its link has closed since, or the leader has turned it away.
     pub has_left: bool,
 }
 
@@ -35,12 +35,20 @@ pub struct LeaderKnowledge {
     pub claimed: Time,
     /// The hosts whose answers it has had since.
     pub heard: BTreeMap<DiskId, HostKnowledge>,
+    /// Those answers as they were when it made its last fence, which may land much later.
+    pub heard_at_fence: BTreeMap<DiskId, HostKnowledge>,
     /// The newest record that it has read from a store since.
     pub read: Option<Arc<CommitRecord>>,
     /// The newest record that it has had since it last led.
     pub remembered: Option<Arc<CommitRecord>>,
     /// When the operator made the newest decision to accept a loss that it was told of.
     pub accepted: Option<Time>,
+}
+
+impl LeaderKnowledge {
+    pub fn note_fence(&mut self) {
+        self.heard_at_fence.clone_from(&self.heard);
+    }
 }
 
 /// The newest state that can be rebuilt from a record, given these pieces.
@@ -64,7 +72,8 @@ impl World {
             return self.check(judged);
         }
         let fence = self.oracle.lands(authority, ledger, record);
-        if is_fence(record) {
+        // A leader puts its fence back if the store loses it.
+        if is_fence(record) && !self.oracle.records.has_begun(record.ballot()) {
             self.count("takeovers");
             let judged = self.judge_fence(authority, control, record, fence);
             self.check(judged);
@@ -87,7 +96,7 @@ impl World {
         // A damaged record tells that there was one, so it leaves no excuse. But nothing can be rebuilt from it.
         let damaged = stored.and_then(|it| it.newest()).filter(|slot| slot.is_damaged).map(|slot| slot.record.clone());
         let in_store = stored.and_then(|it| it.sound_records().last());
-        let with_hosts = leader.heard.values().flat_map(|host| &host.records);
+        let with_hosts = leader.heard_at_fence.values().flat_map(|host| &host.records);
         let mut evidence: Vec<_> = in_ledger
             .into_iter()
             .chain(in_store)
@@ -99,15 +108,18 @@ impl World {
         let newest = evidence.iter().filter(|known| known.job == record.job).max_by_key(|known| known.id).cloned();
         let had_quorum = newest.as_ref().is_none_or(|newest| {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
-            let unbroken = leader.heard.iter().filter(|(_, host)| host.has_followed && is_newest(in_ledger));
-            let (heard, unbroken) = (leader.heard.keys().copied().collect(), unbroken.map(|(disk, _)| *disk).collect());
-            is_newest(in_store) || has_quorum(&newest.quorums, self.scenario.copies, &heard, &unbroken)
+            let unbroken = leader.heard_at_fence.iter().filter(|(_, host)| host.has_followed && is_newest(in_ledger));
+            let (heard, unbroken) =
+                (leader.heard_at_fence.keys().copied().collect(), unbroken.map(|(disk, _)| *disk).collect());
+            is_newest(in_store)
+                || is_newest(damaged.as_ref())
+                || has_quorum(&newest.quorums, self.scenario.copies, &heard, &unbroken)
         });
         let is_new_job = record.lineage.fences().count() == 1 && newest.is_none();
         let accepted =
             leader.accepted.filter(|_| newest.as_ref().is_some_and(|it| record.id.generation > it.id.generation));
         let is_stray = leader.ledger == LedgerId::STRAY;
-        let present = leader.heard.values().filter(|host| !host.has_left).flat_map(|host| &host.records);
+        let present = leader.heard_at_fence.values().filter(|host| !host.has_left).flat_map(|host| &host.records);
         let knew_a_job = in_ledger.into_iter().chain(in_store).chain(present).any(|known| known.job != FOREIGN_JOB);
 
         let stored_nothing = stored.is_some_and(|it| it.newest().is_none());
@@ -153,7 +165,7 @@ impl World {
     ) -> Option<Step> {
         let is_reachable = |machine: &usize| {
             let node = self.machines[*machine];
-            let has_answered = self.knowledge[control].heard.contains_key(&self.storage.disks[*machine].id);
+            let has_answered = self.knowledge[control].heard_at_fence.contains_key(&self.storage.disks[*machine].id);
             let is_settled = |until: Time| until + SETTLED < since;
             node.process.is_some()
                 && is_settled(node.troubled_until)
@@ -179,9 +191,9 @@ impl World {
         }
         demand!(job.is_none(), Saved, "a coordinator leaves the job in its ledger for another");
         let heard: BTreeSet<DiskId> =
-            leader.heard.iter().filter(|(_, host)| !host.has_left).map(|(disk, _)| *disk).collect();
+            leader.heard_at_fence.iter().filter(|(_, host)| !host.has_left).map(|(disk, _)| *disk).collect();
         let ours = leader
-            .heard
+            .heard_at_fence
             .values()
             .filter(|host| !host.has_left)
             .flat_map(|host| &host.records)

@@ -272,6 +272,7 @@ impl Worker {
             && let Some(Whim::Aside(time)) = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_)))
         {
             machine.rest(process, Rest::Aside)?;
+            process.world.aside_until = process.world.aside_until.max(process.world.now + time);
             process.work(time);
         }
         Ok(polled)
