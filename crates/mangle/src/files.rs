@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use instep_protocol::message::Query;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::{Step, encode};
 use instep_storage::{Appended, Disk, Ledger};
@@ -20,13 +19,13 @@ const PAGE: usize = 4096;
 struct Specimen(PathBuf, Vec<u8>);
 
 impl Specimen {
-    /// The largest file that `make` leaves in a folder.
+    /// The largest file that `make` leaves in a folder, of those that are not blank.
     fn of(make: impl FnOnce(&Path)) -> Self {
         let dir = tempfile::tempdir().expect("a folder");
         make(dir.path());
         let files = fs::read_dir(dir.path()).expect("a folder").flatten();
         let files = files.map(|file| Self(file.file_name().into(), fs::read(file.path()).expect("a file")));
-        files.max_by_key(|file| file.1.len()).expect("a file")
+        files.filter(|file| file.1.iter().any(|byte| *byte != 0)).max_by_key(|file| file.1.len()).expect("a file")
     }
 
     /// A folder with a copy that is damaged where it isn't blank, and may be cut short.
@@ -55,7 +54,7 @@ fn body(number: u64) -> Vec<u8> {
 /// A damaged segment may lack pieces, but has no other pieces, and no other bytes in them.
 pub fn segment(input: &[u8]) {
     fn key(step: u64) -> PieceKey {
-        let kind = [PieceKind::Shard, PieceKind::Seal, PieceKind::Manifest][step as usize % 3];
+        let kind = [PieceKind::Shard, PieceKind::Probe][step as usize % 2];
         PieceKey { step: Step(step), kind, origin: 7, index: 0 }
     }
     static SOUND: LazyLock<Specimen> = LazyLock::new(|| {
@@ -73,7 +72,7 @@ pub fn segment(input: &[u8]) {
         assert_eq!(found, key(found.step.0 % 8));
         assert_eq!(disk.read(found).expect("it was verified").as_deref(), Some(&body(found.step.0)[..]));
     }
-    disk.holdings(Query { from: Step(0), verify: true });
+    assert_eq!(disk.verified_keys(), disk.keys());
 }
 
 /// A damaged ledger opens, as it was at some time or empty, and takes new entries.

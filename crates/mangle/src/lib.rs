@@ -5,6 +5,7 @@
 mod edit;
 mod files;
 mod job;
+mod records;
 mod wire;
 
 use self::job::Channel;
@@ -28,6 +29,11 @@ pub const TARGETS: &[Target] = &[
     Target { name: "saved", attack: |input| job::attack(Channel::Saved, input), specimens: Vec::new },
     Target { name: "segment", attack: files::segment, specimens: Vec::new },
     Target { name: "ledger", attack: files::ledger, specimens: Vec::new },
+    Target { name: "slots", attack: records::slots, specimens: Vec::new },
+    Target { name: "stored-record", attack: records::stored_record, specimens: Vec::new },
+    Target { name: "object", attack: records::object, specimens: Vec::new },
+    Target { name: "names", attack: records::names, specimens: records::sound_names },
+    Target { name: "chunk-reference", attack: records::chunk_reference, specimens: records::chunk_references },
     Target { name: "image", attack: files::image, specimens: files::images },
     Target { name: "workload", attack: files::workload, specimens: files::workloads },
 ];

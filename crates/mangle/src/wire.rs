@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use instep_agent::{Errand, Purpose, ToPeer};
 use instep_net::{Listener, Security};
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::local::{Introduction, Span, ToAgent, ToWorker};
-use instep_protocol::message::{Answer, Greeting, Holdings, ToHost, ToLeader};
+use instep_protocol::message::{Answer, Greeting, ToHost, ToLeader};
 use instep_protocol::record::Item;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, Rank, decode, encode, frame};
@@ -84,7 +85,7 @@ pub fn messages(input: &[u8]) {
         let Ok(again) = decode::<T>(input).map(|message| encode(&message)) else { return };
         assert_eq!(encode(&decode::<T>(&again).expect("our own encoding")), again);
     }
-    let checks = [check::<Greeting>, check::<Answer>, check::<ToLeader>, check::<ToHost>, check::<Holdings>];
+    let checks = [check::<Greeting>, check::<Answer>, check::<ToLeader>, check::<ToHost>, check::<CommitRecord>];
     let more = [check::<Item>, check::<Introduction>, check::<ToAgent>, check::<ToWorker<Span>>, check::<Signature>];
     checks.iter().chain(&more).chain(&[check::<Purpose>, check::<ToPeer>]).for_each(|check| check(input));
 }

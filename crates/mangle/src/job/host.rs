@@ -1,19 +1,22 @@
 //! The least that keeps a host's machine going: workers that answer at once, and a disk that never fails.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::LazyLock;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, LazyLock};
 
 use instep_protocol::audit::Hashes;
-use instep_protocol::host::{Action, Host, Round, Source};
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::host::{Action, DiskContents, Host, Round, Write};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Hello, Holdings, Rest, ToLeader};
-use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
+use instep_protocol::message::{Rest, Sink, ToLeader};
+use instep_protocol::piece::{Buffer, PieceKey};
 use instep_protocol::tensor::{DType, Op, Signature};
-use instep_protocol::{AttemptId, HostId, Rank, Serial, Step, Time, decode, encode};
+use instep_protocol::{AttemptId, HostId, Rank, Serial, Step, Time, encode};
 use instep_reduce::{Contributor, Layout, sum_local};
 use instep_worker::shm::{Arena, split_submission};
 
+use super::store::Store;
 use super::{Channel, LAST_STEP, Mangler};
 
 const STATE_BYTES: u64 = 1 << 20;
@@ -35,19 +38,49 @@ pub struct Agent {
     said: VecDeque<(Serial, ToAgent)>,
     was_wrong: bool,
     attempt: AttemptId,
-    disk: BTreeMap<PieceKey, Vec<u8>>,
+    disk: Disk,
+}
+
+#[derive(Default)]
+struct Disk {
+    pieces: BTreeSet<PieceKey>,
+    record: Option<Arc<CommitRecord>>,
+    promised: Option<Ballot>,
 }
 
 impl Agent {
     pub fn new(index: u32, starting: u32) -> Self {
-        let id = HostId { disk: index, boot: 1 };
-        let host = HostInfo { id, address: format!("host{index}:1"), name: format!("host{index}") };
-        let (workers, computing, said, attempt, disk) = Default::default();
-        let machine = Host::new(Hello { host, job: None, sealed: None });
-        Self { id, machine, starting, workers, computing, said, was_wrong: index == 0, attempt, disk }
+        Self { was_wrong: index == 0, ..Self::boot(HostId { disk: index, boot: 1 }, starting, Disk::default()) }
     }
 
-    pub fn tick(&mut self, now: Time, mangler: &mut Mangler) {
+    /// The same machine after a power loss.
+    pub fn reboot(&mut self, starting: u32, mangler: &mut Mangler) {
+        let Disk { pieces, record, promised } = std::mem::take(&mut self.disk);
+        let record = record.and_then(|record| mangler.pass(Channel::Saved, &record));
+        let promised = promised.and_then(|ballot| mangler.pass(Channel::Saved, &ballot));
+        *self = Self::boot(HostId { boot: self.id.boot + 1, ..self.id }, starting, Disk { pieces, record, promised });
+    }
+
+    fn boot(id: HostId, starting: u32, disk: Disk) -> Self {
+        let info = HostInfo { id, address: format!("host{}:1", id.disk), name: format!("host{}", id.disk) };
+        let contents =
+            DiskContents { record: disk.record.clone(), promised: disk.promised, has_pieces: !disk.pieces.is_empty() };
+        let (workers, computing, said, attempt) = Default::default();
+        Self {
+            id,
+            machine: Host::new(info, contents),
+            starting,
+            workers,
+            computing,
+            said,
+            was_wrong: true,
+            attempt,
+            disk,
+        }
+    }
+
+    /// Workers finish no step after `last`.
+    pub fn tick(&mut self, now: Time, last: Step, mangler: &mut Mangler) {
         for serial in 1..=std::mem::take(&mut self.starting) {
             let introduction = Introduction { batch: 2, state_bytes: STATE_BYTES, ..Introduction::default() };
             if let Some(introduction) = mangler.pass(Channel::Socket, &introduction) {
@@ -55,7 +88,7 @@ impl Agent {
                 self.workers.push(serial);
             }
         }
-        for (serial, opening) in std::mem::take(&mut self.computing) {
+        for (serial, opening) in self.computing.extract_if(.., |(_, it)| it.step <= last).collect::<Vec<_>>() {
             self.submit(serial, &opening, mangler);
         }
         self.workers.iter().for_each(|serial| self.machine.handle_beat(*serial));
@@ -89,7 +122,7 @@ impl Agent {
     }
 
     /// Does what the machine asks, and returns what it has for the leader.
-    pub fn work(&mut self, now: Time, mangler: &mut Mangler) -> Vec<ToLeader> {
+    pub fn work(&mut self, now: Time, store: &mut Store, mangler: &mut Mangler) -> Vec<ToLeader> {
         for (serial, message) in std::mem::take(&mut self.said) {
             if let Some(message) = mangler.pass(Channel::Socket, &message) {
                 self.machine.handle_worker(now, serial, message);
@@ -102,19 +135,37 @@ impl Agent {
                 Action::Tell(serial, message) => self.tell(serial, message),
                 Action::Begin(attempt, _) => self.attempt = attempt,
                 Action::Reduce(round) => self.reduce(&round),
-                Action::Save { key, source, to } => {
-                    self.disk.insert(key, if let Source::Bytes(bytes) = source { bytes } else { Vec::new() });
-                    self.machine.handle_saved(key, to, true);
+                Action::Write(write) => self.write(write, store),
+                Action::SaveRecord(record) => {
+                    self.machine.handle_record_saved(record.id, true);
+                    self.disk.record = Some(record);
+                }
+                Action::SavePromise(ballot) => {
+                    self.machine.handle_promise_saved(ballot, true);
+                    self.disk.promised = Some(ballot);
+                }
+                Action::CheckStore { probe, .. } => {
+                    store.objects.insert(probe, vec![probe.probe_key()]);
+                    self.machine.handle_store_checked(probe, Ok(()));
                 }
                 Action::Fetch { what, .. } => self.machine.handle_fetched(now, &what, Ok(())),
-                Action::Survey { record, .. } => {
-                    let holdings = Holdings { record: record.map(|record| *record), ..self.holdings(mangler) };
-                    outbox.push(ToLeader::Holdings(Box::new(holdings)));
-                }
+                Action::ListPieces(_) => outbox.push(ToLeader::Pieces(self.disk.pieces.iter().copied().collect())),
                 _ => {}
             }
         }
         outbox
+    }
+
+    fn write(&mut self, write: Write, store: &mut Store) {
+        let keys: Vec<PieceKey> = write.pieces.iter().map(|(key, _)| *key).collect();
+        if write.to_disk {
+            self.disk.pieces.extend(&keys);
+            self.machine.handle_written(write.id, Sink::Disk, Ok(()));
+        }
+        if let Some(object) = write.to_store {
+            store.objects.insert(object, keys);
+            self.machine.handle_written(write.id, Sink::Store, Ok(()));
+        }
     }
 
     fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {
@@ -133,7 +184,7 @@ impl Agent {
 
     /// Reads the tensors as the agent does, trusting the machine to have checked every place.
     fn reduce(&mut self, round: &Round) {
-        let layout = Layout::with_shard_bytes(round.signatures.clone(), round.plan.extent().shard_bytes());
+        let layout = Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes());
         let seats = round.places.len() / round.signatures.len().max(1);
         let source = |seat: usize, tensor: usize| {
             let (place, bytes) = (round.places[tensor * seats + seat], round.signatures[tensor].bytes());
@@ -142,18 +193,5 @@ impl Agent {
         let contributors = vec![Contributor { rank: Rank(0), weight: 1 }; seats];
         sum_local(&layout, 0..layout.bytes().min(MOST_SUMMED), &contributors, source);
         (0..layout.shards()).for_each(|shard| self.machine.handle_shard(self.attempt, round.index, shard, 1));
-    }
-
-    fn holdings(&self, mangler: &mut Mangler) -> Holdings {
-        let mut holdings = Holdings::default();
-        for (key, bytes) in &self.disk {
-            let mut read = || mangler.pass_bytes(Channel::Saved, bytes.clone());
-            match key.kind {
-                PieceKind::Manifest => holdings.manifests.extend(decode(&read()).ok()),
-                PieceKind::Seal => holdings.seals.extend(decode(&read()).ok()),
-                PieceKind::Shard | PieceKind::Slice => drop(holdings.pieces.insert(*key)),
-            }
-        }
-        holdings
     }
 }

@@ -1,30 +1,62 @@
 //! A short job between the real coordinator and host machines, in which some messages of one channel are edited.
 //!
 //! A checksum would stop these on the way, so this asks what the machines do with a message that was wrong when it was
-//! sent. The job need not finish. Half way a worker submits a wrong shape, and later the coordinator starts cold.
+//! sent. The job need not finish. On the way a worker submits a wrong shape, and each of the [`EVENTS`] happens.
 
 mod host;
+mod store;
 
-use std::collections::BTreeSet;
-use std::sync::LazyLock;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
-use instep_protocol::message::{Command, ToHost};
-use instep_protocol::record::Item;
+use instep_protocol::message::{Answer, Command, Decision, DecisionKind, ToHost};
+use instep_protocol::record::{Body, Item};
 use instep_protocol::{Step, Time, decode, encode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::host::Agent;
+use self::store::Store;
 use crate::edit::Edit;
 
 const TICK: Duration = Duration::from_millis(40);
-const TICKS: u32 = 100;
+const TICKS: u32 = 250;
 const LAST_STEP: Step = Step(5);
-const RESTART_AFTER: Step = Step(3);
+const STORE: &str = "file:///store";
 /// A wrong message may set two machines answering each other for ever, which a real network would pace.
 const MOST_ROUNDS: usize = 64;
+
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    Init,
+    /// The coordinator starts cold, on a ledger that has lost the last agreed step and all after it.
+    Rollback,
+    /// Every machine restarts, and an operator runs `instep recover --accept-data-loss`.
+    Blackout,
+    /// A job with a store gives it up, and one without gets one.
+    ChangeStore,
+}
+
+/// Each begins when the one before is over, and this step is committed.
+const EVENTS: [(Step, Event); 4] =
+    [(Step(0), Event::Init), (Step(2), Event::Rollback), (Step(3), Event::Blackout), (Step(4), Event::ChangeStore)];
+
+#[derive(Clone, Copy)]
+struct Setup {
+    /// The number of workers on each host.
+    workers: &'static [u32],
+    store: Option<&'static str>,
+}
+
+/// A lone worker has nobody to contradict it, so what it submits gets as far as the sum.
+const SETUPS: [Setup; 3] = [
+    Setup { workers: &[1], store: None },
+    Setup { workers: &[2, 1], store: None },
+    Setup { workers: &[2, 1], store: Some(STORE) },
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
@@ -35,7 +67,7 @@ pub enum Channel {
     Socket,
     /// Submissions in shared memory.
     Queue,
-    /// The ledger's items, seals and manifests, as they are read back.
+    /// The ledger's items, a disk's commit record and promise, and a store's records and listings, as they are read back.
     Saved,
 }
 
@@ -70,31 +102,44 @@ impl Mangler {
 
 struct Job {
     now: Time,
+    setup: Setup,
     coordinator: Coordinator,
     ledger: Vec<Item>,
+    store: Store,
     agents: Vec<Agent>,
+    /// It is repeated until it is done, as an operator's command does.
+    decision: Option<Decision>,
+    /// Each commit record that a coordinator has had.
+    records: Vec<Arc<CommitRecord>>,
     mangler: Mangler,
 }
 
-fn coordinator(seed: u64) -> Coordinator {
-    Coordinator::new(Config { address: "leader:1".into(), copies: 2, seed, ..Config::default() })
+fn coordinator(setup: Setup, seed: u64) -> Coordinator {
+    let (address, store) = ("leader:1".into(), setup.store.map(String::from));
+    Coordinator::new(Config { address, copies: 2, store, takeover_wait: 25 * TICK, seed, ..Config::default() })
 }
 
 impl Job {
-    fn run(crews: &[u32], mangler: Mangler) -> Self {
-        let agents = crews.iter().zip(0..).map(|(workers, index)| Agent::new(index, *workers)).collect();
-        let mut job = Self { now: Time::ZERO, coordinator: coordinator(0), ledger: Vec::new(), agents, mangler };
+    fn run(setup: Setup, mangler: Mangler) -> Self {
+        let agents = setup.workers.iter().zip(0..).map(|(workers, index)| Agent::new(index, *workers)).collect();
+        let (now, ledger, store, decision, records) = Default::default();
+        let coordinator = coordinator(setup, 0);
+        let mut job = Self { now, setup, coordinator, ledger, store, agents, decision, records, mangler };
         job.connect();
-        let mut restarted = false;
+        let mut events = EVENTS.into_iter().peekable();
         for _ in 0..TICKS {
             job.now += TICK;
-            if job.coordinator.record().committed >= RESTART_AFTER && !std::mem::replace(&mut restarted, true) {
-                job.coordinator = coordinator(1);
-                job.connect();
-                job.command(Command::Evict("nobody".into()));
+            let committed = job.coordinator.record().commit.step;
+            if let Some((_, event)) = events.next_if(|(step, _)| *step <= committed && job.decision.is_none()) {
+                job.begin(event);
             }
+            if let Some(Answer::Done(_)) = job.decision.clone().and_then(|it| job.command(Command::Decide(it))) {
+                job.decision = None;
+            }
+            let next_stop = events.peek().map_or(LAST_STEP, |(step, _)| *step);
+            let last = if job.decision.is_some() { Step(0) } else { next_stop };
             job.coordinator.handle_tick(job.now);
-            job.agents.iter_mut().for_each(|agent| agent.tick(job.now, &mut job.mangler));
+            job.agents.iter_mut().for_each(|agent| agent.tick(job.now, last, &mut job.mangler));
             job.settle();
             if job.coordinator.record().finished {
                 break;
@@ -107,6 +152,32 @@ impl Job {
         job
     }
 
+    fn begin(&mut self, event: Event) {
+        let decide = |id, kind| Some(Decision { id, kind, accept_data_loss: false });
+        match event {
+            Event::Init => self.decision = decide(1, DecisionKind::Init),
+            Event::Rollback => {
+                let is_agreement =
+                    |item: &Item| matches!(item, Item::Entry(it) if matches!(it.body, Body::Agree { .. }));
+                self.ledger.truncate(self.ledger.iter().rposition(is_agreement).unwrap_or(0));
+                self.coordinator = coordinator(self.setup, 1);
+                self.connect();
+                self.command(Command::Evict("nobody".into()));
+            }
+            Event::Blackout => {
+                for (agent, workers) in self.agents.iter_mut().zip(self.setup.workers) {
+                    agent.reboot(*workers, &mut self.mangler);
+                }
+                self.coordinator = coordinator(self.setup, 2);
+                self.connect();
+                self.decision = Some(Decision { id: 2, kind: DecisionKind::Recover, accept_data_loss: true });
+            }
+            Event::ChangeStore => {
+                self.decision = decide(3, DecisionKind::Store(self.setup.store.is_none().then(|| STORE.into())));
+            }
+        }
+    }
+
     fn connect(&mut self) {
         for agent in &mut self.agents {
             agent.machine.handle_unlinked(0);
@@ -116,10 +187,9 @@ impl Job {
         }
     }
 
-    fn command(&mut self, command: Command) {
-        if let Some(command) = self.mangler.pass(Channel::ToLeader, &command) {
-            self.mangler.pass(Channel::ToHost, &self.coordinator.handle_command(self.now, command));
-        }
+    fn command(&mut self, command: Command) -> Option<Answer> {
+        let command = self.mangler.pass(Channel::ToLeader, &command)?;
+        self.mangler.pass(Channel::ToHost, &self.coordinator.handle_command(self.now, command))
     }
 
     fn settle(&mut self) {
@@ -128,7 +198,7 @@ impl Job {
             let mut busy = !actions.is_empty();
             actions.into_iter().for_each(|action| self.perform(action));
             for agent in &mut self.agents {
-                for message in agent.work(self.now, &mut self.mangler) {
+                for message in agent.work(self.now, &mut self.store, &mut self.mangler) {
                     busy = true;
                     if let Some(message) = self.mangler.pass(Channel::ToLeader, &message) {
                         self.coordinator.handle_message(self.now, agent.id, message);
@@ -143,7 +213,7 @@ impl Job {
 
     fn perform(&mut self, action: Action) {
         match action {
-            Action::Send(_, ToHost::Ping) => {}
+            Action::Send(_, ToHost::Ping { .. }) => {}
             Action::Send(hosts, message) => {
                 for agent in self.agents.iter_mut().filter(|agent| hosts.contains(&agent.id)) {
                     if let Some(message) = self.mangler.pass(Channel::ToHost, &message) {
@@ -155,6 +225,11 @@ impl Job {
                 let landed = position == self.ledger.len() as u64;
                 self.ledger.extend(landed.then_some(item));
                 self.coordinator.handle_appended(self.now, landed);
+                self.records.push(self.coordinator.record().commit.clone());
+            }
+            Action::Store { id, request, .. } => {
+                let answer = self.store.answer(request, &mut self.mangler);
+                self.coordinator.handle_store(self.now, id, answer);
             }
             Action::Read { from } => {
                 let first = from.min(self.ledger.len() as u64);
@@ -169,32 +244,54 @@ impl Job {
     }
 }
 
-/// A lone worker has nobody to contradict it, so what it submits gets as far as the sum.
-const FLEETS: [&[u32]; 2] = [&[1], &[2, 1]];
+/// What a job leaves when nothing is edited.
+struct Sound {
+    traffic: Traffic,
+    records: Vec<Arc<CommitRecord>>,
+}
 
-/// Every message of each fleet's job when nothing is edited.
-static SOUND: LazyLock<[Traffic; 2]> = LazyLock::new(|| {
-    FLEETS.map(|crews| {
-        let job = Job::run(crews, Mangler::default());
-        let record = job.coordinator.record();
-        assert!(record.finished && record.committed == LAST_STEP && record.term.0 > 1, "the job is broken: {record:?}");
-        job.mangler.seen
+static SOUND: LazyLock<[Sound; 3]> = LazyLock::new(|| {
+    SETUPS.map(|setup| {
+        let Job { coordinator, mut records, mangler, .. } = Job::run(setup, Mangler::default());
+        let record = coordinator.record();
+        let has_moved = record.commit.store.as_deref() != setup.store;
+        let is_done = record.finished && record.commit.step == LAST_STEP;
+        assert!(is_done && has_moved && record.term.0 > 3, "the job is broken: {record:?}");
+        records.dedup();
+        Sound { traffic: mangler.seen, records }
     })
 });
 
+/// The messages of one channel, by their numbers, with those that begin alike together. That is by kind, on most channels.
+fn kinds(traffic: &Traffic, channel: Channel) -> Vec<Vec<usize>> {
+    let mut kinds: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    for (number, (_, bytes)) in traffic.iter().filter(|(of, _)| *of == channel).enumerate() {
+        kinds.entry((bytes.first(), bytes.len().checked_ilog2())).or_default().push(number);
+    }
+    kinds.into_values().collect()
+}
+
 pub fn attack(channel: Channel, input: &[u8]) {
-    let Some((fleet, edits)) = input.split_first() else { return };
-    let fleet = usize::from(fleet % 4 != 0);
-    let messages = SOUND[fleet].iter().filter(|(of, _)| *of == channel).count();
+    let Some((setup, edits)) = input.split_first() else { return };
+    let setup = usize::from(*setup) % SETUPS.len();
+    // Most messages are heartbeats, so the kind is chosen first.
+    let kinds = kinds(&SOUND[setup].traffic, channel);
     let aim = |mut edit: Edit| {
-        edit.whom %= messages;
+        let numbers = &kinds[edit.whom % kinds.len()];
+        edit.whom = numbers[edit.whom / kinds.len() % numbers.len()];
         edit
     };
     let edits = Edit::all(edits).map(aim).collect();
-    Job::run(FLEETS[fleet], Mangler { channel: Some(channel), edits, ..Mangler::default() });
+    Job::run(SETUPS[setup], Mangler { channel: Some(channel), edits, ..Mangler::default() });
 }
 
 pub fn traffic() -> Vec<Vec<u8>> {
-    let distinct: BTreeSet<_> = SOUND[1].iter().map(|(_, bytes)| bytes.clone()).collect();
+    let distinct: BTreeSet<_> = SOUND[2].traffic.iter().map(|(_, bytes)| bytes.clone()).collect();
     distinct.into_iter().collect()
+}
+
+/// The commit records of a job with a store, in order, up to the last that has a log.
+pub fn commit_records() -> &'static [Arc<CommitRecord>] {
+    let records = &SOUND[2].records;
+    &records[..=records.iter().rposition(|record| record.log.len() > 1).expect("the job has a log")]
 }

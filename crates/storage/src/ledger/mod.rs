@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use args::EtcdArgs;
+pub use chunks::Reference as ChunkReference;
 use embedded::Embedded;
 use etcd::Etcd;
 
