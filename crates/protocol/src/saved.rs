@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::cursor::{Cursor, Pace};
 use crate::piece::{
@@ -14,6 +15,9 @@ use crate::{AttemptId, Epoch, Step};
 const PAGE: u64 = 4096;
 /// Segments and snapshots are placed in at most this many parts, which keeps commit records small at any model size.
 pub const MOST_PARTS: u32 = 128;
+/// The limits of one step. Both are far beyond what a worker's arena can hold.
+const MOST_STEP_BYTES: u64 = 1 << 40;
+const MOST_STEP_SHARDS: u64 = 1 << 20;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
@@ -81,11 +85,24 @@ pub struct AgreedStep {
     pub epoch: Epoch,
     pub attempt: AttemptId,
     pub cursor: Cursor,
+    #[serde(deserialize_with = "decode_rounds")]
     pub rounds: Vec<Extent>,
     /// The members' hash of the whole state before this step, against which a replay is checked.
     pub state_hash: u64,
     /// The sum of the hashes of all its shards.
     pub digest: u64,
+}
+
+/// Readers make a list of a step's shards, so a few bytes must not be able to describe billions.
+fn decode_rounds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Extent>, D::Error> {
+    let rounds = Vec::<Extent>::deserialize(deserializer)?;
+    let bytes = rounds.iter().map(Extent::bytes).fold(0, u64::saturating_add);
+    let shards: u64 = rounds.iter().map(|extent| u64::from(extent.shards)).sum();
+    let are_sound = rounds.iter().all(|extent| extent.shards == 0 || extent.is_sound());
+    if !are_sound || bytes > MOST_STEP_BYTES || shards > MOST_STEP_SHARDS {
+        return Err(D::Error::custom("no step can have these rounds"));
+    }
+    Ok(rounds)
 }
 
 impl AgreedStep {
@@ -217,4 +234,26 @@ impl Manifest {
 pub fn part_range(total: u64, index: u32, count: u32) -> Range<u64> {
     let edge = |index: u128| (u128::from(total) * index / u128::from(count.max(1))).min(total.into()) as u64;
     edge(index.into())..edge(u128::from(index) + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::local::ARENA_TENSORS;
+    use crate::{decode, encode};
+
+    #[test]
+    fn a_step_decodes_only_if_hosts_could_have_made_it() {
+        let rows = [
+            (vec![Extent::new(ARENA_TENSORS.end, ARENA_TENSORS.start), Extent::default(), Extent::new(0, 9)], true),
+            (vec![Extent { shards: u32::MAX, ..Extent::new(80, 9) }], false),
+            (vec![Extent { payload: 1 << 36, table: 9, shards: 1 << 24 }], false),
+            (vec![Extent::new(80, u64::MAX)], false),
+            (vec![Extent::new(ARENA_TENSORS.end, 9); 17], false),
+        ];
+        for (rounds, decodes) in rows {
+            let step = AgreedStep { rounds, ..AgreedStep::default() };
+            assert_eq!(decode::<AgreedStep>(&encode(&step)).is_ok(), decodes, "{:?}", step.rounds[0]);
+        }
+    }
 }
