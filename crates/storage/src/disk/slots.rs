@@ -96,7 +96,8 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
     pub fn save(&mut self, value: &T) -> Result<()> {
         self.prepare()?;
         // A write that fails may still land, so its count is never used again.
-        self.writes += 1;
+        let next = self.writes.checked_add(1).ok_or_else(|| io::Error::other("its write count is at the limit"));
+        self.writes = next.doing("write", &self.slots[self.next].path)?;
         let mut bytes = envelope::encode(self.writes, value);
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
         bytes.extend_from_within(..);
