@@ -30,6 +30,7 @@ pub const TARGETS: &[Target] = &[
     Target { name: "segment", attack: files::segment, specimens: Vec::new },
     Target { name: "ledger", attack: files::ledger, specimens: Vec::new },
     Target { name: "slots", attack: records::slots, specimens: Vec::new },
+    Target { name: "write-count", attack: records::slots, specimens: records::forged_slots },
     Target { name: "stored-record", attack: records::stored_record, specimens: Vec::new },
     Target { name: "object", attack: records::object, specimens: Vec::new },
     Target { name: "names", attack: records::names, specimens: records::sound_names },

@@ -76,6 +76,13 @@ pub fn slots(input: &[u8]) {
     }
 }
 
+/// Edits that seldom come by chance: every copy has the highest write count, or the one below.
+pub fn forged_slots() -> Vec<Vec<u8>> {
+    let set_byte = |at, value| [8, 0, at, 0, 2, value];
+    let count = |lowest| (24..32).flat_map(move |at| set_byte(at, if at == 24 { lowest } else { 0xff }));
+    [0xff, 0xfe].map(|lowest| [1].into_iter().chain(count(lowest)).collect()).into()
+}
+
 /// An empty store in a folder of its own.
 struct Scratch {
     dir: TempDir,
