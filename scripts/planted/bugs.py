@@ -29,6 +29,7 @@ EXCHANGE = "reduce/src/exchange/mod.rs"
 COORDINATOR = "protocol/src/coordinator/mod.rs"
 SEGMENTS = "protocol/src/coordinator/durability/segments.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
+RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
 AUDIT = "protocol/src/audit.rs"
 
 # Only the second worker of a host, and only in the first tensor of a round.
@@ -47,10 +48,13 @@ NO_COMPLAINT_OF_CHUNKS = [
     Edit(EXCHANGE, "self.refused.push_back((from, why));", ""),
 ]
 
+# `Committed` is sent once the ledger has the record.
+UNWITNESSED = [Edit(RECORDS, "self.awaited().is_some_and(Witnesses::is_empty)", "self.awaited().is_some()")]
 # The leader waits neither for a step's results to be synced, nor for its commit record.
-EARLY_COMMIT = [
-    Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;"),
-    Edit(RECORDS, "self.awaited().is_some_and(Witnesses::is_empty)", "self.awaited().is_some()"),
+EARLY_COMMIT = [Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;"), *UNWITNESSED]
+# Hosts hand a step to their workers as soon as it is agreed.
+EARLY_RECEIPT = [
+    Edit("protocol/src/host/workers.rs", "it.step.step <= cx.committed.step", "it.step.step <= cx.record.agreed")
 ]
 NO_SYNC = [Edit("storage/src/disk/writer.rs", "self.file.sync_data()?;", "")]
 # The same through the page cache, where more is lost than in a device's cache.
@@ -73,6 +77,25 @@ HOSTS_OBEY_ANYONE = [
         "(self.cx.leader, self.inquiry) = (None, Some((link, inquiry)));",
         "self.inquiry = Some((link, inquiry));",
     ),
+]
+
+# A fence counts as soon as the store has taken it, although its number may only have been deleted.
+NO_SECOND_LISTING = [
+    Edit(
+        RECOVERY,
+        "cx.call_store(&answered.url, StoreRequest::ListRecords);\n"
+        "                self.phase = Phase::Confirming(start);",
+        "self.phase = Phase::Ready(start);",
+    )
+]
+NO_QUORUM = [never("protocol/src/coordinator/recovery/plan.rs", "!is_stored && !self.is_trusted")]
+# The scrub also deletes the objects of the snapshot's own step, and so the snapshot.
+NEEDED_DELETED = [
+    Edit(
+        "protocol/src/coordinator/durability/scrub.rs",
+        "object.step < committed.keep_from",
+        "committed.snapshot.as_ref().is_some_and(|snapshot| object.step <= snapshot.step)",
+    )
 ]
 
 OWED = [Edit("protocol/src/cursor.rs", "self.owed.push(self.next..end);", "")]
@@ -110,10 +133,15 @@ BUGS = [
     Bug("old-chunk", OLD_CHUNK, "late-chunks"),
     Bug("old-chunk-bare", OLD_CHUNK + NO_COMPLAINT_OF_CHUNKS, "late-chunks"),
     Bug("commit-before-sync", EARLY_COMMIT, "blackouts"),
+    Bug("commit-before-witnesses", UNWITNESSED, "blackouts", ("simulator",)),
+    Bug("receipt-when-agreed", EARLY_RECEIPT, "blackouts", ("simulator",)),
     Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
     Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),
+    Bug("no-second-listing", NO_SECOND_LISTING, "takeovers", ("simulator",)),
+    Bug("no-quorum", NO_QUORUM, "blackouts", ("simulator",)),
+    Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("owed-forgotten", OWED, "churn"),
     Bug("joiner-behind", BEHIND, "churn"),
     Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),
