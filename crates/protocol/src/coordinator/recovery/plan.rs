@@ -37,6 +37,8 @@ const ALIVE: Duration = ms(600);
 const ANSWER: Duration = ms(250);
 /// How long hosts get to answer before agreed steps that none of the others holds are given up.
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
+/// After an accepted loss, epoch numbers go on from the next multiple of this.
+const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
 const IF_GONE: &str = "If they are gone for good, run `instep recover`";
 
 pub enum Plan {
@@ -60,6 +62,9 @@ impl Recovery {
         // An operator who gives the job's store up names the one to go on with.
         let (store, abandons_store) = match &decision {
             Some(Decision { kind: DecisionKind::Store(url), accept_data_loss: true, .. }) => (url.clone(), true),
+            Some(Decision { kind: DecisionKind::Store(url), .. }) if self.is_moving_to(cx, url.as_deref()) => {
+                (url.clone(), false)
+            }
             _ => (cx.config.store.clone(), false),
         };
         let listing = self.list_store(cx, store.as_deref(), abandons_store)?;
@@ -137,6 +142,12 @@ impl Recovery {
         Ok(Plan::Begin(Box::new(Start { outcome, ..start })))
     }
 
+    /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
+    fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
+        let newest = cx.record.job.and_then(|job| self.sightings.of(job).next());
+        newest.is_some_and(|newest| newest.record.is_closing && newest.record.store == url.map(store_name))
+    }
+
     /// The listing of the store, if there is one.
     fn list_store(&mut self, cx: &mut Context, url: Option<&str>, prepare: bool) -> Result<Option<Listing>, Holdup> {
         let Some(url) = url else { return Ok(None) };
@@ -180,7 +191,7 @@ impl Recovery {
             self.answers.values().filter_map(|it| it.job).chain(self.remembered_job).collect();
         // A host that has left still shows that there is a job, but stopping it must settle which one it is.
         if jobs.is_empty() {
-            jobs.extend(self.states.values().find_map(|state| state.job));
+            jobs.extend(self.sightings.any_job());
         }
         if jobs.len() <= 1 {
             return Ok(jobs.first().copied());
@@ -368,7 +379,7 @@ impl Recovery {
 
     /// Whether a host that is alive has been asked only a moment ago, and has yet to answer.
     fn is_any_answer_due(&self, cx: &Context) -> bool {
-        let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot.term);
+        let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot);
         let mut alive = cx.fleet.iter().filter(|peer| cx.since(peer.heard) < ALIVE);
         cx.since(self.asked) < ANSWER && alive.any(|peer| !has_answered(peer.info().id))
     }
@@ -441,11 +452,20 @@ impl Recovery {
         let is_cut = self.sightings.of(commit.job).any(|it| it.record.id == commit.id && *it.record != commit);
         let known = self.known_state(cx, &commit).filter(|_| !is_cut);
         let is_held = |attempt| !self.holders(attempt).is_empty();
-        let steps = known.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
+        // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
+        let keeps_store = !is_new_generation
+            || (commit.store == store.as_deref().map(store_name) && listing.is_none_or(|it| it.highest.is_some()));
+        let continued = known.filter(|_| keeps_store);
+        let steps = continued.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
         let holders = steps.iter().map(|step| self.holders(step.attempt)).collect();
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
+        // What an operator gives up may include records that reserved further epochs.
+        let next_epoch = match is_new_generation && commit.id != RecordId::default() {
+            true => Epoch((next_epoch.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_mul(EPOCHS_AFTER_LOSS)),
+            false => next_epoch,
+        };
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
         let generation = if is_new_generation { generation.next() } else { generation };
         let listed = listing.and_then(|listing| listing.highest);
@@ -476,7 +496,7 @@ impl Recovery {
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
         state.open(None, None);
-        Start { state, store, holders, outcome: None }
+        Start { state, store, adopted: commit.id.sequence, holders, outcome: None }
     }
 }
 
