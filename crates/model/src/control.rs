@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page};
 use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inquiry, Report, ToHost, ToLeader};
-use instep_protocol::record::Item;
+use instep_protocol::record::{Body, Item};
 use instep_protocol::{AttemptId, HostId, Time};
 
 use crate::PAIR;
@@ -27,6 +27,8 @@ pub struct Control {
     reading: Option<u64>,
     /// The last one that it sent.
     inquiry: Option<Inquiry>,
+    /// Its last claim, which it reads again while it recovers.
+    claim: Option<Page>,
 }
 
 #[derive(Hash)]
@@ -57,7 +59,7 @@ impl Control {
     pub fn new(process: Process) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
         let config = Config { address, copies: PAIR as u32, shared_ledger: true, seed, ..Config::default() };
-        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, inquiry: None }
+        Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, inquiry: None, claim: None }
     }
 
     pub fn is_leader(&self) -> bool {
@@ -80,6 +82,9 @@ impl Control {
                     outputs.push(Output::Send(hosts, Keyed::new(message)));
                 }
                 Action::Append { position, after, item } => {
+                    if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
+                        self.claim = Some(Page { first: position, items: vec![item.clone()], pulse: 0 });
+                    }
                     outputs.push(Output::Append(position, after, Keyed::new(item)))
                 }
                 Action::Read { from } => self.reading = Some(from),
@@ -130,7 +135,8 @@ impl Machine for Control {
             Input::Wait(heard) => {
                 return self.wait(&heard, |control| {
                     if let Some(first) = control.reading.take_if(|_| control.machine.is_leader()) {
-                        control.machine.handle_page(control.now, Page { first, ..Page::default() });
+                        let claim = control.claim.clone().filter(|claim| claim.first == first);
+                        control.machine.handle_page(control.now, claim.unwrap_or(Page { first, ..Page::default() }));
                     }
                 });
             }
