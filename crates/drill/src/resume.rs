@@ -115,7 +115,8 @@ impl Conductor<'_> {
             (host, Order::Boot { workers: 1 }),
             (host, Order::Launch { label: LABEL.to_owned(), factor }),
         ])?;
-        self.wish.send_replace(Wish { controls: vec![(0, layout.address(control).to_string())], every: 5 * GLANCE });
+        let leader = layout.address(control).to_string();
+        self.wish.send_replace(Wish { controls: vec![(0, leader.clone())], every: 5 * GLANCE });
 
         let (deadline, mut follower) = (Instant::now() + 4 * self.patience(), None);
         let mut waiting_for = "no leader answered".to_owned();
@@ -127,7 +128,12 @@ impl Conductor<'_> {
             match self.news.recv_timeout(WHILE_STARTING) {
                 Ok(News::Interrupted) => return Ok(Ending::Interrupted),
                 Ok(News::Exited(why) | News::Failed(why)) => break Some(why),
-                Ok(News::Status(_, status)) => waiting_for = status.waiting_for.unwrap_or_default(),
+                Ok(News::Status(_, status)) if status.leader.as_ref() == Some(&leader) => {
+                    waiting_for = status.waiting_for.unwrap_or_default();
+                    if status.data_lost {
+                        break Some(waiting_for);
+                    }
+                }
                 _ => {}
             }
             if Instant::now() > deadline {
