@@ -30,6 +30,7 @@ impl Cluster {
     pub fn new(seed: u64, verbosity: Verbosity) -> Self {
         let mut world = World::new(seed, verbosity);
         trace!(world, Story, "{:?}", world.scenario);
+        trace!(world, Story, "{:?}", world.finishing);
         world.fleet_seats().for_each(|seat| world.within(ms(100), Event::Seat(seat)));
         for machine in world.fleet() {
             let latest = if world.one_in(5) { world.scenario.storm } else { ms(100) };
@@ -65,6 +66,7 @@ impl Cluster {
         tally.add("events", events);
         tally.add("runs with over a tenth of the most events", u64::from(events > MOST_EVENTS / 10));
         tally.add("steps given up by an operator", oracle.steps_given_up);
+        tally.add("steps applied before their receipts", oracle.applied_unsaved);
         if let Some(excuse) = oracle.fork {
             tally.add(excuse, 1);
         }

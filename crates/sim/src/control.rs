@@ -186,6 +186,12 @@ impl Control {
         }
     }
 
+    fn judge_steps_kept(&self, world: &mut World, record: &CommitRecord) {
+        if is_fence(record) && !world.oracle.records.has_begun(record.ballot()) {
+            world.check(world.judge_steps_kept(self.pid, self.seat, self.machine.record(), record));
+        }
+    }
+
     fn perform(&mut self, world: &mut World, action: Action) {
         let (control, seat) = (self.pid, self.seat);
         let call = |world: &mut World, request| {
@@ -215,6 +221,9 @@ impl Control {
                 self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
             }
             Action::Append { position, after, item } => {
+                if let Item::Checkpoint(state) = &item {
+                    self.judge_steps_kept(world, &state.commit);
+                }
                 if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                     world.knowledge[control].heard.clear();
                     world.knowledge[control].read = None;
@@ -230,6 +239,9 @@ impl Control {
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::Store { id, url, request } => {
                 trace!(world, Messages, "store <- c{seat}: {id} {request:?}");
+                if let StoreRequest::CreateRecord { record, .. } = &request {
+                    self.judge_steps_kept(world, record);
+                }
                 if matches!(&request, StoreRequest::CreateRecord { record, .. } if is_fence(record)) {
                     world.knowledge[control].note_fence();
                 }

@@ -10,6 +10,7 @@
 mod agent;
 mod cluster;
 mod control;
+mod finishing;
 mod ledger;
 mod nemesis;
 mod net;
@@ -20,6 +21,7 @@ mod scenario;
 mod storage;
 mod sweep;
 mod waits;
+mod window;
 mod worker;
 mod world;
 

@@ -14,6 +14,7 @@ use crate::ledger::LedgerId;
 use crate::oracle::demand;
 use crate::storage::StoreId;
 use crate::waits::Wait;
+use crate::window::OldestPending;
 use crate::worker::name;
 use crate::world::{Event, World, ms, trace};
 
@@ -50,6 +51,7 @@ pub struct Progress {
     /// The operator's `stop` has reached the ledger.
     is_stopped: bool,
     inspections: u64,
+    pub oldest_pending: Option<OldestPending>,
 }
 
 impl Progress {
@@ -66,7 +68,7 @@ impl Cluster {
         self.world.repeat_decision();
         self.nemesis.note_aside(self.world.aside_until);
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
-        let judged = judged.and_then(|()| self.check_recovery());
+        let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_recovery());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
     }
@@ -177,7 +179,9 @@ impl Cluster {
             let (running, is_store_whole) = (self.world.operator.running(), self.is_store_whole());
             demand!(now < calm + GATHER_WITHIN || running.is_none(), Progress, "{running:?} never ends");
             demand!(now < calm + GATHER_WITHIN || is_store_whole, Saved, "the store is never repaired");
-            if running.is_none() && is_store_whole {
+            let waiting = self.waiting_worker(calm);
+            demand!(now < calm + GATHER_WITHIN || waiting.is_none(), Progress, "{}", waiting.unwrap_or_default());
+            if running.is_none() && is_store_whole && waiting.is_none() {
                 self.stop_or_leave_it();
                 return Ok(());
             }

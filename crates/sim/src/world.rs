@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use instep_protocol::{JobId, Time};
 
+use crate::finishing::Finishing;
 use crate::ledger::{Call, Ledger, LedgerId};
 use crate::nemesis::Sequel;
 use crate::net::Net;
@@ -93,6 +94,7 @@ pub struct World {
     pub rng: Rng,
     pub verbosity: Verbosity,
     pub scenario: Scenario,
+    pub finishing: Finishing,
     queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
     events: Vec<Option<Event>>,
     vacant: Vec<usize>,
@@ -137,6 +139,7 @@ impl World {
             now: Time::ZERO,
             rng,
             verbosity,
+            finishing: Finishing::draw(seed),
             queue: BinaryHeap::new(),
             events: Vec::new(),
             vacant: Vec::new(),

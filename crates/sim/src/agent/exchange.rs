@@ -11,6 +11,7 @@ use instep_protocol::saved::part_hash;
 use instep_protocol::{AttemptId, HostId, encode};
 use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, sum_local};
 
+use super::passing::{PassedShard, pass_on};
 use super::{Agent, Held, Input};
 use crate::Promise;
 use crate::oracle::broken;
@@ -161,7 +162,10 @@ impl Agent {
                 let buffer = Buffer::Round { step: exchanging.team.step, attempt: self.begun, round };
                 let shards = exchanging.shards.entry(buffer).or_default();
                 let range = extent.shard(shard);
-                shards.push(Piece { bytes: bytes.into(), len: range.end - range.start });
+                let piece = Piece { bytes: bytes.into(), len: range.end - range.start };
+                shards.push(piece.clone());
+                let passed = PassedShard { round: buffer, number: shard, count: extent.shards, piece };
+                pass_on(world, self.machine, &exchanging.team.listeners, &passed);
                 if last {
                     self.buffers.insert(buffer, Held::new(std::mem::take(shards)));
                 }

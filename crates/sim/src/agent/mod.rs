@@ -1,6 +1,7 @@
 //! An agent process: the host's real machine in a model of its shell. This file has its links and its workers.
 
 mod exchange;
+mod passing;
 mod pieces;
 
 use std::collections::BTreeMap;
@@ -16,12 +17,13 @@ use instep_protocol::piece::{Buffer, Location};
 use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
 use self::exchange::{Chunk, Exchanging};
+use self::passing::PassedShard;
 use self::pieces::{Held, Unsynced};
 use crate::control::Packet;
 use crate::nemesis::Fault;
 use crate::net::Connection;
 use crate::oracle::{HostKnowledge, broken};
-use crate::storage::StoreId;
+use crate::storage::{Piece, StoreId};
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, worker};
 
@@ -41,6 +43,7 @@ pub enum Input {
         failed: bool,
     },
     Chunk(Chunk),
+    Passed(PassedShard),
     PeerTrouble(AttemptId, HostId),
     Written(u64),
     Fetched(Wanted, Vec<Location>, Vec<HostInfo>),
@@ -54,7 +57,7 @@ impl Input {
         match self {
             Self::Tick => 0,
             Self::Attached(..) | Self::Said(..) | Self::Gone { .. } | Self::Notice => 1,
-            Self::Chunk(_) | Self::PeerTrouble(..) => 2,
+            Self::Chunk(_) | Self::Passed(_) | Self::PeerTrouble(..) => 2,
             Self::Written(_) | Self::Fetched(..) | Self::Listed(_) => 3,
             Self::Link(connection, _) => 4 + connection,
         }
@@ -102,6 +105,8 @@ pub struct Agent {
     /// Chunks of attempts that this host has yet to hear of.
     early: Vec<Chunk>,
     buffers: BTreeMap<Buffer, Held>,
+    /// The shards of rounds that are not whole yet.
+    passed: BTreeMap<Buffer, BTreeMap<u32, Piece>>,
     keep: Keep,
     unsynced: BTreeMap<u64, Unsynced>,
     writes: u64,
@@ -143,6 +148,7 @@ impl Agent {
             exchanging: None,
             early: Vec::new(),
             buffers: BTreeMap::new(),
+            passed: BTreeMap::new(),
             keep: Keep::default(),
             unsynced: BTreeMap::new(),
             writes: 0,
@@ -170,6 +176,7 @@ impl Agent {
             }
             Input::Gone { serial, failed } => self.bury(world, serial, failed),
             Input::Chunk(chunk) => self.receive_chunk(world, chunk),
+            Input::Passed(shard) => self.receive_passed(shard),
             Input::PeerTrouble(attempt, peer) => self.host.handle_peer_trouble(attempt, peer),
             Input::Written(write) => self.finish_write(world, write),
             Input::Fetched(what, locations, peers) => self.finish_fetch(world, &what, &locations, &peers),
@@ -349,6 +356,7 @@ impl Agent {
             }
             Action::Keep(keep) => {
                 self.buffers.retain(|buffer, _| keep.covers(*buffer));
+                self.passed.retain(|buffer, _| keep.covers(*buffer));
                 self.keep = keep;
             }
             Action::Trim { before } => self.trim(world, before),

@@ -118,6 +118,8 @@ impl Agent {
         self.writes += 1;
         self.unsynced.insert(self.writes, write);
         let delay = world.about(world.scenario.latency * if is_remote { 4 } else { 2 });
+        let delay =
+            delay + if is_remote { world.finishing.store_write_time() } else { world.finishing.disk_write_time() };
         world.after(delay, Event::Agent(self.pid, Input::Written(self.writes)));
     }
 
@@ -218,6 +220,14 @@ impl Agent {
         locations: &[Location],
         peers: &[HostInfo],
     ) {
+        if let Wanted::Step(step) = what {
+            if step.buffers().all(|(buffer, _)| self.buffers.contains_key(&buffer)) {
+                world.tally.add("uncommitted steps that a listener had", u64::from(locations.is_empty()));
+                return self.host.handle_fetched(world.now, what, Ok(()));
+            } else if locations.is_empty() {
+                return self.host.handle_fetched(world.now, what, Err(format!("step {}, unsaved", step.step)));
+            }
+        }
         let find = |location: &Location| {
             let PieceKey { kind, index, step, .. } = location.key;
             self.find(world, location, peers).ok_or_else(|| format!("{kind:?} {index} of step {step}"))

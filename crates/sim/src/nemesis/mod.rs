@@ -286,7 +286,7 @@ impl Cluster {
                 // Only where others can outvote it, and between steps, as a faulty `apply` would.
                 let [first, .., last] = world.oracle.log().last_chunk::<3>()?;
                 let settled = first.at > self.nemesis.troubled_until && first.epoch == last.epoch && undisturbed;
-                if !settled || last.members < 3 || worker.applied() != last.step || world.scenario.ends() {
+                if !settled || last.members < 3 || worker.applied() < last.step || world.scenario.ends() {
                     return None;
                 }
                 worker.user.drifts = true;

@@ -2,8 +2,9 @@
 //! `progress` bounds how long that takes.
 
 use instep_protocol::mismatch::Mismatch;
-use instep_protocol::{AttemptId, Epoch, JobId, Rank, WorkerId};
+use instep_protocol::{AttemptId, Epoch, Rank, Step, WorkerId};
 
+use super::records::Origin;
 use super::{Oracle, Seen, Violation, demand};
 use crate::worker::name;
 
@@ -44,7 +45,7 @@ impl Oracle {
         demand!(involved.any(|rank| culprits.contains(rank)), Blame, "nobody named is wrong in {mismatch}");
         if let [culprit] = culprits[..]
             && mismatch.covers(seen.members.len())
-            && self.is_outweighed(self.records.origin(attempt).job, seen, seen.members[culprit.0 as usize])
+            && self.is_outweighed(self.records.origin(attempt), seen, seen.members[culprit.0 as usize])
         {
             demand!(mismatch.ranks == culprits, Blame, "rank {culprit} is wrong, but {mismatch}");
         }
@@ -64,9 +65,9 @@ impl Oracle {
     }
 
     /// Whether the other members surely count for more than this one. Members of the step before count first.
-    fn is_outweighed(&self, job: JobId, seen: &Seen, culprit: WorkerId) -> bool {
-        let before = (seen.step.0 as usize).checked_sub(2).and_then(|index| self.log.get(index));
-        let Some(before) = before.and_then(|applied| self.attempts.get(&applied.attempt)) else {
+    fn is_outweighed(&self, origin: Origin, seen: &Seen, culprit: WorkerId) -> bool {
+        let Origin { job, parent, .. } = origin;
+        let Some(before) = self.attempts.get(&parent).filter(|_| seen.step > Step(1)) else {
             return seen.members.len() > 2;
         };
         // In an epoch that no worker saw, anyone may have been away, and so have come back as a newcomer.

@@ -2,12 +2,15 @@
 //! machines think.
 //!
 //! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
-//! `takeovers` judges fences, and `records` decides when two histories are excused.
+//! `takeovers` judges fences, and `records` decides when two histories are excused. `receipts` decides when a step counts
+//! as committed, and `survivors` when an agreed one may be given up.
 
 mod blame;
+mod receipts;
 mod records;
 mod saved;
 mod sums;
+mod survivors;
 mod takeovers;
 
 use std::collections::BTreeMap;
@@ -21,6 +24,8 @@ use instep_protocol::saved::Manifest;
 use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use self::receipts::Position;
+use self::receipts::{Agreed, WorkerHistory};
 use self::records::Records;
 pub use self::records::{Authority, has_quorum};
 use self::saved::Loss;
@@ -77,6 +82,8 @@ pub struct Entrant {
     pub state: Option<State>,
     /// By encoded signature, not by key: a key that confused two signatures would confuse the oracle too.
     pub tensors: Vec<(Vec<u8>, Bytes)>,
+    /// It ends the step with `advance`.
+    pub advances: bool,
     pub mistaken: bool,
     /// What it has submitted may depend on something that it saw of an earlier attempt.
     pub tied: bool,
@@ -108,7 +115,11 @@ pub struct Oracle {
     pub steps_given_up: u64,
     /// The job has two histories, for this reason that no design could have avoided. That ends the run.
     pub fork: Option<&'static str>,
-    /// Every step that any worker has applied, from step 1.
+    agreed: FxHashMap<AttemptId, Agreed>,
+    histories: FxHashMap<WorkerId, WorkerHistory>,
+    /// How often a worker has applied a step that had not been reported as committed.
+    pub applied_unsaved: u64,
+    /// Every step that any worker has had reported as committed, from step 1.
     log: Vec<Applied>,
     /// The state after each of them, from step 0 once step 1 has shown which that is.
     states: Vec<State>,
@@ -131,7 +142,11 @@ impl Oracle {
         entrant: Entrant,
     ) -> Result<(), Violation> {
         let AttemptStart { attempt, step, epoch, rank, .. } = *opening;
-        if let Some(state) = entrant.state.as_ref().filter(|_| !self.is_given_up(attempt, step)) {
+        self.check_follows(entrant.id, Position { step, attempt })?;
+        if let Some(before) = self.uncommitted_state_before(attempt) {
+            let is_right = entrant.state.as_ref().is_none_or(|state| state == before);
+            demand!(is_right, Joiner, "{} has a state that is not the job's before step {step}", name(&entrant.id));
+        } else if let Some(state) = entrant.state.as_ref().filter(|_| !self.is_given_up(attempt, step)) {
             let judged = self.holds(entrant.id, Step(step.0 - 1), state);
             self.unless_forked(judged, |oracle| oracle.excuse_for_missing_a_loss(attempt))?;
         }
@@ -188,7 +203,7 @@ impl Oracle {
     }
 
     /// A worker loads a snapshot. If that is of a step that was given up, it must not enter a later term with it.
-    pub fn loads(&self, worker: WorkerId, step: Step, state: &State) -> Result<(), Violation> {
+    fn loads(&self, worker: WorkerId, step: Step, state: &State) -> Result<(), Violation> {
         let was_the_jobs = self.given_up.iter().any(|(after, old)| (*after, old) == (step, state));
         if was_the_jobs { Ok(()) } else { self.holds(worker, step, state) }
     }

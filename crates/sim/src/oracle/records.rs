@@ -8,7 +8,7 @@ use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::record::Record;
 use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ledger::LedgerId;
 use crate::storage::StoreId;
@@ -30,6 +30,7 @@ pub struct Landing {
     pub witnesses: Witnesses,
     /// The store that it names. It is not the authority if the record closes that.
     pub store: Option<StoreId>,
+    step: Step,
     epoch_limit: Epoch,
     is_lost: bool,
 }
@@ -52,7 +53,7 @@ pub struct Origin {
     pub job: JobId,
     pub ballot: Ballot,
     /// The attempt that was agreed for the step before.
-    parent: AttemptId,
+    pub parent: AttemptId,
 }
 
 #[derive(Default)]
@@ -60,7 +61,11 @@ pub struct Records {
     landings: Vec<Landing>,
     takeovers: FxHashMap<Ballot, Takeover>,
     origins: FxHashMap<AttemptId, Origin>,
-    /// For each step's attempt, the landings that named it before any worker applied it.
+    /// The attempts that a ledger has had as agreed.
+    agreed: FxHashSet<AttemptId>,
+    /// The last step that each term kept from before.
+    kept: Vec<(Ballot, Option<Step>)>,
+    /// For each step's attempt, the landings that named it before any worker had it reported.
     namings: FxHashMap<AttemptId, Vec<usize>>,
     /// And the disks that synced a record with it.
     syncs: FxHashMap<AttemptId, BTreeSet<DiskId>>,
@@ -77,19 +82,21 @@ pub fn has_quorum(quorums: &Quorums, copies: u32, heard: &BTreeSet<DiskId>, unbr
     })
 }
 
-/// The attempts of the newest steps in a record's log, for as long as `is_new` holds.
-fn newest_attempts(record: &CommitRecord, is_new: impl Fn(Step, AttemptId) -> bool) -> Vec<AttemptId> {
-    let steps =
-        record.log.iter().rev().flat_map(|segment| segment.steps.iter().rev().filter(|it| it.step <= segment.last));
-    steps.take_while(|it| is_new(it.step, it.attempt)).map(|it| it.attempt).collect()
-}
-
 impl Records {
+    /// The attempts of a record's newest steps, for as long as `is_new` holds. Some may be only in its snapshot.
+    fn newest_attempts(&self, record: &CommitRecord, is_new: impl Fn(Step, AttemptId) -> bool) -> Vec<AttemptId> {
+        let parent = |attempt: &AttemptId| self.origins.get(attempt).map(|origin| origin.parent);
+        let attempts = std::iter::successors(Some(record.position().attempt), parent);
+        let steps = (1..=record.step.0).rev().map(Step).zip(attempts);
+        steps.take_while(|(step, attempt)| is_new(*step, *attempt)).map(|(_, attempt)| attempt).collect()
+    }
+
     /// A ledger's entries add up to this.
     pub fn opens(&mut self, state: &Record) {
         if let Some(job) = state.job {
             let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
             self.origins.entry(state.attempt).or_insert(origin);
+            self.agreed.insert(state.last_agreed);
         }
     }
 
@@ -105,7 +112,11 @@ impl Records {
         record: &CommitRecord,
         is_new: impl Fn(Step, AttemptId) -> bool,
     ) -> usize {
-        for attempt in newest_attempts(record, is_new) {
+        let fence = record.lineage.current();
+        if fence.sequence == record.id.sequence {
+            self.kept.push((fence.ballot, fence.kept));
+        }
+        for attempt in self.newest_attempts(record, is_new) {
             self.namings.entry(attempt).or_default().push(self.landings.len());
         }
         self.landings.push(Landing {
@@ -115,6 +126,7 @@ impl Records {
             ballot: record.ballot(),
             witnesses: record.quorums.witnesses.clone(),
             store: StoreId::of(record),
+            step: record.step,
             epoch_limit: record.epoch_limit,
             is_lost: false,
         });
@@ -137,7 +149,7 @@ impl Records {
     }
 
     pub fn syncs(&mut self, disk: DiskId, record: &CommitRecord, is_new: impl Fn(Step, AttemptId) -> bool) {
-        for attempt in newest_attempts(record, is_new) {
+        for attempt in self.newest_attempts(record, is_new) {
             self.syncs.entry(attempt).or_default().insert(disk);
         }
     }
@@ -169,6 +181,29 @@ impl Records {
 
     pub fn is_synced_by(&self, attempt: AttemptId, witnesses: &Witnesses) -> bool {
         !witnesses.is_empty() && self.syncs.get(&attempt).is_some_and(|disks| witnesses.is_subset(disks))
+    }
+
+    pub fn is_agreed(&self, attempt: AttemptId) -> bool {
+        self.agreed.contains(&attempt)
+    }
+
+    /// Whether a record with this attempt has been in a store, or in a ledger and on all of its witnesses' disks.
+    pub fn is_recorded(&self, attempt: AttemptId) -> bool {
+        self.namings(attempt).any(|landing| {
+            matches!(landing.authority, Authority::Store(_)) || self.is_synced_by(attempt, &landing.witnesses)
+        })
+    }
+
+    /// Whether any authority has had a record with this step.
+    pub fn has_recorded(&self, step: Step) -> bool {
+        self.landings.iter().rev().any(|landing| landing.step >= step)
+    }
+
+    /// Whether a term has begun without this attempt, other than one that the attempt's own builds on.
+    pub fn is_dropped(&self, attempt: AttemptId, step: Step) -> bool {
+        let own = self.origin(attempt).ballot;
+        let mut others = self.kept.iter().filter(|(other, _)| !self.descends(own, *other));
+        others.any(|(other, kept)| *kept < Some(step) || !self.descends(*other, own))
     }
 
     /// Whether the term of `ballot` is that of `ancestor`, or builds on it.

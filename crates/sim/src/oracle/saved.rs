@@ -1,4 +1,4 @@
-//! Promise 2: a step that any worker has applied stays that step, can be rebuilt, and used each sample once.
+//! Promise 2: a step that any worker has had reported as committed stays that step, can be rebuilt, and used each sample once.
 
 use bytes::Bytes;
 use instep_protocol::commit::CommitRecord;
@@ -9,7 +9,7 @@ use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, DiskId, Epoch, Step, Time};
 use rustc_hash::FxHashSet;
 
-use super::{Authority, Entrant, Oracle, Promise, Violation, broken, demand};
+use super::{Authority, Entrant, Oracle, Position, Promise, Violation, broken, demand};
 use crate::ledger::LedgerId;
 use crate::storage::{Storage, StoreId};
 
@@ -87,7 +87,7 @@ impl Oracle {
         self.records.syncs(disk, record, is_unapplied(&self.log));
     }
 
-    pub fn applies(&mut self, now: Time, application: &Application, storage: &Storage) -> Result<(), Violation> {
+    pub(super) fn applies(&mut self, now: Time, application: &Application, storage: &Storage) -> Result<(), Violation> {
         let Application { attempt, step, epoch, shards, update, .. } = *application;
         self.receives(attempt, application.tensors)?;
         self.commits_in(self.records.origin(attempt).ballot);
@@ -144,10 +144,31 @@ impl Oracle {
                 }
                 _ => true,
             };
-            is_recorded && applied.shards().all(is_kept) && is_whole
+            is_recorded && (applied.shards().all(is_kept) || self.is_in_snapshot(applied, storage)) && is_whole
         });
         demand!(is_saved, Saved, "step {} is reported unsaved", applied.step);
         Ok(())
+    }
+
+    /// A receipt may come so late that a snapshot has replaced the step in the log.
+    fn is_in_snapshot(&self, applied: Applied, storage: &Storage) -> bool {
+        let mut later = self.manifests.iter().filter(|manifest| self.is_at_or_after(manifest, applied));
+        later.any(|manifest| {
+            let is_in = |store: Option<StoreId>, key: PieceKey| match store.map(|store| storage.store(store)) {
+                Some(store) => store.contents.pieces().any(|stored| stored == key) || store.destroyed.contains(&key),
+                None => is_on_disks(storage, &key),
+            };
+            let mut places = self.records.namings(manifest.attempt).map(|landing| landing.store);
+            self.records.is_recorded(manifest.attempt)
+                && places.any(|store| manifest.locations().all(|location| is_in(store, location.key)))
+        })
+    }
+
+    /// Whether a snapshot is of this step, or of one that builds on it.
+    fn is_at_or_after(&self, manifest: &Manifest, applied: Applied) -> bool {
+        let last = Some(Position { step: manifest.step, attempt: manifest.attempt });
+        let mut path = self.path(last).take_while(|position| position.step >= applied.step);
+        manifest.step >= applied.step && path.any(|position| position.attempt == applied.attempt)
     }
 
     /// Judges a step that is applied for the first time, and returns how many members it had.
@@ -242,6 +263,12 @@ impl Oracle {
         losses.any(|loss| self.records.began_before(ballot, loss.ballot))
     }
 
+    /// The same, also if the loss is not committed yet. Its leader has told the hosts, and they their workers.
+    pub(super) fn may_be_given_up(&self, attempt: AttemptId, step: Step) -> bool {
+        let ballot = self.records.origin(attempt).ballot;
+        self.losses.iter().any(|loss| Some(step) > loss.kept && self.records.began_before(ballot, loss.ballot))
+    }
+
     /// Why the leader that opened an attempt could not know that steps were given up.
     pub(super) fn excuse_for_missing_a_loss(&self, attempt: AttemptId) -> Option<&'static str> {
         let ballot = self.records.origin(attempt).ballot;
@@ -252,7 +279,10 @@ impl Oracle {
     /// Whether some snapshot of the job's history, and all of the log after it, are kept.
     fn can_rebuild(&self, is_kept: impl Fn(&PieceKey) -> bool) -> bool {
         let is_ours = |manifest: &Manifest| match (manifest.step.0 as usize).checked_sub(1) {
-            Some(index) => self.log.get(index).is_some_and(|applied| applied.attempt == manifest.attempt),
+            Some(index) => match self.log.get(index) {
+                Some(applied) => applied.attempt == manifest.attempt,
+                None => self.log.last().is_some_and(|last| self.is_at_or_after(manifest, *last)),
+            },
             None => self.log.first().is_none_or(|first| self.records.origin(first.attempt).job == manifest.owner.job),
         };
         self.manifests.iter().rev().filter(|manifest| is_ours(manifest)).any(|manifest| {

@@ -15,7 +15,7 @@ use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fen
 use crate::world::{Pid, World, ms, trace};
 
 /// How long a machine must have been left alone to count as reachable. A link may take 2.6 s to come back.
-const SETTLED: Time = ms(3_000);
+pub const SETTLED: Time = ms(3_000);
 
 /// What a host knew when it answered an inquiry.
 #[derive(Clone, Default)]

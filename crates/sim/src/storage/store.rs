@@ -150,7 +150,7 @@ impl World {
     }
 
     pub fn call_store(&mut self, call: StoreCall) {
-        let delay = self.about(2 * self.scenario.latency);
+        let delay = self.about(2 * self.scenario.latency) + self.finishing.store_write_time();
         self.after(delay, Event::Store(Box::new(call)));
     }
 

@@ -20,9 +20,9 @@ use self::process::Simulated;
 pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
-use crate::oracle::broken;
+use crate::oracle::{Position, broken};
 use crate::scenario::pick;
-use crate::world::{Event, Pid, World, ms};
+use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
@@ -47,10 +47,18 @@ pub enum Whim {
     Aside(Duration),
 }
 
+/// A call of `flush` that has not returned.
+pub struct Flush {
+    pub since: Time,
+    /// The worker then steps aside for this long.
+    aside: Option<Duration>,
+}
+
 pub struct Worker {
     machine: worker::Worker<Bytes>,
     pub id: WorkerId,
     pub user: User,
+    pub flush: Option<Flush>,
     resting: bool,
     /// Whether it failed, once it has exited.
     pub exit: Option<bool>,
@@ -90,6 +98,7 @@ struct UserStep {
     since: Time,
     attempt: AttemptId,
     script: VecDeque<Move>,
+    advances: bool,
     mistaken: bool,
     /// The script has looked at the attempt. The oracle gets this, and not the machine's opinion.
     tied: bool,
@@ -129,7 +138,7 @@ impl Worker {
             hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
         };
-        Self { machine: worker::Worker::default(), id, user, resting: false, exit: None }
+        Self { machine: worker::Worker::default(), id, user, flush: None, resting: false, exit: None }
     }
 
     pub fn agent(&self) -> Pid {
@@ -167,13 +176,51 @@ impl Worker {
             let polled = match self.machine.attempt() {
                 Some(_) => self.play(world),
                 None if self.resting => self.await_release(world),
+                None if self.flush.is_some() => self.poll_flush(world),
                 None => self.next_step(world),
             };
+            self.read_receipts(world);
             match polled {
                 Ok(Poll::Ready(())) => {}
                 Ok(Poll::Pending) => break,
                 Err(error) => self.fail(world, error),
             }
+        }
+    }
+
+    /// The user's `on_commit`, and a look at `committed()`.
+    fn read_receipts(&mut self, world: &mut World) {
+        while let Some(receipt) = self.machine.take_receipt() {
+            let position = Position { step: receipt.start.step, attempt: receipt.start.attempt };
+            trace!(world, Messages, "{} has its receipt for step {}", name(&self.id), position.step);
+            let judged = world.oracle.gets_receipt(world.now, self.id, position, &world.storage);
+            world.check(judged);
+        }
+        let judged = world.oracle.knows_committed(world.now, self.id, self.machine.committed(), &world.storage);
+        world.check(judged);
+    }
+
+    fn poll_flush(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        let polled = self.machine.poll_flush(&mut Simulated::new(self.id, &mut self.user, world))?;
+        let Poll::Ready(is_whole) = polled else { return Ok(Poll::Pending) };
+        world.count(if is_whole { "flushes" } else { "flushes that failed" });
+        self.read_receipts(world);
+        let judged = world.oracle.flushes(world.now, self.id, is_whole, &world.storage);
+        world.check(judged);
+        if let Some(time) = self.flush.take().and_then(|flush| flush.aside) {
+            let process = &mut Simulated::new(self.id, &mut self.user, world);
+            self.machine.rest(process, Rest::Aside)?;
+            process.work(time);
+        }
+        Ok(Poll::Ready(()))
+    }
+
+    fn judge_end_of_loop(&mut self, world: &mut World, rest: Rest) {
+        self.read_receipts(world);
+        let judged = world.oracle.ends_loop(world.now, self.id, rest == Rest::Ended, &world.storage);
+        world.check(judged);
+        if rest == Rest::Ended && !world.is_over() && !world.operator.has_accepted_a_loss {
+            world.check(broken(Promise::Saved, format!("{} finishes, and the job is not over", name(&self.id))));
         }
     }
 
@@ -200,6 +247,7 @@ impl Worker {
                     world
                         .check(broken(Promise::Joiner, format!("{} ends its loop with a wrong state", name(&self.id))));
                 }
+                self.judge_end_of_loop(world, rest);
                 self.resting = true;
                 world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough));
             }
@@ -242,7 +290,10 @@ impl Worker {
                 process.user.step.tied = true;
                 polled
             }
-            Move::Commit => machine.poll_commit(process).map(|polled| {
+            Move::Finish if process.user.step.advances => machine
+                .poll_advance(process)
+                .map(|polled| polled.map(|verdict| verdict.unwrap_or_else(|refusal| process.report_refusal(refusal)))),
+            Move::Finish => machine.poll_commit(process).map(|polled| {
                 polled.map(|verdict| verdict.map_or_else(|refusal| process.report_refusal(refusal), drop))
             }),
             Move::Abort => {
@@ -268,12 +319,14 @@ impl Worker {
         };
         if polled.is_pending() {
             process.user.step.script.push_front(next);
-        } else if machine.attempt().is_none()
-            && let Some(Whim::Aside(time)) = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_)))
-        {
-            machine.rest(process, Rest::Aside)?;
-            process.world.aside_until = process.world.aside_until.max(process.world.now + time);
-            process.work(time);
+        } else if machine.attempt().is_none() {
+            let aside = match process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_))) {
+                Some(Whim::Aside(time)) => Some(time),
+                _ => None,
+            };
+            if aside.is_some() || world.finishing.flushes_now() {
+                self.flush = Some(Flush { since: world.now, aside });
+            }
         }
         Ok(polled)
     }

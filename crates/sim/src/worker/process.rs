@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::audit::{Hashes, Plan};
-use instep_protocol::local::{AttemptStart, Chore, ToAgent};
+use instep_protocol::local::{AttemptStart, Chore, Finish, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::part_hash;
@@ -72,6 +72,7 @@ impl<'a> Simulated<'a> {
             samples: start.samples.clone(),
             state: user.drifted.is_none().then(|| user.state.clone()),
             tensors: arena.tensors.clone(),
+            advances: user.step.advances,
             mistaken: user.step.mistaken,
             tied: user.step.tied,
         };
@@ -113,17 +114,20 @@ impl Process for Simulated<'_> {
 
     fn note_given_up(&mut self, applied: Step) {
         trace!(self.world, Story, "{} had applied step {applied}, which is given up", name(&self.id));
+        self.world.count("reloads after steps were given up");
     }
 
     fn load(&mut self, snapshot: Snapshot<Bytes>) -> Result<(), Error> {
         let Self { id, user, world } = self;
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
+        let was_sound = user.drifted.is_none() && !user.misreplayed;
         world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
         if std::mem::take(&mut user.misreplayed) {
             world.count("wrong replays loaded anew");
         }
         user.state = State::parse(&snapshot.image);
-        world.check(world.oracle.loads(*id, snapshot.step, &user.state));
+        let judged = world.oracle.worker_loads(world.now, *id, snapshot.step, &user.state, was_sound, &world.storage);
+        world.check(judged);
         let time = world.about(ms(5));
         self.work(time);
         Ok(())
@@ -153,14 +157,15 @@ impl Process for Simulated<'_> {
         }
         let shards = rounds.iter().map(shards_of).sum();
         let application = Application { attempt, step, epoch, shards, tensors: &tensors, update };
-        let judged = world.oracle.applies(world.now, &application, &world.storage);
+        let waited = !replayed && !user.step.advances;
+        let judged = world.oracle.worker_applies(world.now, *id, &application, waited, &world.storage);
         world.check(judged);
         if replayed {
             world.count("steps replayed");
             let time = world.up_to(world.scenario.compute / 8);
             self.work(time);
         } else {
-            trace!(world, Messages, "{} has its receipt for step {step}", name(id));
+            trace!(world, Messages, "{} applies step {step}", name(id));
         }
         Ok(())
     }
@@ -226,7 +231,8 @@ impl Process for Simulated<'_> {
             Some(Whim::Err(..)) | None => {}
         }
         world.arenas[user.pid].tensors.clear();
-        user.step = UserStep { script, mistaken: mistake.is_some(), ..UserStep::default() };
+        let advances = world.finishing.next_finish(user.pid) == Finish::Advance;
+        user.step = UserStep { script, advances, mistaken: mistake.is_some(), ..UserStep::default() };
         self.enter(attempt.start(), attempt.members());
     }
 

@@ -19,7 +19,8 @@ pub enum Move {
     Tie,
     Submit(Signature),
     Wait(Key),
-    Commit,
+    /// `advance` or `commit`, as the step has it.
+    Finish,
     /// Go on with the loop without `commit`.
     Abandon,
     Abort,
@@ -85,7 +86,7 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     let late = tensors.split_off(tensors.len() / 2);
     script.extend(tensors.into_iter().map(Move::Submit));
     script.push_back(Move::Compute(compute / 2));
-    script.extend(late.into_iter().map(Move::Submit).chain(last_look).chain([Move::Commit]));
+    script.extend(late.into_iter().map(Move::Submit).chain(last_look).chain([Move::Finish]));
     script
 }
 

@@ -1,0 +1,296 @@
+//! Promise 2 for steps that are applied before they are saved.
+//!
+//! The steps that workers apply form a tree, and each worker's state is one path from its root. A step counts as
+//! committed, with all before it, as soon as any worker has it reported. From then on `saved` judges it.
+//!
+//! | a worker | reports as committed |
+//! | --- | --- |
+//! | gets a receipt | that step |
+//! | reads `committed()` | that step of its own state |
+//! | returns from `flush` with `true`, or finishes its loop | all that it has applied |
+//! | applies a step in `commit`, or one for which no member called `advance` | that step |
+//! | loads a snapshot | the snapshot's step |
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use instep_protocol::tensor::Signature;
+use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
+use rustc_hash::FxHashSet;
+
+use super::{Application, Oracle, Promise, Violation, broken, demand};
+use crate::storage::Storage;
+use crate::worker::{State, name};
+
+/// An attempt that some worker has applied.
+pub struct Agreed {
+    step: Step,
+    epoch: Epoch,
+    shards: u32,
+    tensors: Vec<(Signature, Bytes)>,
+    update: u64,
+    /// The state that it leads to. `None` if no member was sound.
+    after: Option<State>,
+    pub first_applied: Time,
+    /// Some member ended it with `advance`.
+    is_advanced: bool,
+    pub is_reported: bool,
+}
+
+/// A step of a worker's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    pub step: Step,
+    pub attempt: AttemptId,
+}
+
+/// What one worker has applied and been told.
+#[derive(Default)]
+pub struct WorkerHistory {
+    /// `None` before the first step.
+    pub last: Option<Position>,
+    /// What it has applied since its last flush.
+    unflushed: Vec<Position>,
+    /// The committed steps that it took part in and has no receipt for, and when each was first reported.
+    owed: VecDeque<(Position, Time)>,
+    receipts: FxHashSet<AttemptId>,
+    /// The last value of `committed()` that was judged, and the state that went with it.
+    judged: (Step, Option<Position>),
+    has_left_loop: bool,
+}
+
+impl Oracle {
+    fn history(&mut self, worker: WorkerId) -> &mut WorkerHistory {
+        self.histories.entry(worker).or_default()
+    }
+
+    /// The steps that lead to this one, newest first.
+    pub(super) fn path(&self, last: Option<Position>) -> impl Iterator<Item = Position> {
+        std::iter::successors(last, |later| self.before(*later))
+    }
+
+    fn before(&self, position: Position) -> Option<Position> {
+        let step = Step(position.step.0 - 1);
+        (step > Step(0)).then(|| Position { step, attempt: self.records.origin(position.attempt).parent })
+    }
+
+    /// A worker is about to compute or apply this step, so its state must end with the one before.
+    pub(super) fn check_follows(&mut self, worker: WorkerId, next: Position) -> Result<(), Violation> {
+        let last = self.history(worker).last;
+        let (who, step) = (name(&worker), next.step);
+        demand!(last == self.before(next), Saved, "{who} puts step {step} on top of {last:?}, of another history");
+        Ok(())
+    }
+
+    /// The state before an attempt, if the step before it may be applied already and is not committed.
+    pub(super) fn uncommitted_state_before(&self, attempt: AttemptId) -> Option<&State> {
+        let before = self.agreed.get(&self.records.origin(attempt).parent)?;
+        before.after.as_ref().filter(|_| before.is_advanced && !before.is_reported)
+    }
+
+    /// A worker applies a step. `waited` says that it called `commit` for it.
+    pub fn worker_applies(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        application: &Application,
+        waited: bool,
+        storage: &Storage,
+    ) -> Result<(), Violation> {
+        let Application { attempt, step, epoch, update, .. } = *application;
+        self.receives(attempt, application.tensors)?;
+        let position = Position { step, attempt };
+        self.check_follows(worker, position)?;
+        let history = self.history(worker);
+        history.last = Some(position);
+        history.unflushed.push(position);
+        if !self.agreed.contains_key(&attempt) {
+            let agreed = self.judge_first_application(now, application)?;
+            self.agreed.insert(attempt, agreed);
+        }
+        let agreed = &self.agreed[&attempt];
+        demand!((agreed.epoch, agreed.update) == (epoch, update), Saved, "step {step} is applied in two ways");
+        if agreed.is_reported {
+            self.applies(now, application, storage)
+        } else if waited || !agreed.is_advanced {
+            self.report(now, Some(position), storage)
+        } else {
+            self.applied_unsaved += 1;
+            Ok(())
+        }
+    }
+
+    /// A step must be exact even if it is given up later.
+    fn judge_first_application(&self, now: Time, application: &Application) -> Result<Agreed, Violation> {
+        let Application { attempt, step, epoch, shards, tensors, update } = *application;
+        let seen = &self.attempts[&attempt];
+        demand!(self.records.is_agreed(attempt), Saved, "step {step} is applied, and no ledger has agreed it");
+        demand!((step, epoch) == (seen.step, seen.epoch), Epochs, "step {step} is applied in epoch {epoch}");
+        demand!(seen.entrants.iter().all(Option::is_some), Sums, "step {step} is applied without a member");
+        let entrants = || seen.entrants.iter().flatten();
+        let is_whole = entrants().all(|entrant| entrant.tensors.len() == tensors.len());
+        demand!(is_whole, Blame, "step {step} is applied although its members' tensors differ");
+
+        let mut states = entrants().filter_map(|entrant| entrant.state.as_ref());
+        let before = self.agreed.get(&self.records.origin(attempt).parent).filter(|_| step > Step(1));
+        let mut state = before.and_then(|before| before.after.as_ref()).or(states.clone().next()).cloned();
+        let are_alike = states.all(|held| Some(held) == state.as_ref());
+        demand!(are_alike, Joiner, "the members of step {step} have different states");
+        if let Some(state) = &mut state {
+            state.apply(update);
+        }
+        Ok(Agreed {
+            step,
+            epoch,
+            shards,
+            tensors: tensors.to_vec(),
+            update,
+            after: state,
+            first_applied: now,
+            is_advanced: entrants().any(|entrant| entrant.advances),
+            is_reported: false,
+        })
+    }
+
+    /// A step and all before it are reported as committed.
+    fn report(&mut self, now: Time, last: Option<Position>, storage: &Storage) -> Result<(), Violation> {
+        let is_new = |position: &Position| !self.agreed[&position.attempt].is_reported;
+        let new: Vec<Position> = self.path(last).take_while(is_new).collect();
+        for position in new.into_iter().rev() {
+            let attempt = position.attempt;
+            let agreed = self.agreed.get_mut(&attempt).expect("a path has only applied steps");
+            agreed.is_reported = true;
+            let Agreed { step, epoch, shards, update, .. } = *agreed;
+            let tensors = std::mem::take(&mut agreed.tensors);
+            // `saved` passes over a step that an operator has given up since. It must have been committed before.
+            demand!(self.records.is_recorded(attempt), Saved, "step {step} is reported, and no record commits it");
+            self.applies(now, &Application { attempt, step, epoch, shards, tensors: &tensors, update }, storage)?;
+            if self.fork.is_some() {
+                break;
+            }
+            for member in self.attempts[&attempt].members.clone().iter() {
+                self.history(*member).owed.push_back((position, now));
+                if self.history(*member).has_left_loop {
+                    self.check_nothing_owed(*member, "has left its loop")?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
+    pub fn worker_loads(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        step: Step,
+        state: &State,
+        was_sound: bool,
+        storage: &Storage,
+    ) -> Result<(), Violation> {
+        let had = self.history(worker).last;
+        if let Some(had) = had.filter(|had| was_sound && had.step >= step) {
+            let has_cause = self.records.is_dropped(had.attempt, had.step);
+            demand!(has_cause, Progress, "{} reloads, and its step {} is not given up", name(&worker), had.step);
+        }
+        let leads_to_it = |attempt: &AttemptId| {
+            self.agreed.get(attempt).is_some_and(|agreed| agreed.step == step && agreed.after.as_ref() == Some(state))
+        };
+        let attempt = self.manifests.iter().rev().map(|manifest| manifest.attempt).find(leads_to_it);
+        let is_known = attempt.is_some() || step == Step(0);
+        demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
+        let position = attempt.map(|attempt| Position { step, attempt });
+        self.history(worker).last = position;
+        self.report(now, position, storage)?;
+        self.loads(worker, step, state)
+    }
+
+    /// A worker is handed a receipt.
+    pub fn gets_receipt(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        position: Position,
+        storage: &Storage,
+    ) -> Result<(), Violation> {
+        let (who, step) = (|| name(&worker), position.step);
+        let is_applied = self.agreed.get(&position.attempt).is_some_and(|agreed| agreed.step == step);
+        demand!(is_applied, Saved, "{} has a receipt for step {step}, which nobody has applied", who());
+        let is_first = self.history(worker).receipts.insert(position.attempt);
+        demand!(is_first, Saved, "{} has two receipts for step {step}", who());
+        self.report(now, Some(position), storage)?;
+        while let Some((next, _)) = self.history(worker).owed.pop_front() {
+            if next == position {
+                return Ok(());
+            }
+            let is_excused = self.may_be_given_up(next.attempt, next.step);
+            demand!(is_excused, Saved, "{} has a receipt for step {step}, and none for step {}", who(), next.step);
+        }
+        broken(Promise::Saved, format!("{} has a receipt for step {step} that is not due to it", who()))
+    }
+
+    /// A worker's `committed()` has this value.
+    pub fn knows_committed(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        step: Step,
+        storage: &Storage,
+    ) -> Result<(), Violation> {
+        let history = self.history(worker);
+        let last = history.last;
+        if std::mem::replace(&mut history.judged, (step, last)) == (step, last) {
+            return Ok(());
+        }
+        let is_recorded = step <= self.applied() || self.records.has_recorded(step);
+        demand!(is_recorded, Saved, "{} takes step {step} for committed, and no record has it", name(&worker));
+        let own = self.path(last).find(|position| position.step <= step);
+        self.report(now, own, storage)
+    }
+
+    /// A worker's `flush` returns `is_whole`.
+    pub fn flushes(&mut self, now: Time, worker: WorkerId, is_whole: bool, storage: &Storage) -> Result<(), Violation> {
+        let applied = std::mem::take(&mut self.history(worker).unflushed);
+        if is_whole {
+            applied.into_iter().try_for_each(|position| self.report(now, Some(position), storage))?;
+        } else {
+            let mut own = applied.into_iter().chain(self.histories[&worker].last);
+            let has_cause = own.any(|position| self.records.is_dropped(position.attempt, position.step));
+            demand!(has_cause, Saved, "the flush of {} fails, and none of its steps is given up", name(&worker));
+        }
+        self.check_nothing_owed(worker, "has flushed")
+    }
+
+    /// A worker's loop ends: because the job `is_finished`, or else because it has had its notice.
+    pub fn ends_loop(
+        &mut self,
+        now: Time,
+        worker: WorkerId,
+        is_finished: bool,
+        storage: &Storage,
+    ) -> Result<(), Violation> {
+        let history = self.history(worker);
+        history.has_left_loop = true;
+        let last = history.last;
+        if is_finished {
+            self.report(now, last, storage)?;
+        }
+        self.check_nothing_owed(worker, "ends its loop")
+    }
+
+    fn check_nothing_owed(&self, worker: WorkerId, event: &str) -> Result<(), Violation> {
+        match self.oldest_owed(worker) {
+            Some((step, _)) => {
+                broken(Promise::Saved, format!("{} {event} with no receipt for step {step}", name(&worker)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The first committed step that a worker has yet to get its receipt for, and when that was first reported.
+    pub fn oldest_owed(&self, worker: WorkerId) -> Option<(Step, Time)> {
+        let mut owed = self.histories.get(&worker)?.owed.iter();
+        let (position, since) = owed.find(|(position, _)| !self.may_be_given_up(position.attempt, position.step))?;
+        Some((position.step, *since))
+    }
+}

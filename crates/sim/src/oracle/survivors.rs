@@ -1,0 +1,58 @@
+//! An agreed step is given up only when no host that holds it can answer. So no healthy worker reloads because a host,
+//! another worker, the leader or the ledger was lost.
+
+use instep_protocol::commit::CommitRecord;
+use instep_protocol::record::Record;
+use instep_protocol::{HostId, Step, Time};
+
+use super::receipts::Position;
+use super::takeovers::SETTLED;
+use super::{Violation, demand};
+use crate::world::{Pid, World};
+
+impl World {
+    /// The coordinator `control` has decided on this fence. `ledger` is what it has read in its ledger.
+    pub fn judge_steps_kept(
+        &self,
+        control: Pid,
+        seat: usize,
+        ledger: &Record,
+        fence: &CommitRecord,
+    ) -> Result<(), Violation> {
+        let (leader, oracle) = (&self.knowledge[control], &self.oracle);
+        let Some(kept) = fence.lineage.current().kept else { return Ok(()) };
+        if leader.accepted.is_some() || seat == self.stray_seat() {
+            return Ok(());
+        }
+        let step = kept.next();
+        // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
+        let applied = oracle.histories.iter().filter_map(|(worker, history)| {
+            let position = oracle.path(history.last).take_while(|it| it.step >= step).last()?;
+            (oracle.agreed[&position.attempt].first_applied < leader.claimed).then_some((position, worker.host))
+        });
+        let pending = ledger.pending.iter().filter(|pending| pending.step == step).flat_map(|pending| {
+            let members = oracle.attempts.get(&pending.attempt).into_iter().flat_map(|seen| seen.members.iter());
+            members.map(|member| (Position { step, attempt: pending.attempt }, member.host))
+        });
+        let base = fence.position();
+        for (position, host) in applied.chain(pending).filter(|(_, host)| self.can_answer(*host, control, seat)) {
+            let continues_fence = oracle.records.origin(position.attempt).job == fence.job
+                && (base.step == Step(0) || oracle.path(Some(position)).any(|it| it.attempt == base.attempt));
+            // Hosts let go of a committed step's results. A fence that lacks one is judged by `records`.
+            let is_open =
+                !oracle.records.is_dropped(position.attempt, step) && !oracle.records.is_recorded(position.attempt);
+            demand!(!continues_fence || !is_open, Progress, "step {step} is given up, though a{} holds it", host.boot);
+        }
+        Ok(())
+    }
+
+    /// Whether a host runs, and has been neither paused nor cut off from this coordinator since a while before its claim.
+    fn can_answer(&self, host: HostId, control: Pid, seat: usize) -> bool {
+        let is_long_over = |end: Time| end == Time::ZERO || end + SETTLED < self.knowledge[control].claimed;
+        self.machine_of(host).is_some_and(|machine| {
+            self.fleet().contains(&machine)
+                && is_long_over(self.machines[machine].paused_until)
+                && is_long_over(self.net.cut_until(machine, self.net.seat(seat)))
+        })
+    }
+}

@@ -1,0 +1,59 @@
+//! The window of steps that are agreed and not committed is bounded, and nobody waits for a commit for ever.
+
+use std::time::Duration;
+
+use instep_protocol::{AttemptId, Step, Term, Time};
+
+use crate::Violation;
+use crate::cluster::Cluster;
+use crate::oracle::demand;
+use crate::worker::name;
+use crate::world::ms;
+
+/// The design's 10 s, and the time between two inspections.
+const LONGEST: Duration = ms(10_000 + 200);
+/// 512 MiB, of which every step counts as at least 512 KiB.
+const MOST_STEPS: usize = 1_024;
+
+/// The leader's oldest step that no commit record has.
+pub struct OldestPending {
+    term: Term,
+    attempt: AttemptId,
+    /// Since when its leader has had it and not been paused.
+    since: Time,
+    /// The last agreed step when its time was up.
+    closed_at: Option<Step>,
+}
+
+impl Cluster {
+    pub fn check_window(&mut self) -> Result<(), Violation> {
+        let (before, now) = (self.progress.oldest_pending.take(), self.world.now);
+        let Some(leader) = self.leader() else { return Ok(()) };
+        let record = leader.machine.record();
+        let Some(first) = record.pending.front().filter(|_| !record.recovering) else { return Ok(()) };
+        let (term, attempt, agreed, steps) = (record.term, first.attempt, record.agreed, record.pending.len());
+        demand!(steps <= MOST_STEPS, Bounded, "{steps} steps are agreed and not committed");
+        let paused_until = self.world.seats[leader.seat].paused_until;
+        let before = before.filter(|it| (it.term, it.attempt) == (term, attempt) && paused_until < it.since);
+        let mut oldest = before.unwrap_or(OldestPending { term, attempt, since: now, closed_at: None });
+        if now > oldest.since + LONGEST {
+            self.world.tally.add("windows that closed", u64::from(oldest.closed_at.is_none()));
+            // One more step may have been on its way to the ledger.
+            let last = oldest.closed_at.get_or_insert(agreed).next();
+            demand!(agreed <= last, Bounded, "step {agreed} is agreed while one has waited over {LONGEST:?}");
+        }
+        self.progress.oldest_pending = Some(oldest);
+        Ok(())
+    }
+
+    /// Describes a worker that has been waiting for a receipt, or in `flush`, since before this time.
+    pub fn waiting_worker(&self, time: Time) -> Option<String> {
+        self.workers.iter().flatten().find_map(|worker| {
+            if let Some((step, _)) = self.world.oracle.oldest_owed(worker.id).filter(|(_, since)| *since < time) {
+                return Some(format!("{} never gets its receipt for step {step}", name(&worker.id)));
+            }
+            let flush = worker.flush.as_ref().filter(|flush| flush.since < time);
+            flush.map(|_| format!("the flush of {} never ends", name(&worker.id)))
+        })
+    }
+}
