@@ -34,6 +34,8 @@ pub struct CommitRecord {
     pub job: JobId,
     pub id: RecordId,
     pub lineage: Lineage,
+    /// The generation that the last accepted loss began. A change of the store also begins one, but gives nothing up.
+    pub last_loss: Generation,
     /// The URL of the job's store, without its options.
     pub store: Option<String>,
     /// This is the last record under the previous store, or under none. The next one is a fence under `store`.

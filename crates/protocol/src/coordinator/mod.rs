@@ -184,7 +184,7 @@ impl Coordinator {
             self.trusted = None;
             match &mut self.role {
                 Role::Leading(leader) => leader.durability.handle_out_of_touch(&self.cx, gap),
-                Role::Recovering(recovery) => recovery.handle_out_of_touch(),
+                Role::Recovering(recovery) => recovery.handle_out_of_touch(self.cx.now),
                 Role::Standby(_) | Role::Claiming => {}
             }
         }

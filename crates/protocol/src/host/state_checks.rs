@@ -47,15 +47,16 @@ impl StateChecks {
     /// | a newer step follows | no: its hash covers this one |
     /// | the first time that this replay reaches the newest step | yes |
     /// | no member has the state to compare with | yes |
+    /// | it has been admitted, and computes the next step | yes |
     /// | otherwise, so while it follows the members | as often as it can afford |
-    pub fn replays(&mut self, record: &Record, step: Step, newest: Step) -> bool {
+    pub fn replays(&mut self, record: &Record, step: Step, newest: Step, is_member: bool) -> bool {
         let state_bytes = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
         let is_affordable = |last: Step| {
             let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(record.typical_ms.into());
             record.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
         };
         let has_veterans = record.membership.len() > record.newcomers.len();
-        let is_due = step == newest && (!has_veterans || self.compared.is_none_or(is_affordable));
+        let is_due = step == newest && (!has_veterans || is_member || self.compared.is_none_or(is_affordable));
         self.is_deferred = step < newest;
         if is_due {
             self.compared = Some(step);
@@ -149,7 +150,7 @@ mod tests {
 
     /// The steps at which a worker hashes, if it replays up to step 50 and then follows the job to step 56.
     fn hashed(checks: &mut StateChecks, record: Record) -> Vec<u64> {
-        let is_hashed = |step: &u64| checks.replays(&record, Step(*step), Step(50.max(*step)));
+        let is_hashed = |step: &u64| checks.replays(&record, Step(*step), Step(50.max(*step)), false);
         (1..=56).filter(is_hashed).collect()
     }
 

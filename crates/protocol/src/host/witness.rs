@@ -49,8 +49,7 @@ impl Witness {
     /// Whether the host may follow a leader whose newest commit record is `offered`.
     pub fn accepts(&self, offered: &CommitRecord) -> bool {
         let is_successor = |newest: &Arc<CommitRecord>| {
-            let has_our_steps =
-                offered.id.generation > newest.id.generation || offered.contains(newest, self.committed);
+            let has_our_steps = offered.last_loss > newest.id.generation || offered.contains(newest, self.committed);
             offered.job == newest.job && offered.id >= newest.id && has_our_steps
         };
         self.promised.admits(offered.ballot()) && self.newest.as_ref().is_none_or(is_successor)

@@ -30,6 +30,8 @@ pub struct Worker {
     /// The last step in its state once it has handled all that was sent, and the last that it is known to have.
     sent: Option<Step>,
     reached: Step,
+    /// It has had a state of the job's, so its own initial one is gone.
+    has_lost_initial_state: bool,
     /// It is in its loop.
     present: bool,
     healing: bool,
@@ -76,6 +78,7 @@ impl Worker {
     }
 
     pub fn forget_state(&mut self) {
+        self.has_lost_initial_state |= self.sent.is_some();
         (self.sent, self.candidate) = (None, false);
     }
 
@@ -104,7 +107,8 @@ impl Worker {
         let hash_now = if took_part {
             self.checks.commits(&cx.record, step)
         } else {
-            self.checks.replays(&cx.record, step, cx.committed.step)
+            let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            self.checks.replays(&cx.record, step, cx.committed.step, is_member)
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds });
@@ -247,7 +251,7 @@ impl Host {
                 }
             }
             // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
-            let changed = worker.sent.is_some() || worker.healing;
+            let changed = worker.sent.is_some() || worker.has_lost_initial_state;
             if changed && cx.record.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
                 let why = "the job has gone back to its very beginning, so this worker must be started again";
                 cx.tell(serial, ToWorker::Incompatible(why.into()));

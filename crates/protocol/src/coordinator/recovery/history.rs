@@ -47,7 +47,7 @@ impl Sightings {
         self.0.values().rev().filter(move |sighting| sighting.record.job == job)
     }
 
-    /// The record that has every committed step of the newest generation. `None` if the job has no record.
+    /// The record that has every step that was committed since the last accepted loss. `None` if the job has no record.
     ///
     /// | an older record has | then |
     /// | --- | --- |
@@ -57,8 +57,9 @@ impl Sightings {
     pub fn choose(&self, job: JobId) -> Option<Result<&Sighting, Box<Fork>>> {
         let mut all = self.of(job);
         let mut chosen = all.next()?;
-        let generation = chosen.record.id.generation;
-        for other in all.take_while(|other| other.record.id.generation == generation) {
+        // A closing record begins a generation even if it is never committed, so only a loss outranks earlier steps.
+        let last_loss = chosen.record.last_loss;
+        for other in all.take_while(|other| other.record.id.generation >= last_loss) {
             if chosen.record.contains(&other.record, other.committed) {
                 continue;
             }
@@ -74,6 +75,7 @@ impl Sightings {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::commit::{CommitUpdate, StoreChange};
     use crate::lineage::{Ballot, Fence};
     use crate::{Generation, Term};
 
@@ -81,7 +83,8 @@ mod tests {
     fn next_term(parent: &CommitRecord, generation: u32, term: u64, step: u64) -> Arc<CommitRecord> {
         let fence = Fence { ballot: Ballot { term: Term(term), nonce: term }, sequence: term, kept: parent.state() };
         let (step, snapshot) = (Step(step), Some(Arc::default()));
-        Arc::new(CommitRecord { step, confirmed: Some(step), snapshot, ..parent.fenced(Generation(generation), fence) })
+        let last_loss = Generation(generation);
+        Arc::new(CommitRecord { step, confirmed: Some(step), snapshot, last_loss, ..parent.fenced(last_loss, fence) })
     }
 
     fn later(record: &CommitRecord, step: u64, confirmed: u64) -> Arc<CommitRecord> {
@@ -108,6 +111,13 @@ mod tests {
     fn a_record_that_was_never_committed_is_no_second_history() {
         let first = next_term(&CommitRecord::default(), 1, 1, 20);
         assert_eq!(choice(&[&later(&first, 21, 20), &next_term(&first, 1, 2, 30)]), Some(30));
+    }
+
+    #[test]
+    fn a_closing_record_that_a_rollback_undid_does_not_outrank_later_steps() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 20);
+        let closing = first.updated(&CommitUpdate { store: StoreChange::Move(None), ..CommitUpdate::default() });
+        assert_eq!(choice(&[&Arc::new(closing), &next_term(&first, 1, 2, 30)]), Some(30));
     }
 
     #[test]

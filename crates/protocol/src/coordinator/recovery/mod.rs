@@ -71,6 +71,8 @@ pub struct Recovery {
     is_trusted: bool,
     /// It has since been out of touch for long enough to have been replaced.
     pub was_out_of_touch: bool,
+    /// When it last was, unless the hosts have been asked again since.
+    last_out_of_touch: Option<Time>,
     sightings: Sightings,
     /// The job that the ledger had before it was rolled back.
     remembered_job: Option<JobId>,
@@ -99,6 +101,7 @@ impl Recovery {
             last_judged: Time::ZERO,
             is_trusted,
             was_out_of_touch: false,
+            last_out_of_touch: None,
             sightings: Sightings::default(),
             remembered_job: remembered.as_ref().and_then(|state| state.job),
             states: BTreeMap::new(),
@@ -157,7 +160,8 @@ impl Recovery {
         answer.promised == self.ballot && answer.promise != Promise::Writing
     }
 
-    pub fn handle_out_of_touch(&mut self) {
+    pub fn handle_out_of_touch(&mut self, now: Time) {
+        self.last_out_of_touch = Some(now);
         (self.is_trusted, self.was_out_of_touch) = (false, true);
     }
 
@@ -224,6 +228,15 @@ impl Recovery {
             self.raise_term(cx, term);
         }
         if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {
+            return None;
+        }
+        // Another leader may have come and gone, so what the hosts said before is void.
+        if let Some(since) = self.last_out_of_touch {
+            if cx.since(since) >= JUDGE_EVERY {
+                (self.last_out_of_touch, self.salvage) = (None, None);
+                self.answers.clear();
+                self.raise_term(cx, self.ballot.term);
+            }
             return None;
         }
         self.last_judged = cx.now;

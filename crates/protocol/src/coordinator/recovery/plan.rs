@@ -484,6 +484,9 @@ impl Recovery {
         if store.is_some() {
             commit.confirmed = commit.state();
         }
+        if is_new_generation {
+            commit.last_loss = generation;
+        }
         commit.store = store.as_deref().map(store_name);
         commit.epoch_limit = epoch_limit(next_epoch);
         let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
