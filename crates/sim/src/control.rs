@@ -83,6 +83,7 @@ impl Control {
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),
             read: None,
+            newest_attempt: 0,
             remembered: None,
             accepted: None,
         });
@@ -126,11 +127,13 @@ impl Control {
                 world.hear_answer(id, answer);
             }
         }
-        let (record, remembered) = (self.machine.record(), &mut world.knowledge[self.pid].remembered);
+        let (record, LeaderKnowledge { remembered, newest_attempt, .. }) =
+            (self.machine.record(), &mut world.knowledge[self.pid]);
         let is_leading = self.machine.is_leader() && !record.recovering;
         if is_leading && !record.commit.is_closing {
             self.store = StoreId::of(&record.commit);
         }
+        *newest_attempt = if is_leading { record.attempt.index } else { record.attempt.index.max(*newest_attempt) };
         let is_newer =
             |old: &Arc<CommitRecord>| record.commit.id > old.id || (is_leading && record.commit.id != old.id);
         if record.job.is_some() && remembered.as_ref().is_none_or(is_newer) {
@@ -152,7 +155,8 @@ impl Control {
                 self.machine.handle_hello(world.now, hello);
             }
             Packet::Inventory(message, mut knowledge) if current && !reset => {
-                let heard = &mut world.knowledge[self.pid].heard;
+                let LeaderKnowledge { heard, newest_attempt, .. } = &mut world.knowledge[self.pid];
+                *newest_attempt = knowledge.attempt.max(*newest_attempt);
                 // The disk may have had more at an earlier answer.
                 let earlier = heard.remove(&host.disk).into_iter().flat_map(|earlier| earlier.records);
                 let is_forgotten =

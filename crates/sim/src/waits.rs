@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use instep_protocol::DiskId;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::PieceKey;
@@ -14,7 +13,7 @@ use rustc_hash::FxHashSet;
 
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
-use crate::oracle::{Authority, has_quorum, rebuildable};
+use crate::oracle::{Answers, rebuildable};
 use crate::storage::{DiskContents, FOREIGN_JOB, Store, StoreId};
 use crate::world::{Event, ms, trace};
 
@@ -179,24 +178,25 @@ impl Cluster {
     /// A starting leader needs a quorum of each set. One that is running needs only one disk of each.
     fn has_witnesses(&self, newest: &CommitRecord, machines: impl Iterator<Item = usize>, is_recovering: bool) -> bool {
         let world = &self.world;
-        let is_ledger_whole = world.ledgers[LedgerId::FLEET.0].state.commit.id == newest.id
-            && !world.oracle.records.has_lost(Authority::Ledger(LedgerId::FLEET));
-        let (mut present, mut unbroken): (BTreeSet<DiskId>, BTreeSet<DiskId>) = Default::default();
+        let ledger = &world.ledgers[LedgerId::FLEET.0].state;
+        let newest_attempt = self.leader().map_or(0, |leader| world.knowledge[leader.pid].newest_attempt);
+        let is_ledger_behind = ledger.commit.id != newest.id || ledger.attempt.index < newest_attempt;
+        let mut answers = Answers { is_ledger_behind, ..Answers::default() };
         for machine in machines {
             let disk = &world.storage.disks[machine];
             let agent = world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref());
             let has_followed = agent.is_some_and(|agent| agent.knowledge(world).has_followed);
             if has_followed || disk.contents.job() == world.job {
-                present.insert(disk.id);
+                answers.heard.insert(disk.id);
             }
-            if has_followed && is_ledger_whole {
-                unbroken.insert(disk.id);
+            if has_followed {
+                answers.unbroken.insert(disk.id);
             }
         }
         if is_recovering {
-            has_quorum(&newest.quorums, world.scenario.copies, &present, &unbroken)
+            answers.are_enough(&newest.quorums, world.scenario.copies)
         } else {
-            newest.quorums.sets().all(|set| !set.is_disjoint(&present))
+            newest.quorums.sets().all(|set| !set.is_disjoint(&answers.heard))
         }
     }
 

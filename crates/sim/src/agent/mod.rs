@@ -268,6 +268,7 @@ impl Agent {
         let on_disk = world.storage.disks[self.machine].contents.record.clone();
         HostKnowledge {
             has_left: false,
+            attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),
             records: followed.into_iter().chain(on_disk).collect(),
         }

@@ -22,7 +22,7 @@ use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::records::Records;
-pub use self::records::{Authority, has_quorum};
+pub use self::records::{Answers, Authority};
 use self::saved::Loss;
 pub use self::saved::{Application, Applied};
 pub use self::takeovers::{HostKnowledge, LeaderKnowledge, rebuildable};

@@ -68,13 +68,26 @@ pub struct Records {
     damaged: BTreeSet<Authority>,
 }
 
-/// Whether a starting leader has heard enough hosts. `unbroken` are those whose processes have followed the job without
-/// restarting, and is empty if any host knows more than the ledger.
-pub fn has_quorum(quorums: &Quorums, copies: u32, heard: &BTreeSet<DiskId>, unbroken: &BTreeSet<DiskId>) -> bool {
-    quorums.earlier.iter().chain([&quorums.witnesses]).filter(|set| !set.is_empty()).all(|set| {
-        let tolerated = (copies as usize).min(set.len().div_ceil(2)) - 1;
-        set.difference(heard).count() <= tolerated || 2 * set.intersection(unbroken).count() > set.len()
-    })
+/// The disks that a starting leader has heard.
+#[derive(Default)]
+pub struct Answers {
+    pub heard: BTreeSet<DiskId>,
+    /// Those whose processes have followed the job without restarting.
+    pub unbroken: BTreeSet<DiskId>,
+    /// Somebody knows something that the ledger lacks.
+    pub is_ledger_behind: bool,
+}
+
+impl Answers {
+    /// Whether the leader must go on. With a ledger that may be sound, it can't tell absent hosts from dead ones.
+    pub fn are_enough(&self, quorums: &Quorums, copies: u32) -> bool {
+        quorums.earlier.iter().chain([&quorums.witnesses]).filter(|set| !set.is_empty()).all(|set| {
+            let away = set.difference(&self.heard).count();
+            let tolerated = (copies as usize).min(set.len().div_ceil(2)) - 1;
+            let has_majority = 2 * set.intersection(&self.unbroken).count() > set.len();
+            away == 0 || (!self.is_ledger_behind && (away <= tolerated || has_majority))
+        })
+    }
 }
 
 /// The attempts of the newest steps in a record's log, for as long as `is_new` holds.
@@ -209,7 +222,11 @@ impl Records {
             let was_rolled_back =
                 if fence.authority == missed.authority { missed.is_lost } else { self.has_lost(fence.authority) };
             let has_witnesses = takeover.evidence.iter().any(|record| record.quorums.sets().next().is_some());
+            let is_root = takeover.lineage.len() == 1;
             match fence.authority {
+                _ if is_root && fence.store != missed.store => {
+                    Some("excused: `init` was repeated under another --store")
+                }
                 Authority::Store(_) if was_rolled_back => Some("excused: a store rolled back, and no witness there"),
                 Authority::Store(_) if fence.is_lost => Some("excused: a store lost the fence against a live leader"),
                 Authority::Store(_) => None,

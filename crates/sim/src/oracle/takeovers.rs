@@ -8,7 +8,7 @@ use instep_protocol::piece::PieceKey;
 use instep_protocol::{DiskId, Step, Time};
 use rustc_hash::FxHashSet;
 
-use super::records::{Takeover, has_quorum};
+use super::records::{Answers, Takeover};
 use super::{Authority, Violation, demand};
 use crate::ledger::LedgerId;
 use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
@@ -24,6 +24,8 @@ pub struct HostKnowledge {
     pub records: Vec<Arc<CommitRecord>>,
     /// The process had followed a leader.
     pub has_followed: bool,
+    /// The index of the attempt that was open with that leader.
+    pub attempt: u64,
     /// Its link has closed since, or the leader has turned it away.
     pub has_left: bool,
 }
@@ -39,6 +41,8 @@ pub struct LeaderKnowledge {
     pub heard_at_fence: BTreeMap<DiskId, HostKnowledge>,
     /// The newest record that it has read from a store since.
     pub read: Option<Arc<CommitRecord>>,
+    /// The highest index of an attempt that it has heard of, from its ledger or from a host.
+    pub newest_attempt: u64,
     /// The newest record that it has had since it last led.
     pub remembered: Option<Arc<CommitRecord>>,
     /// When the operator made the newest decision to accept a loss that it was told of.
@@ -108,12 +112,15 @@ impl World {
         let newest = evidence.iter().filter(|known| known.job == record.job).max_by_key(|known| known.id).cloned();
         let had_quorum = newest.as_ref().is_none_or(|newest| {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
-            let unbroken = leader.heard_at_fence.iter().filter(|(_, host)| host.has_followed && is_newest(in_ledger));
-            let (heard, unbroken) =
-                (leader.heard_at_fence.keys().copied().collect(), unbroken.map(|(disk, _)| *disk).collect());
+            let hosts = || leader.heard_at_fence.iter();
+            let answers = Answers {
+                heard: hosts().map(|(disk, _)| *disk).collect(),
+                unbroken: hosts().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect(),
+                is_ledger_behind: !is_newest(in_ledger),
+            };
             is_newest(in_store)
                 || is_newest(damaged.as_ref())
-                || has_quorum(&newest.quorums, self.scenario.copies, &heard, &unbroken)
+                || answers.are_enough(&newest.quorums, self.scenario.copies)
         });
         let is_new_job = record.lineage.fences().count() == 1 && newest.is_none();
         let accepted =
@@ -199,8 +206,8 @@ impl World {
             .flat_map(|host| &host.records)
             .filter(|record| record.job != FOREIGN_JOB);
         let ours = ours.max_by_key(|record| record.id).filter(|record| record.store.is_none());
-        let is_there =
-            ours.is_some_and(|record| has_quorum(&record.quorums, self.scenario.copies, &heard, &BTreeSet::new()));
+        let answers = Answers { heard, is_ledger_behind: true, ..Answers::default() };
+        let is_there = ours.is_some_and(|record| answers.are_enough(&record.quorums, self.scenario.copies));
         let has_cause = authority == Authority::Store(FOREIGN_STORE) || !is_there;
         demand!(has_cause, Saved, "another job is adopted although our hosts make a quorum");
         self.count("excused: an empty ledger adopted the only job in sight");
