@@ -27,7 +27,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use self::receipts::Position;
 use self::receipts::{Agreed, WorkerHistory};
 use self::records::Records;
-pub use self::records::{Authority, has_quorum};
+pub use self::records::{Answers, Authority};
 use self::saved::Loss;
 pub use self::saved::{Application, Applied};
 pub use self::takeovers::{HostKnowledge, LeaderKnowledge, rebuildable};
