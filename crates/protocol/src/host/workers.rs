@@ -286,7 +286,7 @@ impl Host {
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
             }
             // The step whose hash was to check the replay may be among those given up.
-            let is_unchecked = worker.checks.is_deferred() && worker.sent == cx.record.commit.state();
+            let is_unchecked = worker.checks.is_deferred() && worker.sent == Some(cx.record.agreed);
             if !shared.includes(worker.sent) || is_unchecked {
                 worker.forget_state();
             }

@@ -190,7 +190,10 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let had = self.history(worker).last;
         if let Some(had) = had.filter(|had| was_sound && had.step >= step) {
-            let has_cause = self.records.is_dropped(had.attempt, had.step);
+            // A replay is checked against the hash in the next step. Without that step it is done again.
+            let is_unchecked =
+                !self.attempts[&had.attempt].members.contains(&worker) && self.records.has_term_after(had.step);
+            let has_cause = is_unchecked || self.records.is_dropped(had.attempt, had.step);
             demand!(has_cause, Progress, "{} reloads, and its step {} is not given up", name(&worker), had.step);
         }
         let leads_to_it = |attempt: &AttemptId| {

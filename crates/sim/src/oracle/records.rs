@@ -212,6 +212,11 @@ impl Records {
         self.landings.iter().rev().any(|landing| landing.step >= step)
     }
 
+    /// Whether a term has begun with this as its last step.
+    pub fn has_term_after(&self, step: Step) -> bool {
+        self.kept.iter().any(|(_, kept)| *kept == Some(step))
+    }
+
     /// Whether a term has begun without this attempt, other than one that the attempt's own builds on.
     pub fn is_dropped(&self, attempt: AttemptId, step: Step) -> bool {
         let own = self.origin(attempt).ballot;
