@@ -248,7 +248,7 @@ impl Control {
             }
             Action::Begin(attempt, team) => self.begin(attempt, team),
             Action::Reduce(round) => self.reduce(round),
-            Action::Withdraw(round) => self.plane.post(Input::Withdraw(round)),
+            Action::Withdraw(rounds) => self.plane.post(Input::Withdraw(rounds)),
             Action::Write(write) => self.write(write),
             Action::SaveRecord(record) => self.disk_writer.save_record(record),
             Action::SavePromise(ballot) => self.disk_writer.save_promise(ballot),

@@ -121,7 +121,7 @@ impl Plane {
                 open.exchange.handle_round(round.index, layout.clone());
                 open.stages.insert(round.index, Arc::new(Stage { round, layout, parts }));
             }
-            (Input::Withdraw(round), Some(open)) => open.exchange.handle_withdraw(round),
+            (Input::Withdraw(rounds), Some(open)) => open.exchange.handle_withdraw(rounds),
             (Input::Summed { attempt, round, shard, partial }, Some(open))
                 if attempt == self.attempt && self.inbox.is_still(attempt) =>
             {

@@ -17,7 +17,7 @@ use crate::shelf::{Part, Parts};
 pub enum Input {
     Begin(AttemptId, Option<(Team, Vec<Arc<Arena>>)>),
     Round(Round, Arc<Parts>),
-    Withdraw(u32),
+    Withdraw(std::ops::Range<u32>),
     Peer(HostId, ToPeer, Bytes),
     LineIn(HostId, Flow),
     LineDown(HostId),

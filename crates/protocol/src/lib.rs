@@ -17,6 +17,7 @@ pub mod membership;
 pub mod message;
 pub mod mismatch;
 pub mod piece;
+pub mod plan;
 pub mod record;
 pub mod saved;
 pub mod status;

@@ -1,6 +1,7 @@
 //! What hosts and coordinators say to each other.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use crate::lineage::Ballot;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
 use crate::piece::{ObjectName, Owner, PieceKey};
+use crate::plan::{Plan, StepProfile};
 use crate::record::{Entry, Record};
 use crate::saved::{Extent, Finishes, Segment};
 use crate::tensor::{Key, Signature};
@@ -166,8 +168,8 @@ pub struct Progress {
     pub ready: Vec<Key>,
     /// Tensors that a member waits for.
     pub wanted: Vec<Key>,
-    /// It will never start this round, which was announced before its members had the tensors.
-    pub declined: Option<u32>,
+    /// It has started this many rounds of the plan, and will start no more. `ready` has all its other tensors.
+    pub left_plan: Option<u32>,
     /// Its members contradict each other.
     pub suspect: bool,
     /// All its members have called `commit` with the same tensors.
@@ -180,6 +182,8 @@ pub struct Closing {
     /// Members that want to leave once this step is committed.
     pub leaving: Vec<Serial>,
     pub finishes: Finishes,
+    /// From one host in each attempt.
+    pub profile: Option<StepProfile>,
 }
 
 /// Why an attempt can't finish although nobody is lost.
@@ -366,17 +370,25 @@ pub enum ToHost {
         fence: Option<RecordId>,
         probe: ObjectName,
     },
-    /// A host starts it once its own members have submitted the tensors, which they usually have.
+    /// The attempt that the next entry opens follows the plan with this id. The plan is left out if the host has it.
+    Plan {
+        attempt: AttemptId,
+        id: u64,
+        plan: Option<Arc<Plan>>,
+    },
+    /// Start no more planned rounds, and report what is ready.
+    CancelPlan(AttemptId),
+    /// Every host has these tensors ready.
     Round {
         attempt: AttemptId,
         index: u32,
         keys: Vec<Key>,
         extent: Extent,
     },
-    /// The last round was declined, and now has no tensors.
+    /// These planned rounds were not started by every host, and now have no tensors.
     Withdraw {
         attempt: AttemptId,
-        index: u32,
+        rounds: Range<u32>,
     },
     /// There will be no more rounds. Hosts vote once they have the results.
     Prepare {

@@ -22,6 +22,7 @@ impl Coordinator {
         let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
         let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
         let cursor = record.step(committed).map_or_else(|| record.commit.position().cursor, |step| step.cursor.clone());
+        let is_exchanging = self.cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
         Status {
             job: record.job.map(|job| job.to_string()),
             generation: record.commit.id.generation,
@@ -51,7 +52,7 @@ impl Coordinator {
                     Phase::Commit
                 }
                 Some(negotiation) if negotiation.is_sealed() => Phase::Commit,
-                Some(negotiation) if negotiation.has_rounds() => Phase::Round,
+                Some(negotiation) if negotiation.has_rounds(is_exchanging) => Phase::Round,
                 Some(_) => Phase::Compute,
             },
             snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),

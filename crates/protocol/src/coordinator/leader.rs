@@ -1,16 +1,17 @@
 //! The leader: hears the hosts, and decides what the ledger's next entry is.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Context;
 use super::admission::{self, Admission};
 use super::culprits::{Consequences, Culprits};
 use super::durability::Durability;
-use super::foresight::Foresight;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
+use super::planner::Planner;
 use super::recovery::Start;
 use super::result_hash::ResultHashes;
 use super::snapshots::{Protection, Snapshots};
@@ -21,16 +22,19 @@ use crate::clock::ms;
 use crate::membership::Proposal;
 use crate::message::{Report, Rest, ToHost, ToLeader};
 use crate::mismatch::Mismatch;
+use crate::plan::Plan;
 use crate::record::{Body, Cause, Entry};
 use crate::saved::AgreedStep;
 use crate::status::StepTimes;
 use crate::trace::{Trace, Traces};
-use crate::{HostId, Time, WorkerId};
+use crate::{Epoch, HostId, Time, WorkerId};
 
 /// Steps whose times are kept for `instep status`.
 const RECENT_STEPS: usize = 64;
 /// The typical step is the median of the last few, and unknown before there are three.
 const TYPICAL_OF: (usize, usize) = (3, 15);
+/// Under a plan hosts report nothing, so it is cancelled when a step is held up, for `status` to say by what.
+const CANCEL_PLAN_AFTER: Duration = ms(450);
 /// The longest that a departing host is kept for the sake of its copies.
 const LINGER: Duration = ms(10_000);
 
@@ -39,7 +43,11 @@ pub struct Leader {
     pub catalogue: Catalogue,
     /// `None` while no attempt can run.
     pub negotiation: Option<Negotiation>,
-    foresight: Foresight,
+    planner: Planner,
+    /// The plan that the hosts were last sent in full, and the epoch whose hosts those were.
+    published: Option<(u64, Epoch)>,
+    /// Since when some member has been waiting for a round or for the others.
+    blocked_since: Option<Time>,
     inquest: Inquest,
     result_hashes: ResultHashes,
     pub liveness: Liveness,
@@ -62,11 +70,10 @@ impl Leader {
     pub fn new(cx: &Context, start: &Start, began: Time) -> Self {
         Self {
             catalogue: Catalogue::default(),
-            negotiation: cx
-                .record
-                .can_step()
-                .then(|| Negotiation::new(cx, &Catalogue::default(), &Foresight::default())),
-            foresight: Foresight::default(),
+            negotiation: cx.record.can_step().then(|| Negotiation::new(cx, None, false)),
+            planner: Planner::default(),
+            published: None,
+            blocked_since: None,
             inquest: Inquest::default(),
             liveness: Liveness::new(began, cx.now),
             result_hashes: ResultHashes::default(),
@@ -86,6 +93,7 @@ impl Leader {
 
     /// Messages on the host's old link may have been lost, in either direction.
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
+        self.published = None;
         self.durability.segments.handle_reconnected(host);
         if self.snapshots.involves(host) {
             self.snapshots.give_up(cx, format!("{} connected again", cx.fleet.name(host)));
@@ -162,7 +170,12 @@ impl Leader {
         self.census = self.take_census(cx);
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
-            self.inquest.handle_tick(cx, self.census.waiting > 0 && !negotiation.is_sealed());
+            let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();
+            self.inquest.handle_tick(cx, is_blocked);
+            self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(cx.now));
+            if self.blocked_since.is_some_and(|since| cx.since(since) >= CANCEL_PLAN_AFTER) {
+                negotiation.cancel_plan(cx);
+            }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
         if cx.record.commit.snapshot.is_none() && !self.durability.is_moving() {
@@ -374,7 +387,7 @@ impl Leader {
         match &entry.body {
             Body::Agree { step, proposal, .. } => {
                 if let Some(negotiation) = &mut self.negotiation {
-                    self.foresight.learn(std::mem::take(&mut negotiation.hindsight));
+                    self.planner.learn(cx, &mut self.catalogue, std::mem::take(&mut negotiation.observation));
                 }
                 self.time_step(cx, step);
                 self.culprits.handle_commit();
@@ -397,7 +410,10 @@ impl Leader {
             self.liveness.next_attempt(cx.now);
             self.troubles.next_attempt(cx.now);
             (self.inquest, self.census) = Default::default();
-            self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx, &self.catalogue, &self.foresight));
+            self.blocked_since = None;
+            let is_first_attempt = matches!(entry.body, Body::Agree { .. });
+            let plan = self.publish_plan(cx);
+            self.negotiation = cx.record.can_step().then(|| Negotiation::new(cx, plan, is_first_attempt));
         }
         let body = entry.body.clone();
         cx.send_to_all(ToHost::Entry(entry));
@@ -406,6 +422,15 @@ impl Leader {
             Body::Commit(_) => self.durability.handle_recorded(cx),
             _ => {}
         }
+    }
+
+    /// Tells the hosts of the open attempt which plan it follows, if any. They hear that before the entry that opens it.
+    fn publish_plan(&mut self, cx: &mut Context) -> Option<Arc<Plan>> {
+        let plan = self.planner.plan().filter(|_| cx.record.can_step())?.clone();
+        let is_known = self.published.replace((plan.id, cx.record.epoch())) == Some((plan.id, cx.record.epoch()));
+        let (attempt, id) = (cx.record.attempt, plan.id);
+        cx.send_to_members(ToHost::Plan { attempt, id, plan: (!is_known).then(|| plan.clone()) });
+        Some(plan)
     }
 
     fn time_step(&mut self, cx: &Context, step: &AgreedStep) {

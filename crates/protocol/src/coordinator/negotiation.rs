@@ -6,38 +6,42 @@ use std::sync::Arc;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Context;
-use super::foresight::{Foresight, Hindsight};
+use super::planner::Observation;
 use super::uncut::Uncut;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::message::{Cadence, Progress, ToHost};
 use crate::piece::SHARD_BYTES;
+use crate::plan::{Plan, PlannedRound};
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::tensor::Key;
 use crate::trace::{RoundTrace, Trace};
 use crate::{HostId, Time, WorkerId};
 
 /// A round that nobody waits for is not worth its messages below this size.
-const SMALLEST_ROUND: u64 = 128 << 10;
+pub const SMALLEST_ROUND: u64 = 128 << 10;
 /// Nor, until near the end, below one in this many of the last step's bytes.
-const EARLY_ROUNDS: u64 = 5;
+pub const EARLY_ROUNDS: u64 = 5;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Seat {
     closed: bool,
     vote: Option<u64>,
+    /// How many rounds of the plan it had started when it left that.
+    left_plan: Option<u32>,
 }
 
-/// The tensors that are expected and not yet ready everywhere.
+/// Where the attempt's rounds come from.
 #[derive(Clone, Debug)]
-struct Forecast {
-    outstanding: BTreeSet<Key>,
-    bytes: u64,
-    /// They are announced as the last round once they are this small.
-    tail: u64,
-    /// Once they are: all of that round's tensors.
-    announced: Option<Vec<Key>>,
+enum Schedule {
+    Planned(Arc<Plan>),
+    /// The plan is cancelled, and so many hosts have yet to say how far they had got with it.
+    Cancelled {
+        plan: Arc<Plan>,
+        awaited: usize,
+    },
+    Negotiated,
 }
 
 #[derive(Clone, Debug)]
@@ -53,8 +57,8 @@ pub struct Negotiation {
     /// The bytes of the last step, and those that are still to come if this one is like it.
     last_bytes: u64,
     expected: u64,
-    forecast: Option<Forecast>,
-    pub hindsight: Hindsight,
+    schedule: Schedule,
+    pub observation: Observation,
     rounds: Vec<Extent>,
     closed: usize,
     votes: usize,
@@ -71,15 +75,17 @@ pub struct Negotiation {
 }
 
 impl Negotiation {
-    pub fn new(cx: &Context, catalogue: &Catalogue, foresight: &Foresight) -> Self {
-        let forecast = foresight.forecast().and_then(|(keys, tail)| {
-            Some(Forecast {
-                outstanding: keys.iter().copied().collect(),
-                bytes: sizes(catalogue, keys)?.0,
-                tail,
-                announced: None,
-            })
-        });
+    /// `plan` has been sent to the hosts. `is_first_attempt`: no other has been made at this step.
+    pub fn new(cx: &Context, plan: Option<Arc<Plan>>, is_first_attempt: bool) -> Self {
+        let planned = || plan.iter().flat_map(|plan| &plan.rounds);
+        let rounds = planned().map(|round| round.extent).collect();
+        let trace = |round: &PlannedRound| RoundTrace {
+            ready: cx.now,
+            announced: cx.now,
+            tensors: round.keys.len() as u32,
+            bytes: round.extent.payload,
+        };
+        let traces = planned().map(trace).collect();
         let hosts = || cx.record.membership.crews.iter().map(|crew| &crew.host);
         let last_bytes = cx.record.step_bytes().unwrap_or(0);
         Self {
@@ -92,9 +98,9 @@ impl Negotiation {
             last_cut: Time::ZERO,
             last_bytes,
             expected: last_bytes,
-            forecast,
-            hindsight: Hindsight::default(),
-            rounds: Vec::new(),
+            schedule: plan.map_or(Schedule::Negotiated, Schedule::Planned),
+            observation: Observation { is_first_attempt, ..Observation::default() },
+            rounds,
             closed: 0,
             votes: 0,
             sealed: false,
@@ -103,48 +109,38 @@ impl Negotiation {
             audit: Audit::default(),
             finding: None,
             leaving: BTreeSet::new(),
-            trace: Trace { epoch: cx.record.epoch(), opened: cx.now, ..Trace::default() },
+            trace: Trace { epoch: cx.record.epoch(), opened: cx.now, rounds: traces, ..Trace::default() },
             membership: cx.record.membership.clone(),
             samples: cx.record.deal.total(),
         }
     }
 
     pub fn handle_progress(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, progress: Progress) {
-        let hosts = self.seats.len();
-        if progress.declined == Some(self.rounds.len().wrapping_sub(1) as u32) {
-            self.withdraw(cx);
-        }
-        if self.seats.get(&host).is_none_or(|seat| seat.closed) {
+        let Some(seat) = self.seats.get(&host).copied() else { return };
+        // A host that has closed has nothing more to say, unless it was following a plan that is now cancelled.
+        let left_plan =
+            progress.left_plan.filter(|_| seat.left_plan.is_none() && !self.is_negotiated() && !self.sealed);
+        if seat.closed && left_plan.is_none() {
             return;
         }
-        let (mut unknown, complete) = (Vec::new(), self.hindsight.keys.len());
-        if self.uncut.keys().is_empty() {
-            self.uncut_since = cx.now;
+        let complete = self.uncut.keys().len();
+        self.count_ready(cx, catalogue, host, progress.ready);
+        if let Some(started) = left_plan {
+            self.handle_left_plan(cx, catalogue, host, started);
         }
-        for key in progress.ready {
-            let count = self.partial.entry(key).or_default();
-            if *count == 0 && catalogue.touch(key).is_none() {
-                unknown.push(key);
-            }
-            *count += 1;
-            if *count == hosts {
-                self.complete(key, catalogue.get(key).map_or(0, |listing| listing.payload), progress.closed.is_some());
-            }
-        }
-        if !unknown.is_empty() {
-            cx.send(host, ToHost::Describe(unknown));
-        }
-        let news = self.hindsight.keys.len() > complete || !progress.wanted.is_empty() || progress.closed.is_some();
-        self.hindsight.waited |= !progress.wanted.is_empty();
+        let has_news = self.uncut.keys().len() > complete || !progress.wanted.is_empty() || left_plan.is_some();
+        let news = has_news || progress.closed.is_some();
+        self.observation.waited |= !progress.wanted.is_empty();
         self.wanted.extend(progress.wanted);
-        if let Some(closing) = progress.closed {
-            self.seats.insert(host, Seat { closed: true, vote: None });
+        if let Some(closing) = progress.closed.filter(|_| !seat.closed) {
+            self.seats.entry(host).or_default().closed = true;
+            self.observation.profile = closing.profile.or(self.observation.profile.take());
             self.closed += 1;
             self.audit.merge(closing.audit);
             self.finishes.merge(closing.finishes);
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
             self.trace.closed.push((host, cx.now));
-            if self.closed == hosts {
+            if self.closed == self.seats.len() {
                 self.finding = Some(self.audit.judge(&cx.record));
             }
         }
@@ -153,61 +149,85 @@ impl Negotiation {
         }
     }
 
-    /// A tensor is ready on every host.
-    fn complete(&mut self, key: Key, bytes: u64, in_last_report: bool) {
-        self.partial.remove(&key);
-        self.hindsight.keys.push(key);
-        self.hindsight.tail += if in_last_report { bytes } else { 0 };
-        let Some(forecast) = self.forecast.as_mut().filter(|forecast| forecast.outstanding.contains(&key)) else {
-            return self.uncut.push(key);
-        };
-        forecast.outstanding.remove(&key);
-        forecast.bytes -= bytes.min(forecast.bytes);
-        if forecast.announced.is_none() {
-            self.uncut.push(key);
+    /// These tensors are ready on the host.
+    fn count_ready(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, keys: Vec<Key>) {
+        if self.uncut.keys().is_empty() {
+            self.uncut_since = cx.now;
         }
-        if forecast.outstanding.is_empty() {
-            self.forecast = None;
+        let mut unknown = Vec::new();
+        for key in keys {
+            let count = self.partial.entry(key).or_default();
+            if *count == 0 && catalogue.touch(key).is_none() {
+                unknown.push(key);
+            }
+            *count += 1;
+            if *count == self.seats.len() {
+                self.partial.remove(&key);
+                self.uncut.push(key);
+            }
+        }
+        if !unknown.is_empty() {
+            cx.send(host, ToHost::Describe(unknown));
         }
     }
 
-    /// Takes the foreseen round back. A host has declined it, so none can have finished any of it.
-    fn withdraw(&mut self, cx: &mut Context) {
-        let forecast = self.forecast.take_if(|forecast| forecast.announced.is_some());
-        let (Some(Forecast { outstanding, announced: Some(keys), .. }), Some(plan)) =
-            (forecast, self.rounds.last_mut())
-        else {
+    /// Goes back to negotiation, unless every host has followed the plan to its end.
+    pub fn cancel_plan(&mut self, cx: &mut Context) {
+        if let (Schedule::Planned(plan), false) = (&self.schedule, self.sealed) {
+            self.schedule = Schedule::Cancelled { plan: plan.clone(), awaited: self.seats.len() };
+            cx.send_to_members(ToHost::CancelPlan(cx.record.attempt));
+        }
+    }
+
+    /// Once all hosts have left the plan, the rounds that some never started are withdrawn. No host can have finished
+    /// any shard of those.
+    fn handle_left_plan(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, started: u32) {
+        self.cancel_plan(cx);
+        let Schedule::Cancelled { plan, awaited } = &mut self.schedule else { return };
+        self.seats.entry(host).or_default().left_plan = Some(started.min(plan.rounds.len() as u32));
+        *awaited -= 1;
+        if *awaited > 0 {
             return;
-        };
-        *plan = Extent::default();
-        keys.into_iter().filter(|key| !outstanding.contains(key)).for_each(|key| self.uncut.push(key));
-        self.trace.rounds.pop();
-        cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, index: self.rounds.len() as u32 - 1 });
+        }
+        let plan = plan.clone();
+        self.schedule = Schedule::Negotiated;
+        let started = |host: HostId| self.seats.get(&host).and_then(|seat| seat.left_plan).unwrap_or(0) as usize;
+        let hosts: Vec<(HostId, usize)> =
+            self.membership.crews.iter().map(|it| (it.host.id, started(it.host.id))).collect();
+        let kept = hosts.iter().map(|(_, started)| *started).min().unwrap_or(0);
+        for (host, started) in hosts {
+            let keys = plan.rounds[kept..started].iter().flat_map(|round| &round.keys).copied().collect();
+            self.count_ready(cx, catalogue, host, keys);
+        }
+        self.rounds[kept..].fill(Extent::default());
+        self.trace.rounds.truncate(kept);
+        self.expected = self.rounds.iter().map(Extent::bytes).fold(self.last_bytes, u64::saturating_sub);
+        let rounds = kept as u32..plan.rounds.len() as u32;
+        cx.send_to_members(ToHost::Withdraw { attempt: cx.record.attempt, rounds });
+    }
+
+    fn is_negotiated(&self) -> bool {
+        matches!(self.schedule, Schedule::Negotiated)
+    }
+
+    /// Whether every round so far is one of the plan's.
+    pub fn is_planned(&self) -> bool {
+        matches!(self.schedule, Schedule::Planned(_))
     }
 
     /// Cuts a round if one is due, and seals the attempt after the last.
     pub fn advance(&mut self, cx: &mut Context, catalogue: &Catalogue) {
-        // Nothing follows a foreseen round until it is sure, and a signature may be on its way.
-        let unsure = self.forecast.as_ref().is_some_and(|forecast| forecast.announced.is_some());
-        let Some(payload) = self.uncut.payload(catalogue).filter(|_| !unsure) else { return };
+        // A signature may be on its way.
+        let is_cancelling = matches!(self.schedule, Schedule::Cancelled { .. });
+        let Some(payload) = self.uncut.payload(catalogue).filter(|_| !is_cancelling) else { return };
         let last = self.state_hash().is_some() && self.partial.is_empty();
         let wanted = self.uncut.keys().iter().any(|key| self.wanted.contains(key));
-        let is_near = |forecast: &Forecast| {
-            (1..=forecast.tail).contains(&forecast.bytes) && self.closed == 0 && self.wanted.is_empty()
-        };
-        let foresee = self.forecast.as_ref().is_some_and(is_near);
         // Only the last round is waited for, and every round costs hosts x hosts messages. So the others are few, but
         // start early enough for a slow network to finish them, and shrink towards the end.
         let worth = (self.expected / 2).min(self.last_bytes / EARLY_ROUNDS);
-        let ripe = payload >= SMALLEST_ROUND
-            && (foresee || (payload >= worth && cx.since(self.last_cut) >= self.cadence.batching));
-        if !self.uncut.keys().is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
+        let ripe = payload >= SMALLEST_ROUND.max(worth) && cx.since(self.last_cut) >= self.cadence.batching;
+        if self.is_negotiated() && !self.uncut.keys().is_empty() && (last || wanted || ripe || payload >= SHARD_BYTES) {
             let keys = self.uncut.take();
-            self.cut(cx, catalogue, keys);
-        }
-        if let Some(forecast) = self.forecast.as_mut().filter(|_| foresee) {
-            let keys: Vec<Key> = self.uncut.take().into_iter().chain(forecast.outstanding.iter().copied()).collect();
-            forecast.announced = Some(keys.clone());
             self.cut(cx, catalogue, keys);
         }
         if let Some(state_hash) = self.state_hash().filter(|_| last && !self.sealed) {
@@ -262,8 +282,9 @@ impl Negotiation {
         self.sealed
     }
 
-    pub fn has_rounds(&self) -> bool {
-        !self.rounds.is_empty()
+    /// Whether a round has begun. Under a plan the leader knows only whether some host `is_exchanging`.
+    pub fn has_rounds(&self, is_exchanging: bool) -> bool {
+        if self.is_planned() { self.closed > 0 || is_exchanging } else { !self.rounds.is_empty() }
     }
 
     pub fn has_closed(&self, host: HostId) -> bool {
@@ -272,7 +293,7 @@ impl Negotiation {
 
     /// Every member has called `commit`, and not with the same tensors.
     pub fn is_contradictory(&self) -> bool {
-        self.closed == self.seats.len() && !self.partial.is_empty()
+        self.closed == self.seats.len() && self.is_negotiated() && !self.partial.is_empty()
     }
 
     /// A tensor that some hosts have ready and others don't.

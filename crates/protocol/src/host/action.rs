@@ -1,5 +1,6 @@
 //! What the agent's machine tells its shell to do.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 #[cfg(doc)]
@@ -27,8 +28,8 @@ pub enum Action {
     Begin(AttemptId, Option<Team>),
     /// Sum a round with the other hosts, and call [`Host::handle_shard`] for each of its shards.
     Reduce(Round),
-    /// This round, the last or the next, will never finish. Go on with those after it.
-    Withdraw(u32),
+    /// These rounds will never finish. They include all that were started after the first of them.
+    Withdraw(Range<u32>),
     /// Then call [`Host::handle_written`], once for the disk and once for the store, as far as the write has them.
     Write(Write),
     /// Replace the commit record on the disk and sync it, then call [`Host::handle_record_saved`]. One is in flight at

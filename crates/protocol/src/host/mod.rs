@@ -21,8 +21,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::action::{Action, DiskContents, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
-use self::attempt::Attempt;
 pub use self::attempt::Scribble;
+use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
 use self::saving::Saving;
 use self::supply::Supply;
@@ -53,6 +53,9 @@ pub struct Host {
     /// The attempt that was last begun, whether or not this host has a part in it.
     begun: AttemptId,
     attempt: Option<Attempt>,
+    /// The last plan that the leader has sent, and the last attempt that it has said follows a plan, with that plan's id.
+    plan: Option<Arc<KnownPlan>>,
+    planned: Option<(AttemptId, u64)>,
     workers: BTreeMap<Serial, Worker>,
     /// The serials of its members, and the last epoch that may have changed them.
     crew: (Vec<Serial>, Epoch),
@@ -86,6 +89,8 @@ impl Host {
             catalogue: Catalogue::default(),
             begun: AttemptId::default(),
             attempt: None,
+            plan: None,
+            planned: None,
             workers: BTreeMap::new(),
             crew: Default::default(),
             starting: 0,
@@ -175,14 +180,23 @@ impl Host {
             ToHost::CheckStore { url, fence, probe } => {
                 self.cx.out.extend([Action::UseStore(Some(url)), Action::CheckStore { fence, probe }]);
             }
-            ToHost::Round { attempt, index, keys, extent } => {
+            ToHost::Plan { attempt, id, plan } => {
+                self.plan = plan.map(|plan| Arc::new(KnownPlan::new(plan))).or(self.plan.take());
+                self.planned = Some((attempt, id));
+            }
+            ToHost::CancelPlan(attempt) => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    open.handle_round(&mut self.cx, index, keys, extent);
+                    open.handle_cancel_plan(&mut self.cx);
                 }
             }
-            ToHost::Withdraw { attempt, index } => {
+            ToHost::Round { attempt, index, keys, extent } => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
-                    open.handle_withdraw(&mut self.cx, index);
+                    open.handle_round(&mut self.cx, index, &keys, extent);
+                }
+            }
+            ToHost::Withdraw { attempt, rounds } => {
+                if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
+                    open.handle_withdraw(&mut self.cx, rounds);
                 }
             }
             ToHost::Prepare { attempt, state_hash } => {
@@ -298,7 +312,12 @@ impl Host {
         }
         self.begun = self.cx.record.attempt;
         self.catalogue.next_attempt();
-        let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx));
+        let schedule = match (self.planned.take().filter(|(attempt, _)| *attempt == self.begun), &self.plan) {
+            (None, _) => Schedule::Negotiated,
+            (Some((_, id)), Some(known)) if known.plan.id == id => Schedule::Planned(known.clone()),
+            (Some(_), _) => Schedule::Leaving,
+        };
+        let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx, schedule));
         if let Some(over) = over {
             self.give_verdicts(&over);
         }

@@ -82,9 +82,13 @@ impl Tally {
         &self.places[slot * self.seats..][..self.seats]
     }
 
-    /// Frees the tensors of a round that was withdrawn.
-    pub fn unround(&mut self, round: u32) {
-        self.slots.iter_mut().for_each(|slot| slot.round = slot.round.filter(|of| *of != round));
+    /// Frees the tensors of the rounds from `first` on, which were withdrawn.
+    pub fn unround_from(&mut self, first: u32) {
+        self.slots.iter_mut().for_each(|slot| slot.round = slot.round.filter(|round| *round < first));
+    }
+
+    pub fn ready_and_in_no_round(&self) -> impl Iterator<Item = Key> {
+        self.slots.iter().filter(|slot| slot.submitted == self.seats && slot.round.is_none()).map(|slot| slot.key)
     }
 
     pub fn is_contradictory(&self) -> bool {

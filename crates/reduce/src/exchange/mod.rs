@@ -8,6 +8,7 @@ mod plan;
 mod shard;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -68,14 +69,18 @@ impl Exchange {
         self.add_round(round, Some(layout));
     }
 
-    /// Gives up the last round, or the next, which some host will never start. Its chunks are dropped from here on.
-    pub fn handle_withdraw(&mut self, round: u32) {
-        assert!((round as usize..=round as usize + 1).contains(&self.rounds.len()), "only the last round is withdrawn");
-        self.rounds.truncate(round as usize);
-        self.started.retain(|place| place.0 < round);
-        self.shards.retain(|place, _| place.0 < round);
-        self.next = self.next.min((round, 0));
-        self.add_round(round, None);
+    /// Gives up rounds that some host will never start: all from the first on. Their chunks are dropped from here on.
+    pub fn handle_withdraw(&mut self, rounds: Range<u32>) {
+        let first = rounds.start;
+        assert!(
+            (first as usize..=rounds.end as usize).contains(&self.rounds.len()),
+            "only the last rounds are withdrawn"
+        );
+        self.rounds.truncate(first as usize);
+        self.started.retain(|place| place.0 < first);
+        self.shards.retain(|place, _| place.0 < first);
+        self.next = self.next.min((first, 0));
+        rounds.for_each(|round| self.add_round(round, None));
     }
 
     fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>) {

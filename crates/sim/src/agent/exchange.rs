@@ -74,9 +74,9 @@ impl Agent {
         exchanging.still = Duration::ZERO;
     }
 
-    pub(super) fn withdraw(&mut self, world: &mut World, round: u32) {
+    pub(super) fn withdraw(&mut self, world: &mut World, rounds: std::ops::Range<u32>) {
         world.count("rounds withdrawn");
-        self.exchanging.iter_mut().for_each(|exchanging| exchanging.exchange.handle_withdraw(round));
+        self.exchanging.iter_mut().for_each(|exchanging| exchanging.exchange.handle_withdraw(rounds.clone()));
     }
 
     pub(super) fn receive_chunk(&mut self, world: &mut World, chunk: Chunk) {

@@ -335,7 +335,7 @@ impl Agent {
             }
             Action::Begin(attempt, team) => self.begin(world, attempt, team),
             Action::Reduce(round) => self.reduce(world, round),
-            Action::Withdraw(round) => self.withdraw(world, round),
+            Action::Withdraw(rounds) => self.withdraw(world, rounds),
             Action::Write(write) => self.write(world, write),
             Action::SaveRecord(record) => self.save_record(world, record),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),

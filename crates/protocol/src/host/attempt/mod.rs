@@ -5,14 +5,16 @@ mod rounds;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::rounds::{KnownPlan, Schedule};
 use super::tally::Tally;
 use super::{Action, Context, Team};
 use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
 use crate::local::{ARENA_TENSORS, AttemptStart, Finish};
-use crate::message::{Closing, Progress, Report, Stage, ToLeader, Trouble};
+use crate::message::{Cadence, Closing, Progress, Report, Stage, ToLeader, Trouble};
 use crate::mismatch::{Conduct, Posture};
 use crate::piece::{Buffer, SHARD_BYTES};
+use crate::plan::StepProfile;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::tensor::{Key, Signature};
 use crate::{AttemptId, Epoch, Rank, Serial, Step, Time, WorkerId, decode};
@@ -52,9 +54,9 @@ pub struct Attempt {
     audit: Audit,
     closed: bool,
     rounds: Vec<Running>,
-    /// The next round, until its tensors are here; and whether the leader has been told that they won't be.
-    announced: Option<(Vec<Key>, Extent)>,
-    declined: bool,
+    schedule: Schedule,
+    /// If this host gives the attempt's profile: its ready tensors, and when each was first seen to be.
+    ready_times: Option<Vec<(Key, Option<Time>)>>,
     digest: u64,
     /// The hash of the state before the step, once the leader has said that there will be no more rounds.
     prepared: Option<u64>,
@@ -70,13 +72,14 @@ pub struct Scribble;
 
 impl Attempt {
     /// Begins the record's open attempt, if it runs and this host has members.
-    pub fn begin(cx: &mut Context) -> Option<Self> {
+    pub fn begin(cx: &mut Context, schedule: Schedule) -> Option<Self> {
         let record = &cx.record;
         let found = record.membership.ranked().enumerate().find(|(_, (crew, _))| crew.host.id == cx.id());
         let Some((me, (crew, ranks))) = found.filter(|_| record.can_step()) else {
             cx.out.push_back(Action::Begin(record.attempt, None));
             return None;
         };
+        let gives_profile = record.attempt.hash % record.membership.crews.len() as u64 == me as u64;
         let duties = Duty::of_all(record).skip(ranks.start);
         let seat = |((member, rank), duty): ((&crate::membership::Member, usize), Duty)| Seat {
             serial: member.serial,
@@ -114,8 +117,8 @@ impl Attempt {
             audit: Audit::default(),
             closed: false,
             rounds: Vec::new(),
-            announced: None,
-            declined: false,
+            schedule,
+            ready_times: gives_profile.then(Vec::new),
             digest: 0,
             prepared: None,
             voted: None,
@@ -178,6 +181,7 @@ impl Attempt {
         }
         if self.tally.submit(seat, slot, place) {
             self.news.ready.push(key);
+            self.ready_times.iter_mut().for_each(|times| times.push((key, None)));
             self.news_bytes += bytes;
             self.until_end = self.until_end.map(|left| left.saturating_sub(bytes));
             if self.tally.slot(slot).wanted {
@@ -191,6 +195,7 @@ impl Attempt {
     pub fn handle_wait(&mut self, cx: &mut Context, seat: usize, key: Key) {
         let Some(slot) = self.tally.find(key).filter(|_| self.seats[seat].posture != Posture::Closed) else { return };
         self.seats[seat].posture = Posture::Waiting(key);
+        self.follow_plan(cx);
         match self.tally.round_of(key) {
             Some(round) => self.hand_out(cx, round),
             // The leader can do nothing about a tensor that isn't ready here, so it hears of the wait only then.
@@ -225,7 +230,10 @@ impl Attempt {
             if self.closed {
                 self.seats.iter_mut().for_each(|seat| seat.last |= going(seat.serial));
                 let leaving = self.seats.iter().filter(|seat| seat.last).map(|seat| seat.serial).collect();
-                self.news.closed = Some(Closing { audit: self.audit.clone(), leaving, finishes: self.finishes() });
+                let lead = |(key, at): (Key, Option<Time>)| (key, cx.since(at.unwrap_or(cx.now)));
+                let profile = self.ready_times.take().map(|times| StepProfile(times.into_iter().map(lead).collect()));
+                self.news.closed =
+                    Some(Closing { audit: self.audit.clone(), leaving, finishes: self.finishes(), profile });
             }
             self.report(cx);
         }
@@ -233,12 +241,16 @@ impl Attempt {
 
     /// The time between reports. Whatever is reported late falls into the last round, so they quicken near the end.
     pub fn batching(&self, cx: &Context) -> Duration {
-        cx.cadence().batching / if self.until_end == Some(0) && !self.closed { 5 } else { 1 }
+        // Following a plan costs the leader nothing, so a large fleet need not be slower about it than a small one.
+        let hosts = if matches!(self.schedule, Schedule::Planned(_)) { 1 } else { cx.record.membership.crews.len() };
+        Cadence::of(hosts).batching / if self.until_end == Some(0) && !self.closed { 5 } else { 1 }
     }
 
     /// Tells the leader what has changed, if that is due.
     pub fn report(&mut self, cx: &mut Context) {
-        self.start_round(cx);
+        let unseen = self.ready_times.iter_mut().flatten().rev().take_while(|(_, at)| at.is_none());
+        unseen.for_each(|(_, at)| *at = Some(cx.now));
+        self.follow_plan(cx);
         if self.tally.is_contradictory() && !std::mem::replace(&mut self.suspected, true) {
             (self.news.suspect, self.urgent) = (true, true);
         }
@@ -250,7 +262,7 @@ impl Attempt {
     }
 
     pub fn handle_prepare(&mut self, cx: &mut Context, state_hash: u64) {
-        if self.closed && self.tally.is_all_in_rounds() && self.announced.is_none() {
+        if self.closed && self.tally.is_all_in_rounds() {
             self.prepared = Some(state_hash);
         }
         self.vote(cx);

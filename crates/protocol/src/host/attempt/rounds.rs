@@ -1,20 +1,52 @@
-//! An attempt's rounds: announced, started or declined, perhaps withdrawn, and finished shard by shard.
+//! An attempt's rounds: planned or announced, started, perhaps withdrawn, and finished shard by shard.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
 
 use super::{Attempt, Running};
 use crate::host::action::{Action, Round};
 use crate::host::context::Context;
 use crate::local::ToWorker;
 use crate::mismatch::Posture;
+use crate::plan::Plan;
 use crate::saved::Extent;
 use crate::tensor::Key;
+
+/// More rounds than any plan has: a worker's shared memory could not hold their tensors.
+const MOST_WITHDRAWN: usize = 1 << 19;
+
+/// A plan, as a host keeps it from step to step.
+#[derive(Debug)]
+pub struct KnownPlan {
+    pub plan: Arc<Plan>,
+    keys: FxHashSet<Key>,
+}
+
+impl KnownPlan {
+    pub fn new(plan: Arc<Plan>) -> Self {
+        Self { keys: plan.rounds.iter().flat_map(|round| &round.keys).copied().collect(), plan }
+    }
+}
+
+/// Where an attempt's next round comes from.
+#[derive(Clone, Debug)]
+pub enum Schedule {
+    /// The leader announces it, once every host has reported its tensors.
+    Negotiated,
+    Planned(Arc<KnownPlan>),
+    /// The leader has a plan that this host won't follow any further, and must be told so.
+    Leaving,
+}
 
 impl Attempt {
     /// A round that doesn't follow the last means that messages were lost with a link. The leader voids the attempt
     /// for that, and until then nothing more of it is summed.
-    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: Vec<Key>, extent: Extent) {
-        if index as usize == self.rounds.len() && self.prepared.is_none() && self.announced.is_none() && !self.severed {
-            self.announced = Some((keys, extent));
-            self.report(cx);
+    pub fn handle_round(&mut self, cx: &mut Context, index: u32, keys: &[Key], extent: Extent) {
+        let is_expected = matches!(self.schedule, Schedule::Negotiated) && self.prepared.is_none() && !self.severed;
+        if is_expected && index as usize == self.rounds.len() {
+            self.start_round(cx, keys, extent);
         }
     }
 
@@ -24,16 +56,52 @@ impl Attempt {
         self.severed = true;
     }
 
-    pub fn handle_withdraw(&mut self, cx: &mut Context, index: u32) {
-        let last = if self.announced.is_some() { Some(self.rounds.len()) } else { self.rounds.len().checked_sub(1) };
-        if last != Some(index as usize) {
+    /// Another host has left the plan, or the step is held up and the leader wants to know why.
+    pub fn handle_cancel_plan(&mut self, cx: &mut Context) {
+        if matches!(self.schedule, Schedule::Planned(_)) {
+            self.schedule = Schedule::Leaving;
+            self.report(cx);
+        }
+    }
+
+    /// Starts the planned rounds whose tensors are here, and leaves the plan if the members have done anything else.
+    pub(super) fn follow_plan(&mut self, cx: &mut Context) {
+        if let Schedule::Planned(known) = self.schedule.clone() {
+            // The leader is told of no tensors for as long as it expects them all.
+            let is_planned = self.news.ready.drain(..).all(|key| known.keys.contains(&key));
+            let left = known.plan.rounds.iter().skip(self.rounds.len());
+            let has_all =
+                !self.severed && left.into_iter().all(|round| self.start_round(cx, &round.keys, round.extent));
+            let waits_in_vain =
+                |posture| matches!(posture, Posture::Waiting(key) if self.tally.round_of(key).is_none());
+            let is_blocked = self.seats.iter().any(|seat| waits_in_vain(seat.posture));
+            let has_ended = self.seats.iter().all(|seat| seat.posture == Posture::Closed);
+            if !is_planned || is_blocked || self.tally.is_contradictory() || (has_ended && !(has_all && self.closed)) {
+                self.schedule = Schedule::Leaving;
+            }
+            self.news_bytes = 0;
+        }
+        if matches!(self.schedule, Schedule::Leaving) {
+            self.schedule = Schedule::Negotiated;
+            self.news.left_plan = Some(self.rounds.len() as u32);
+            self.news.ready = self.tally.ready_and_in_no_round().collect();
+            self.urgent = true;
+        }
+    }
+
+    /// These planned rounds were not started by every host, and now have no tensors.
+    pub fn handle_withdraw(&mut self, cx: &mut Context, rounds: Range<u32>) {
+        let is_expected = matches!(self.schedule, Schedule::Negotiated) && !self.severed;
+        let first = rounds.start as usize;
+        if !is_expected || !(first..=rounds.end as usize).contains(&self.rounds.len()) || rounds.len() > MOST_WITHDRAWN
+        {
             return;
         }
-        (self.announced, self.declined) = (None, false);
-        self.rounds.truncate(index as usize);
-        self.rounds.push(Running { extent: Extent::default(), first_shard: self.shards(), unfinished: 0 });
-        self.tally.unround(index);
-        cx.out.push_back(Action::Withdraw(index));
+        self.rounds.truncate(first);
+        let empty = Running { extent: Extent::default(), first_shard: self.shards(), unfinished: 0 };
+        self.rounds.resize(rounds.end as usize, empty);
+        self.tally.unround_from(rounds.start);
+        cx.out.push_back(Action::Withdraw(rounds));
         // The leader has not heard of waits for a round that was running.
         for seat in 0..self.seats.len() {
             if let Posture::Waiting(key) = self.seats[seat].posture {
@@ -43,28 +111,22 @@ impl Attempt {
     }
 
     fn shards(&self) -> u32 {
-        self.rounds.last().map_or(0, |last| last.first_shard + last.extent.shards)
+        self.rounds.last().map_or(0, |last| last.first_shard.saturating_add(last.extent.shards))
     }
 
-    /// Starts the announced round if its tensors are here, or declines it if they may never be.
-    pub(super) fn start_round(&mut self, cx: &mut Context) {
-        let Some((keys, _)) = self.announced.as_ref().filter(|_| !self.declined) else { return };
+    /// Starts the next round if its tensors are here, and returns whether it has.
+    fn start_round(&mut self, cx: &mut Context, keys: &[Key], extent: Extent) -> bool {
         let index = self.rounds.len() as u32;
+        // A plan lists the tensors that come last at the end, so a round that isn't ready is seen at once.
         let ready = |key: &Key| self.tally.find(*key).filter(|slot| self.tally.is_ready(*slot));
-        let Some(slots) = keys.iter().map(ready).collect::<Option<Vec<usize>>>() else {
-            let waiting = self.seats.iter().any(|seat| matches!(seat.posture, Posture::Waiting(_)));
-            if waiting || self.seats.iter().all(|seat| seat.posture == Posture::Closed) {
-                (self.declined, self.news.declined, self.urgent) = (true, Some(index), true);
-            }
-            return;
-        };
-        let Some((_, extent)) = self.announced.take() else { return };
-        let payload: u64 = slots.iter().map(|slot| self.tally.slot(*slot).bytes).sum();
+        let Some(mut slots) = keys.iter().rev().map(ready).collect::<Option<Vec<usize>>>() else { return false };
+        slots.reverse();
+        let payload = slots.iter().map(|slot| self.tally.slot(*slot).bytes).fold(0, u64::saturating_add);
         if payload != extent.payload || !extent.is_sound() {
-            return;
+            return false;
         }
-        let (mut signatures, mut places) =
-            (Vec::with_capacity(slots.len()), Vec::with_capacity(slots.len() * self.seats.len()));
+        let mut signatures = Vec::with_capacity(slots.len());
+        let mut places = Vec::with_capacity(slots.len() * self.seats.len());
         for slot in slots {
             self.tally.slot(slot).round = Some(index);
             signatures.push(self.tally.slot(slot).signature.clone());
@@ -73,6 +135,7 @@ impl Attempt {
         let first_shard = self.shards();
         self.rounds.push(Running { extent, first_shard, unfinished: extent.shards });
         cx.out.push_back(Action::Reduce(Round { index, first_shard, extent, signatures, places }));
+        true
     }
 
     pub fn handle_shard(&mut self, cx: &mut Context, round: u32, hash: u64) {
