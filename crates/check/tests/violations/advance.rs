@@ -176,7 +176,11 @@ fn a_worker_goes_on_from_a_step_that_was_given_up() {
 fn a_gradient_from_a_state_that_was_given_up_is_carried() {
     let mut fake = left_behind();
     let state = last_applied(&fake, 3).state;
-    let stale = |record: &mut _| if let Record::Offer(offer) = record { Some(offer.state = state) } else { None };
+    let stale = |record: &mut _| {
+        let Record::Offer(offer) = record else { return None };
+        offer.state = state;
+        Some(())
+    };
     readmit(fake.reload(3)).bend(3, stale).breaks(SameState, "w3 began it in another state");
 }
 
