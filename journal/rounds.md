@@ -1,5 +1,8 @@
 # How rounds are cut
 
+This is about negotiated rounds. The last round that was announced beforehand has since given way to
+[a standing plan](standing-plan.md).
+
 ## The problem
 Goodput 0.90 under churn needs a calm step of about 322 ms at 300 ms of compute, and jitter alone takes 306. The first
 version took 352 to 374 ms with 512 workers on a busy 32-core machine (on a quiet one it is much closer: see

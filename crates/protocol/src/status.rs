@@ -127,7 +127,7 @@ pub struct StepTimes {
     /// Its members, and the learners that could have been.
     pub able: u32,
     pub rounds: u32,
-    /// Its last round was announced in advance, and every host went along with it.
+    /// Every host followed the standing plan to its end.
     pub planned: bool,
     /// When it was committed, on the leader's clock.
     pub at_ms: f64,

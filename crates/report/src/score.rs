@@ -32,7 +32,7 @@ pub struct Scores {
     pub step_phases: Phases,
     /// From a step's first `apply` to the receipt of its last member under no fault.
     pub commit_lag_ms: Spread,
-    /// The share of steps whose last round was announced in advance and used, by the leader's account.
+    /// The share of steps that followed the standing plan to their end, by the leader's account.
     pub plan_hit_rate: Option<f64>,
     /// The distinct epochs in which a step was committed.
     pub epochs: usize,

@@ -131,7 +131,7 @@ impl fmt::Display for Scores {
         let lag = self.commit_lag_ms;
         write!(f, "commit    lag p50 {:.1} ms, p99 {:.1} ms, worst {:.1} ms", lag.p50, lag.p99, lag.max)?;
         if let Some(rate) = self.plan_hit_rate {
-            write!(f, "; the last round was planned in {:.0}% of steps", 100.0 * rate)?;
+            write!(f, "; {:.0}% of steps followed the plan", 100.0 * rate)?;
         }
         writeln!(f)?;
         write!(f, "members   {epochs} epochs, {healthy_removed} healthy workers removed, {} reloads", self.reloads)?;

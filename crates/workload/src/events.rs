@@ -187,7 +187,7 @@ pub struct StepTimes {
     pub straggle_ms: f64,
     pub exchange_ms: f64,
     pub ledger_ms: f64,
-    /// Its last round was announced in advance, and used.
+    /// Every host followed the standing plan to its end.
     pub planned: bool,
 }
 
