@@ -83,6 +83,10 @@ continues its process group. Being stopped doesn't lengthen a sleep either, so t
 `cut_control` names no control machine in the plan. The filter is moved whenever another leader is seen. So the fault holds through a
 takeover, and on many machines the draw doesn't depend on when each of them saw the leader.
 
+Two of the first three long drills with it failed, with hosts "left out" for over 100 s under no fault. The drill was to blame. Its schedule
+stops at the end, and a cut of 0.8 s that was in force then lasted through the whole wait after it. Other faults excuse their targets from that
+wait, but this one leaves them healthy. It is now healed at the end.
+
 ## Holding a fault for its moment, on many machines
 One machine draws the target when the moment comes. Many machines see that moment at different times, and would draw
 from different fleets. So they draw when the fault falls due, and hold the orders instead. For `leader` each aims at the

@@ -99,8 +99,9 @@ impl Conductor<'_> {
         };
         self.recorder.record(self.last_word(ending));
         self.sample();
-        let end_outage = self.agenda.end_outage();
-        self.perform(end_outage);
+        for undoing in self.agenda.last_undoings() {
+            self.perform(undoing);
+        }
         let is_sound = ending == Ending::Completed && (!self.agenda.could_step() || self.keep_vigil());
         let ending = if is_sound && self.can_resume() {
             self.destroy_and_resume()

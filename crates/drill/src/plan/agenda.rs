@@ -169,9 +169,13 @@ impl Agenda {
             || self.world.blows.values().any(|blow| follows_leader(&blow.fault))
     }
 
-    /// Ends the store's outage, if it is in one.
-    pub fn end_outage(&mut self) -> Action {
-        Action { store: self.outage.take().map(StoreOrder::EndOutage), ..Action::default() }
+    /// What is undone when the run ends. The job is watched for a while after that, and these faults leave its workers
+    /// healthy: a short `cut_control` must not turn into a long one, and nothing could be committed in an outage.
+    pub fn last_undoings(&mut self) -> Vec<Action> {
+        let is_brief_cut = |fault: &Fault| fault.kind == Do::CutControl && fault.back_after_s.is_some();
+        let cuts = self.world.blows.iter().filter(|(_, blow)| is_brief_cut(&blow.fault)).map(|(turn, _)| *turn);
+        let turns: Vec<Turn> = cuts.chain(self.outage).collect();
+        turns.into_iter().map(|turn| self.undo(turn)).collect()
     }
 
     /// The moments that faults are being held for.
@@ -223,8 +227,8 @@ impl Agenda {
     }
 
     fn undo(&mut self, turn: Turn) -> Action {
-        if self.outage == Some(turn) {
-            return self.end_outage();
+        if self.outage.take_if(|outage| *outage == turn).is_some() {
+            return Action { store: Some(StoreOrder::EndOutage(turn)), ..Action::default() };
         }
         let fault = &self.rules[turn.rule].fault;
         let was_held = self.many_machines && fault.during != During::Any;

@@ -217,7 +217,7 @@ fn faults_of_the_store_wait_for_its_outage_to_end() {
     assert!(matches!(until(4.0)[..], [StoreOrder::EndOutage(_), StoreOrder::Damage(..)]));
     assert!(matches!(until(5.0)[..], [StoreOrder::BeginOutage(_)]));
     assert!(agenda.poll(6.0, &[]).unwrap().unwrap_err().contains("never ends"));
-    assert!(matches!(agenda.end_outage().store, Some(StoreOrder::EndOutage(_))));
+    assert!(matches!(agenda.last_undoings()[0].store, Some(StoreOrder::EndOutage(_))));
 }
 
 #[test]
@@ -231,4 +231,15 @@ fn a_throttled_host_computes_slowly_too_and_one_cut_from_the_leader_is_still_awa
     assert!(count(&struck, |order| matches!(order, Order::Slow(_, 3.0))) >= 2);
     assert!(agenda.healthy_crews().len() == 2 && agenda.needs_leader(30.0));
     assert_eq!(count(&drain(&mut agenda, 3.0), |order| *order == Order::Throttle(None)), 2);
+}
+
+#[test]
+fn the_end_heals_a_cut_from_the_leader_only_if_it_was_to_be_healed() {
+    let mut agenda = agenda(&[
+        "do = 'cut_control', target = 'host', at_s = 1",
+        "do = 'cut', target = 'host', at_s = 59.5, back_after_s = 0.8",
+        "do = 'cut_control', target = 'host', at_s = 59.5, back_after_s = 0.8",
+    ]);
+    let brief = drain(&mut agenda, 60.0)[2].orders[0].0;
+    assert_eq!(orders(&agenda.last_undoings()), [format!("{brief} Reach(Everyone)")]);
 }
