@@ -1,13 +1,12 @@
 """The scrub finds what a store has lost, the job repairs it, and what is no longer needed is deleted."""
 
-import shutil
-
 import pytest
 
 from chronicle import kill
 from harness import wait_until
 from scenario import (
     advance,
+    assert_goes_on,
     assert_resumes_from_the_store_alone,
     assert_waits_for,
     files_in,
@@ -89,18 +88,20 @@ def test_a_fence_is_put_back(cluster, damage):
     assert_resumes_from_the_store_alone(cluster, url, QUICK)
 
 
-def test_a_store_that_is_empty_when_a_leader_starts_is_filled_again_by_command(cluster):
+@pytest.mark.parametrize("leader", ["runs on", "restarts"])
+def test_a_store_that_looks_unmounted_is_filled_again_only_by_command(cluster, leader):
     url, store = start_job(cluster, "directory")
     (coordinator,) = cluster.coordinators
-    kill(coordinator)
-    shutil.rmtree(store)
+    store.rename(cluster.dir / "lost")
     store.mkdir()
-    coordinator.start()
-    assert_waits_for(cluster, f"is it mounted.* `instep store {url} --accept-data-loss`")
+    if leader == "restarts":
+        kill(coordinator)
+        coordinator.start()
+    assert_waits_for(cluster, "`instep store .*--accept-data-loss`")
     assert not files_in(store)
 
     cluster.operate("store", url, "--accept-data-loss")
-    cluster.wait_status(lambda status: status["stored"], "the repair", 10)
+    assert_goes_on(cluster)
     assert_resumes_from_the_store_alone(cluster, url, QUICK)
 
 
