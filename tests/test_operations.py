@@ -106,7 +106,7 @@ def test_status_names_the_store(cluster):
     start(cluster, store=cluster.store())
     assert "the loss of every host" in cluster.status()["survives"]
     (cluster.dir / "store").rename(cluster.dir / "unmounted")
-    stuck_on(cluster, "the store file://.*/store, which is unavailable: .*No such file")
+    stuck_on(cluster, "the store file://.*/store: .*(No such file|doesn't exist).*`instep store --accept-data-loss`")
     (cluster.dir / "unmounted").rename(cluster.dir / "store")
     goes_on(cluster, 4)
 

@@ -80,13 +80,7 @@ impl StoreCalls {
         // A large object may rightly take long to read.
         let is_slow = |call: &&Call| call.failure.is_some() || !matches!(call.request, StoreRequest::ReadObject(_));
         let call = self.calls.values().find(is_slow).filter(|call| now.saturating_sub(call.since) > SLOW)?;
-        let store = format!("the store {}", store_name(&call.url));
-        Some(match &call.failure {
-            Some((error, _)) => match error.strip_prefix(&store) {
-                Some(rest) => format!("{store}, which{rest}"),
-                None => format!("{store}: {error}"),
-            },
-            None => format!("{store}, which doesn't answer"),
-        })
+        let why = call.failure.as_ref().map_or("it doesn't answer", |(error, _)| error);
+        Some(format!("the store {}: {why}", store_name(&call.url)))
     }
 }
