@@ -52,6 +52,7 @@ impl Coordinator {
         }
         let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
         let is_moving = leader.is_some_and(|leader| leader.durability.is_moving());
+        let is_store_failing = cx.store_calls.trouble(cx.now).is_some();
         let answer = match (&decision.kind, cx.record.job, committed) {
             (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
                 Some(Answer::Refused(format!("there is a job already, {job}")))
@@ -61,7 +62,7 @@ impl Coordinator {
                 let flag = committed.store.as_ref().map_or("without --store".into(), |it| format!("with --store {it}"));
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
                 let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
-                (!is_moving).then_some(Answer::Done(done))
+                (!is_moving && !is_store_failing).then_some(Answer::Done(done))
             }
             (DecisionKind::Recover, ..) if leader.is_some_and(|leader| leader.has_all_it_needs(cx)) => {
                 let step = cx.committed.step;
@@ -77,9 +78,15 @@ impl Coordinator {
             cx.decisions.conclude(decision.id, answer.clone());
             return answer;
         }
+        // Only recovery can begin a store again in the same place.
+        let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
+        let refills_store =
+            decision.accept_data_loss && matches!(&decision.kind, DecisionKind::Store(Some(url)) if is_ours(url));
         let is_new = cx.decisions.current.replace((decision.clone(), cx.now)).is_none();
         if is_new && leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
             self.step_down("an operator has asked what can be recovered".into());
+        } else if leader.is_some() && refills_store && is_store_failing && !is_moving && !is_carried_out {
+            self.step_down("an operator has given up what the store held".into());
         }
         Answer::Waiting(self.holdup().map_or("the leader".into(), |holdup| holdup.reason))
     }

@@ -95,7 +95,9 @@ impl Coordinator {
 }
 
 pub fn store_trouble(trouble: &str) -> String {
-    format!("{trouble}. If it is gone for good, run `instep store --accept-data-loss` with another URL or --none")
+    format!(
+        "{trouble}. If it is gone for good, run `instep store --accept-data-loss` with its URL, another URL or --none"
+    )
 }
 
 /// Hosts are here, but none has the state, and none is among the last that committed a step.
