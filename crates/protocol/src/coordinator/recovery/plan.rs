@@ -25,6 +25,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
 use crate::coordinator::store_scan::Listing;
 use crate::lineage::Fence;
+use crate::membership::Crew;
 use crate::message::{Answer, Decision, DecisionKind, Holdup, Inventory, Promise};
 use crate::record::Record;
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term};
@@ -189,6 +190,7 @@ impl Recovery {
         }
         let mut jobs: BTreeSet<JobId> =
             self.answers.values().filter_map(|it| it.job).chain(self.remembered_job).collect();
+        jobs.extend(cx.fleet.iter().filter_map(|peer| peer.hello.job));
         // A host that has left still shows that there is a job, but stopping it must settle which one it is.
         if jobs.is_empty() {
             jobs.extend(self.sightings.any_job());
@@ -197,8 +199,10 @@ impl Recovery {
             return Ok(jobs.first().copied());
         }
         let holder = |job: &JobId| {
-            let host = self.answers.iter().find(|(_, answer)| answer.job == Some(*job));
-            format!("job {job} on {}", host.map_or("a host that has left".into(), |(host, _)| cx.fleet.name(*host)))
+            let answered = self.answers.iter().find(|(_, answer)| answer.job == Some(*job)).map(|(host, _)| *host);
+            let host =
+                answered.or(cx.fleet.iter().find(|peer| peer.hello.job == Some(*job)).map(|peer| peer.info().id));
+            format!("job {job} on {}", host.map_or("a host that has left".into(), |host| cx.fleet.name(host)))
         };
         let jobs: Vec<String> = jobs.iter().take(4).map(holder).collect();
         wait(format!("the hosts of one job: the ledger is empty, and there are {}. Stop the others", jobs.join(", ")))
@@ -492,7 +496,12 @@ impl Recovery {
         let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
 
         let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
-        if state.membership.crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none()) {
+        // Members whose hosts have been on a history that is given up no longer have the state.
+        let has_strayed = |crew: &Crew| self.answers.get(&crew.host.id).is_some_and(|it| it.newest != Some(commit.id));
+        let crews = &state.membership.crews;
+        if crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none())
+            || (is_new_generation && crews.iter().any(has_strayed))
+        {
             resume::disband(&mut state);
         }
         // Attempts are ordered by their indices, so each term has a range of its own.
