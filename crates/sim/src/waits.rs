@@ -89,22 +89,39 @@ impl Cluster {
             waits.push(Wait::OtherJob);
         }
         // A leader may or may not remember hosts that have left.
-        waits.extend(self.newest_record(with_hosts.iter()).is_none().then_some(Wait::NoJob));
-        let Some(in_sight) = self.newest_record(with_hosts.iter().chain(self.leaders_memory())) else { return waits };
-        waits.extend(world.oracle.records.excuse_for_any_fork().map(Wait::TwoHistories));
-        // The newest record may be a fence that knew nothing of the ledger's steps, and that a leader passes over.
-        let passed_over =
-            ledger.newest_record().filter(|it| it.id.generation == in_sight.id.generation && it.step > in_sight.step);
-        for store in [&in_sight].into_iter().chain(passed_over).map(|record| StoreId::of(record)) {
-            if self.fleet_controls().any(|control| control.store != store) {
-                waits.push(Wait::OtherStore(store));
+        waits.extend(self.in_sight(with_hosts.iter()).is_empty().then_some(Wait::NoJob));
+        let in_sight = self.in_sight(with_hosts.iter().chain(self.leaders_memory()));
+        let Some(newest) = in_sight.iter().max_by_key(|record| record.id) else { return waits };
+        let fork = world.oracle.records.excuse_for_any_fork();
+        waits.extend(fork.map(Wait::TwoHistories));
+        // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
+        let ahead = in_sight.iter().filter(|it| it.id.generation >= newest.last_loss && it.state() > newest.state());
+        for record in [newest].into_iter().chain(ahead.max_by_key(|record| record.id)) {
+            if self.fleet_controls().any(|control| control.store != StoreId::of(record)) {
+                waits.push(Wait::OtherStore(StoreId::of(record)));
             }
+            let newer = |record: &Arc<CommitRecord>| {
+                self.newest_in(StoreId::of(record)?).filter(|it| it.id > record.id && it.state() >= record.state())
+            };
+            let record = std::iter::successors(Some(record.clone()), newer).last().expect("it starts with one");
+            waits.extend(self.waits_after(&record, absent, is_recovering, fork.is_some()));
         }
-        let newer = |record: &Arc<CommitRecord>| self.newest_in(StoreId::of(record)?).filter(|it| it.id > record.id);
-        let newest = std::iter::successors(Some(in_sight), newer).last().expect("it starts with one");
-        let store = StoreId::of(&newest);
+        waits
+    }
 
-        trace!(world, Messages, "the newest in sight is {}", crate::ledger::describe_record(&newest));
+    /// The reasons not to go on from this record. The other history of an excused fork may have let its pieces go.
+    fn waits_after(
+        &self,
+        newest: &CommitRecord,
+        absent: Option<usize>,
+        is_recovering: bool,
+        is_forked: bool,
+    ) -> Vec<Wait> {
+        let world = &self.world;
+        let machines = || world.fleet().filter(move |machine| Some(*machine) != absent);
+        let (ledger, store) = (&world.ledgers[LedgerId::FLEET.0], StoreId::of(newest));
+        let mut waits = Vec::new();
+        trace!(world, Messages, "the newest in sight is {}", crate::ledger::describe_record(newest));
         let contents = store.map(|store| &world.storage.store(store).contents);
         let on_disks = machines().flat_map(|machine| world.storage.disks[machine].contents.pieces.keys().copied());
         let pieces: FxHashSet<PieceKey> = on_disks.chain(contents.into_iter().flat_map(|it| it.pieces())).collect();
@@ -119,12 +136,10 @@ impl Cluster {
             };
             world.storage.destroyed.contains(&key) || stores.any(is_lost)
         };
-        // The other history of an excused fork lets go of what it doesn't need.
-        let is_forked = waits.iter().any(|wait| matches!(wait, Wait::TwoHistories(_)));
         let has_cause = absent.is_some()
             || is_forked
             || newest.needed().any(|it| !pieces.contains(&it.key) && was_destroyed(it.key));
-        if rebuildable(&newest, &pieces) < newest.state() && has_cause {
+        if rebuildable(newest, &pieces) < newest.state() && has_cause {
             waits.push(Wait::DataLost);
         }
 
@@ -135,8 +150,9 @@ impl Cluster {
         if let Some(store) = store.filter(|store| in_store.is_none() && world.storage.store(*store).was_emptied) {
             waits.push(Wait::StoreEmptied(store));
         }
-        let needs_hosts = in_store.is_none_or(|slot| slot.record.id < newest.id);
-        if needs_hosts && !self.has_witnesses(&newest, machines(), is_recovering) {
+        let needs_hosts =
+            in_store.is_none_or(|slot| slot.record.id != newest.id && !(slot.is_damaged && slot.record.id > newest.id));
+        if needs_hosts && !self.has_witnesses(newest, machines(), is_recovering) {
             waits.push(Wait::NoQuorum);
         }
         let is_early = newest.quorums.earlier.iter().chain([&newest.quorums.witnesses]).any(BTreeSet::is_empty);
@@ -167,12 +183,12 @@ impl Cluster {
         newest.filter(|record| Some(record.job) == self.world.job).cloned()
     }
 
-    /// The job's newest record among these, the ledger's, and those of the store that the leader was started with.
-    fn newest_record<'a>(&'a self, known: impl Iterator<Item = &'a Arc<CommitRecord>>) -> Option<Arc<CommitRecord>> {
+    /// The job's records among these, the ledger's, and the newest in the store that the leader was started with.
+    fn in_sight<'a>(&'a self, known: impl Iterator<Item = &'a Arc<CommitRecord>>) -> Vec<Arc<CommitRecord>> {
         let in_ledger = self.world.ledgers[LedgerId::FLEET.0].newest_record();
         let store = self.leader().map_or(self.world.operator.store, |leader| leader.store);
         let records = known.chain(in_ledger).cloned().chain(store.and_then(|store| self.newest_in(store)));
-        records.filter(|record| Some(record.job) == self.world.job).max_by_key(|record| record.id)
+        records.filter(|record| Some(record.job) == self.world.job).collect()
     }
 
     /// A starting leader needs a quorum of each set. One that is running needs only one disk of each.

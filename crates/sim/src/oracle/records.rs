@@ -30,6 +30,7 @@ pub struct Landing {
     pub witnesses: Witnesses,
     /// The store that it names. It is not the authority if the record closes that.
     pub store: Option<StoreId>,
+    state: Option<Step>,
     epoch_limit: Epoch,
     is_lost: bool,
 }
@@ -128,6 +129,7 @@ impl Records {
             ballot: record.ballot(),
             witnesses: record.quorums.witnesses.clone(),
             store: StoreId::of(record),
+            state: record.state(),
             epoch_limit: record.epoch_limit,
             is_lost: false,
         });
@@ -272,12 +274,16 @@ impl Records {
         one_way(second, first).or_else(|| one_way(first, second))
     }
 
-    /// Why some term could not know of another's last record.
+    /// Why some term could not know of another's last steps.
     pub fn excuse_for_any_fork(&self) -> Option<&'static str> {
-        let terms = || self.landings.chunk_by(|one, next| one.ballot == next.ballot).filter_map(<[Landing]>::last);
-        terms().find_map(|missed| {
-            let tells = |record: &CommitRecord| record.ballot() == missed.ballot && record.id >= missed.id;
-            terms().find_map(|ours| self.why_unknown(ours.ballot, missed, tells))
+        let runs = || self.landings.chunk_by(|one, next| one.ballot == next.ballot);
+        let terms = || runs().filter_map(|run| run.iter().max_by_key(|landing| landing.id));
+        terms().filter(|missed| missed.state.is_some()).find_map(|missed| {
+            let tells =
+                |record: &CommitRecord| self.descends(record.ballot(), missed.ballot) && record.state() >= missed.state;
+            let is_shared =
+                |record: &CommitRecord| self.descends(missed.ballot, record.ballot()) && record.state() >= missed.state;
+            terms().find_map(|ours| self.why_unknown(ours.ballot, missed, |record| tells(record) || is_shared(record)))
         })
     }
 
