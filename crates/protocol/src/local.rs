@@ -113,7 +113,7 @@ pub enum ToWorker<B> {
         image: B,
         healing: bool,
     },
-    /// The steps up to this one are committed: those that the worker has been given, and those that it is given next.
+    /// The steps up to this one are committed: those that the worker has been given, and the one that it is given next.
     Committed(Step),
     /// The steps after this one are given up, although the worker has been given some. `None` if no state is kept, or
     /// nobody knows which are. A `Load` follows.

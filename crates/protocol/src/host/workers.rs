@@ -108,10 +108,12 @@ impl Worker {
         matches!(self.rest, Some(Rest::Ended | Rest::Noticed))
     }
 
-    /// Tells the worker of commits, if they concern a step up to `step`. One that is given no steps hears nothing more.
+    /// Tells the worker which of the steps up to `step` are committed. It never hears of a step that it is not given,
+    /// since it would not be told if an operator gave that up, and would take the next attempt at it for committed.
     fn confirm(&mut self, cx: &mut Context, serial: Serial, step: Step) {
-        if self.confirmed < step.min(cx.committed.step) {
-            self.confirmed = cx.committed.step;
+        let step = step.min(cx.committed.step);
+        if self.confirmed < step {
+            self.confirmed = step;
             self.is_flushing &= self.given > Some(self.confirmed);
             cx.tell(serial, ToWorker::Committed(self.confirmed));
         }
