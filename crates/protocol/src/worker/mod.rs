@@ -121,6 +121,9 @@ impl<B> Worker<B> {
     fn give_up_after(&mut self, kept: Option<Step>) {
         let had_applied = self.replica.give_up_after(kept);
         self.receipts.handle_given_up(kept, had_applied);
+        if self.replica.is_wrong() {
+            self.receipts.limit_to(kept.unwrap_or_default());
+        }
         self.attempt.iter_mut().for_each(|attempt| attempt.give_up_after(kept));
         self.ending.take_if(|rest| *rest == Rest::Ended);
         (self.offer, self.flush_reported) = (None, None);
@@ -281,6 +284,7 @@ impl<B> Worker<B> {
                 self.offer = None;
                 self.presence.unconfirm();
                 self.replica.load(process, step, model, image, healing)?;
+                self.receipts.handle_loaded();
             }
             ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds } if !self.replica.is_wrong() => {
                 self.offer = None;

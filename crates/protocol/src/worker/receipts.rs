@@ -22,13 +22,20 @@ pub(super) struct Receipts {
     uncommitted: VecDeque<Receipt>,
     /// Committed, and not yet handed to the user.
     ready: VecDeque<Receipt>,
+    /// The state has steps after this one that are given up, so news of later commits is not about them.
+    kept: Option<Step>,
     /// An applied step has been given up since the last flush.
     has_lost_steps: bool,
 }
 
 impl Receipts {
     pub fn committed(&self) -> Step {
-        self.committed
+        self.kept.map_or(self.committed, |kept| kept.min(self.committed))
+    }
+
+    /// The worker's state has been replaced by a snapshot.
+    pub fn handle_loaded(&mut self) {
+        self.kept = None;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -54,6 +61,11 @@ impl Receipts {
         self.uncommitted.retain(|receipt| Some(receipt.start.step) <= kept);
         self.has_lost_steps |= had_applied || self.uncommitted.len() < before;
         self.committed = self.committed.min(kept.unwrap_or_default());
+    }
+
+    /// The state has steps after `kept`, which are given up.
+    pub fn limit_to(&mut self, kept: Step) {
+        self.kept = Some(self.kept.map_or(kept, |earlier| earlier.min(kept)));
     }
 
     pub fn take_ready(&mut self) -> Option<Receipt> {

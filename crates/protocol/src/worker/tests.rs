@@ -437,3 +437,13 @@ fn a_step_that_may_be_committed_cannot_be_aborted() {
     assert_eq!(script.worker.abort(&mut script.process), Err(Error::AbortedAfterCommit));
     assert_eq!(script.hear([apply(1, 5, SOUND)]).commit(), Ok(Poll::Ready(Some(1))));
 }
+
+#[test]
+fn commits_of_a_new_history_do_not_count_while_the_state_is_of_the_old_one() {
+    let mut script = Script::default();
+    script.hear([ToWorker::Committed(Step(4)), load(4, false)]).next_step(None).unwrap();
+    script.hear([ToWorker::GivenUp(Some(Step(2))), ToWorker::Committed(Step(6)), load(6, false)]);
+    assert_eq!((script.worker.applied(), script.worker.committed()), (Step(4), Step(2)));
+    script.next_step(None).unwrap();
+    assert_eq!((script.worker.applied(), script.worker.committed()), (Step(6), Step(6)));
+}
