@@ -187,7 +187,11 @@ impl SegmentWriter {
         let mut holders = unsaved.peek()?.holders.clone();
         holders.retain(|host| cx.fleet.is_heard(cx.now, *host));
         let (enough, mut steps) = (holders.len().div_ceil(2).max(1), Vec::new());
-        while let Some(next) = unsaved.next_if(|next| next.holders.intersection(&holders).count() >= enough) {
+        while let Some(next) = unsaved.next_if(|next| {
+            // A step that is not agreed may be waiting for the commit of those before it, so it is saved alone.
+            let may_join = steps.is_empty() || next.step.step <= cx.record.agreed;
+            may_join && next.holders.intersection(&holders).count() >= enough
+        }) {
             holders.retain(|host| next.holders.contains(host));
             steps.push(next.step.clone());
         }
