@@ -40,6 +40,8 @@ const ANSWER: Duration = ms(250);
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
 /// After an accepted loss, epoch numbers go on from the next multiple of this.
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
+/// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
+const REDIAL: Duration = ms(3_500);
 const IF_GONE: &str = "If they are gone for good, run `instep recover`";
 
 pub enum Plan {
@@ -413,7 +415,18 @@ impl Recovery {
             let kept = resume::savable_steps(known, commit, is_held).len() as u64;
             commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !are_all_back
         });
-        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP;
+        let may_be_redialling = !cx.config.embedded && cx.now < REDIAL && !are_all_back;
+        // The ledger may have lost agreed steps. Any member that has kept running has voted for them, and would tell.
+        let is_member_here = crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
+        let has_advanced = |known: &Record| known.step(known.agreed).is_none_or(|step| step.finishes.advance);
+        if may_be_redialling
+            && !is_member_here
+            && !crews.is_empty()
+            && known.is_some_and(|it| !it.finished && has_advanced(it))
+        {
+            return wait("the last members' hosts, to say which steps they hold");
+        }
+        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
         match unheld.filter(|_| is_patient) {
             Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
             None => Ok(()),
