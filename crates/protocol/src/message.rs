@@ -249,6 +249,8 @@ pub struct Roster {
     pub listening: bool,
     /// If the job has no state yet: a worker that could give it one, and the size of that state.
     pub founder: Option<(Serial, u64)>,
+    /// Workers that are no members and wait for the commit of their state, each with the last step in it.
+    pub flushing: Vec<(Serial, Step)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

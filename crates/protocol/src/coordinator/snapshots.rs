@@ -120,6 +120,19 @@ fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
     choices.map(|(veterans, shunned)| choose(veterans, shunned)).find(|hosts| !hosts.is_empty()).unwrap_or_default()
 }
 
+/// The newest pending step whose commit workers outside the membership wait for, and those workers by host. When the
+/// last members have left, the commit may be waiting for a snapshot that only they can save.
+fn flushing_sources(cx: &Context) -> Option<(Step, Vec<(HostInfo, Vec<Serial>)>)> {
+    let able = || cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
+    let steps = able().flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
+    let newest = steps.filter(|step| *step > cx.record.commit.step && *step <= cx.record.agreed).max()?;
+    let hosts = able().map(|(peer, roster)| {
+        let workers = roster.flushing.iter().filter(|(_, step)| *step == newest).map(|(serial, _)| *serial);
+        (peer.info().clone(), Vec::from_iter(workers))
+    });
+    Some((newest, hosts.filter(|(_, workers)| !workers.is_empty()).collect()))
+}
+
 /// Whether a member's host is about to be able to write to the store, and would take a share of the work.
 fn is_checking_stores(cx: &Context) -> bool {
     let is_checking = |peer: &Peer| match &peer.store {
@@ -203,7 +216,12 @@ impl Snapshots {
         if self.is_taking() || cx.since(self.ended) < BREATHER * self.failures.min(10) || is_checking_stores(cx) {
             return;
         }
-        self.order(cx, sources(cx));
+        let members = sources(cx);
+        if !members.is_empty() {
+            self.order(cx, members, cx.record.agreed);
+        } else if let Some((step, flushing)) = flushing_sources(cx) {
+            self.order(cx, flushing, step);
+        }
     }
 
     /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
@@ -224,11 +242,11 @@ impl Snapshots {
         let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder?)));
         if let Some((peer, (serial, bytes))) = founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected)) {
             self.state_bytes = bytes;
-            self.order(cx, vec![(peer.info().clone(), vec![serial])]);
+            self.order(cx, vec![(peer.info().clone(), vec![serial])], cx.record.agreed);
         }
     }
 
-    fn order(&mut self, cx: &mut Context, sources: Vec<(HostInfo, Vec<Serial>)>) {
+    fn order(&mut self, cx: &mut Context, sources: Vec<(HostInfo, Vec<Serial>)>, step: Step) {
         if sources.is_empty() {
             return;
         }
@@ -249,7 +267,7 @@ impl Snapshots {
         // The snapshot of a move belongs to the generation that it begins.
         let owner = cx.record.commit.owner();
         let owner = if cx.is_moving { Owner { generation: owner.generation.next(), ..owner } } else { owner };
-        let (step, hash_twice) = (cx.record.agreed, ring.len() == 1);
+        let hash_twice = ring.len() == 1;
         for (host, from) in sources {
             if let Some(slices) = writers.get(&host.id).cloned() {
                 let order = Order { owner, snapshot: id, step, count, slices, from, hash_twice, required };
@@ -257,7 +275,11 @@ impl Snapshots {
             }
         }
         let record = &cx.record;
-        let (attempt, cursor, pace) = (record.last_agreed, record.cursor.clone(), record.pace);
+        let (attempt, cursor) = match record.step(step).filter(|_| step < record.agreed) {
+            Some(earlier) => (earlier.attempt, earlier.cursor.clone()),
+            None => (record.last_agreed, record.cursor.clone()),
+        };
+        let pace = record.pace;
         let manifest = Manifest { owner, id, step, attempt, cursor, pace, replicas, ..Manifest::default() };
         // A step's wait, and 20 MB/s, doubled after each failure so that a slow disk gets there in the end.
         let allowed = ms(5_000) + ms(record.typical_ms.into()) * 2 + ms(self.state_bytes / 20_000);

@@ -96,8 +96,10 @@ impl Saving {
         // An order arrives just before its step is agreed, and the founder is no member.
         let judged = cx.record.commit.snapshot.is_some() && cx.record.agreed >= self.order.step;
         let lost = |serial: &Serial| {
-            workers.get(serial).is_none_or(|worker| worker.stops_before(self.order.step))
-                || (judged && !crew.contains(serial))
+            workers.get(serial).is_none_or(|worker| {
+                let is_removed = judged && !crew.contains(serial) && worker.flushing_at() != Some(self.order.step);
+                is_removed || worker.stops_before(self.order.step)
+            })
         };
         if self.awaited.keys().any(lost) { self.end(cx, false) } else { Some(self) }
     }

@@ -96,7 +96,14 @@ impl Worker {
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
-        self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step) && !self.stops_before(step)
+        let is_on_its_way = self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step);
+        (is_on_its_way || self.flushing_at() == Some(step)) && !self.stops_before(step)
+    }
+
+    /// The last step in its state, if it waits for the commit of that. It applies nothing more meanwhile.
+    pub fn flushing_at(&self) -> Option<Step> {
+        let is_sound = self.sent.is_some() && !self.checks.is_deferred();
+        (self.is_flushing && is_sound && self.reached > self.confirmed).then_some(self.reached)
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -483,7 +490,10 @@ impl Host {
                 && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
         };
         let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
+        let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
+        let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.flushing_at()?))).collect();
         Roster {
+            flushing,
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),
