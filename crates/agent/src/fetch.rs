@@ -114,7 +114,7 @@ impl Fetcher {
         let &Location { key, len, hash, ref replicas, .. } = location;
         let patience = HEDGE.0 + Duration::from_millis(len / HEDGE.1);
         let mut sources: Vec<(Option<HostId>, BoxFuture<'_, Option<Bytes>>)> = Vec::new();
-        for disk in self.disks.iter() {
+        for disk in self.disks.iter().filter(|_| location.is_saved()) {
             let read = self.gate.clone().read(disk.clone(), key);
             sources.push((None, self.heed(None, patience, read).boxed()));
         }
@@ -127,7 +127,8 @@ impl Fetcher {
             sources.push((Some(host.id), self.heed(Some(host.id), patience, self.ask(&host.address, key)).boxed()));
         }
         // The store has deadlines of its own. After a blackout every host asks it at once, and slow is not missing.
-        sources.extend(self.store.iter().map(|store| (None, async move { store.get(location).await.ok()? }.boxed())));
+        let store = self.store.iter().filter(|_| location.is_saved());
+        sources.extend(store.map(|store| (None, async move { store.get(location).await.ok()? }.boxed())));
 
         let is_sound = |bytes: &Bytes| {
             bytes.len() as u64 == len && hash.is_none_or(|hash| part_hash(key.index.into(), bytes) == hash)

@@ -63,9 +63,16 @@ impl Server {
         parts.and_then(|parts| parts.fill(head.shard as usize, head.index, &[bytes]));
     }
 
+    async fn read(&self, key: PieceKey) -> Option<Bytes> {
+        match self.shelf.shard(key) {
+            Some(shard) => Some(shard),
+            None => self.gate.clone().read(self.disk.clone(), key).await,
+        }
+    }
+
     async fn serve(&self, mut reader: Reader, mut writer: Writer) {
         while let Ok(Ok((key, _))) = timeout(IDLE, reader.recv::<PieceKey>()).await {
-            let Ok(piece) = timeout(IDLE, self.gate.clone().read(self.disk.clone(), key)).await else { return };
+            let Ok(piece) = timeout(IDLE, self.read(key)).await else { return };
             // Making a frame hashes its payload.
             let answer = tokio::task::spawn_blocking(move || Frame::new(&piece.is_some(), piece.unwrap_or_default()));
             let Ok(answer) = answer.await else { return };

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use instep_protocol::host::Keep;
 use instep_protocol::local::Span;
-use instep_protocol::piece::Buffer;
+use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 
 use instep_protocol::saved::{Extent, Manifest, part_hash};
 use instep_worker::heap::{Blank, Heap, Region};
@@ -20,6 +20,8 @@ use crate::lock;
 pub struct Part {
     pub bytes: Bytes,
     pub hash: u64,
+    /// Its number among all shards of its step, or all slices of its snapshot.
+    index: u32,
 }
 
 enum Slot {
@@ -51,6 +53,7 @@ impl Parts {
                 Ok(filled) => Slot::Filled(Part {
                     hash: part_hash(index.into(), filled.as_ref()),
                     bytes: Bytes::from_owner(filled),
+                    index,
                 }),
                 Err(blank) => Slot::Blank(blank),
             },
@@ -98,6 +101,20 @@ impl Shelf {
 
     pub fn get(&self, buffer: Buffer) -> Option<Arc<Parts>> {
         lock(&self.contents).1.get(&buffer).cloned()
+    }
+
+    /// A shard of a step's results, if it is here. Learners ask for those of steps that are not saved yet.
+    pub fn shard(&self, key: PieceKey) -> Option<Bytes> {
+        let is_of_step = |buffer: &Buffer| match buffer {
+            Buffer::Round { step, attempt, .. } => {
+                (*step, attempt.hash, PieceKind::Shard) == (key.step, key.origin, key.kind)
+            }
+            Buffer::Snapshot(_) => false,
+        };
+        let rounds: Vec<Arc<Parts>> =
+            lock(&self.contents).1.iter().filter(|(buffer, _)| is_of_step(buffer)).map(|(_, it)| it.clone()).collect();
+        let mut parts = rounds.iter().rev().flat_map(|round| (0..round.slots.len()).filter_map(|part| round.get(part)));
+        parts.find(|part| part.index == key.index).map(|part| part.bytes)
     }
 
     pub fn lend(&self, buffer: Buffer) -> Option<(Arc<Region>, Span)> {

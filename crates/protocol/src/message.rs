@@ -218,6 +218,8 @@ pub struct Heartbeat {
     /// The oldest state that a learner is catching up from.
     pub lease: Option<Step>,
     pub disk_failing: bool,
+    /// The host has the results of this step, and of all uncommitted ones before it.
+    pub holds: Option<AttemptId>,
 }
 
 /// Why a worker takes no part in steps.

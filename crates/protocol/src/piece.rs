@@ -81,3 +81,14 @@ pub struct Location {
     /// Where in that object its header starts.
     pub offset: u64,
 }
+
+impl Location {
+    /// A shard of a step that is not saved yet, and that these hosts have in memory.
+    pub fn in_memory(key: PieceKey, len: u64, replicas: Replicas) -> Self {
+        Self { key, len, hash: None, replicas, object: ObjectName::default(), offset: 0 }
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.object != ObjectName::default()
+    }
+}

@@ -41,8 +41,8 @@ pub enum Action {
     /// Fill the buffers, then call [`Host::handle_fetched`].
     Fetch {
         what: Wanted,
-        /// One for each shard or slice, in order. There are none for a step that is not committed yet: the fetch then
-        /// succeeds only if a member has passed on every shard already.
+        /// One for each shard or slice, in order. There are none for a step that has only just been agreed: the fetch
+        /// then succeeds only if a member has passed on every shard already.
         pieces: Vec<Location>,
         peers: Vec<HostInfo>,
     },

@@ -311,6 +311,7 @@ impl Host {
             self.crew = (crew, self.cx.record.epoch());
         }
         self.begun = self.cx.record.attempt;
+        self.supply.follow_record(&self.cx);
         self.catalogue.next_attempt();
         let schedule = match (self.planned.take().filter(|(attempt, _)| *attempt == self.begun), &self.plan) {
             (None, _) => Schedule::Negotiated,
@@ -439,6 +440,7 @@ impl Host {
         let mut beat = Heartbeat {
             silent: silent.collect(),
             lease: self.supply.lease,
+            holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             ..Heartbeat::default()
         };

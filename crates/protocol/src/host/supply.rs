@@ -2,18 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::{Action, Context, Keep, Wanted};
 use crate::clock::ms;
 use crate::lineage::Shared;
 use crate::membership::HostInfo;
 use crate::message::ToLeader;
+use crate::piece::{Location, Replicas};
 use crate::record::Record;
 use crate::saved::{AgreedStep, Manifest};
 use crate::{AttemptId, Step, Time};
 
 /// A worker this many steps behind a snapshot loads it instead of replaying.
 const WORTH_LOADING: u64 = 32;
+/// How long after a step is agreed the shards that were passed on may still arrive. After that, members are asked.
+const PASSING: Duration = ms(50);
+/// A step that no worker here may apply yet is fetched once it has waited this long for its commit.
+const STALLED: Duration = ms(1_000);
+/// How many members are asked for a step that is not saved.
+const ASKED_MEMBERS: usize = 3;
 
 /// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
 pub fn depth(record: &Record) -> u64 {
@@ -40,6 +48,10 @@ pub struct Supply {
     /// Steps that are looked for only in memory, since they are not saved yet; and when to look again after a miss.
     unsaved: BTreeSet<Step>,
     look_again_at: Time,
+    /// The newest agreed step, and when this host heard of it.
+    newest: (AttemptId, Time),
+    /// Counts the requests to members, so that each goes to others.
+    turn: usize,
     tries: u32,
     retry_at: Time,
     directory: Vec<HostInfo>,
@@ -56,6 +68,12 @@ impl Supply {
     /// The attempts of the steps after `committed` whose results are here.
     pub fn held(&self, committed: Step) -> impl Iterator<Item = AttemptId> {
         self.steps.range(committed.next()..).filter(|(_, (_, here))| *here).map(|(_, (step, _))| step.attempt)
+    }
+
+    /// The attempt of the last step after `committed` that is here with all before it.
+    pub fn newest_held(&self, committed: Step) -> Option<AttemptId> {
+        let steps = (committed.next().0..).map_while(|step| self.steps.get(&Step(step)).filter(|(_, here)| *here));
+        steps.last().map(|(step, _)| step.attempt)
     }
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
@@ -82,15 +100,7 @@ impl Supply {
             let known =
                 if is_saved { cx.committed.logged(step) } else { cx.record.step(step).filter(|_| step <= released) };
             let Some(known) = known.cloned() else { break };
-            if !self.steps.contains_key(&step) && cx.now >= if is_saved { self.retry_at } else { self.look_again_at } {
-                self.steps.insert(step, (known.clone(), false));
-                if is_saved {
-                    self.unsaved.remove(&step)
-                } else {
-                    self.unsaved.insert(step)
-                };
-                self.fetch(cx, Wanted::Step(known));
-            }
+            self.need_step(cx, known);
         }
         match replays {
             Some(state) if state >= released => None,
@@ -102,6 +112,59 @@ impl Supply {
                 let image = self.image.as_ref().filter(|(manifest, here)| *here && Some(manifest.step) > state);
                 image.map(|(manifest, _)| Feed::Load(manifest.clone()))
             }
+        }
+    }
+
+    /// Fetches the step after `state` if its commit is long in coming, so that this host could save it.
+    pub fn fetch_unsaved(&mut self, cx: &mut Context, state: Step) {
+        let is_stalled = self.newest.0 == cx.record.last_agreed && cx.since(self.newest.1) >= STALLED;
+        if let Some(step) = cx.record.step(state.next()).filter(|_| is_stalled).cloned() {
+            self.need_step(cx, step);
+        }
+    }
+
+    fn need_step(&mut self, cx: &mut Context, step: Arc<AgreedStep>) {
+        let is_saved = step.step <= cx.committed.step;
+        if self.steps.contains_key(&step.step) || cx.now < if is_saved { self.retry_at } else { self.look_again_at } {
+            return;
+        }
+        self.steps.insert(step.step, (step.clone(), false));
+        if is_saved {
+            self.unsaved.remove(&step.step);
+            return self.fetch(cx, Wanted::Step(step));
+        }
+        self.unsaved.insert(step.step);
+        let (mut pieces, mut peers) = (Vec::new(), Vec::new());
+        if self.is_overdue(cx, &step) {
+            peers = self.likely_holders(cx);
+            let replicas: Replicas = peers.iter().map(|peer| peer.id).collect();
+            pieces.extend(step.shards().map(|shard| Location::in_memory(shard.key, shard.len, replicas.clone())));
+        }
+        cx.out.push_back(Action::Fetch { what: Wanted::Step(step), pieces, peers });
+    }
+
+    /// A few of the members' hosts. If there is no other, a few of those that the leader has named.
+    fn likely_holders(&mut self, cx: &Context) -> Vec<HostInfo> {
+        let is_other = |host: &&HostInfo| host.id != cx.id();
+        let mut hosts: Vec<_> = cx.record.membership.crews.iter().map(|crew| &crew.host).filter(is_other).collect();
+        if hosts.is_empty() {
+            hosts.extend(self.directory.iter().filter(is_other));
+        }
+        self.turn += 1;
+        let first = (self.turn + cx.id().disk as usize) % hosts.len().max(1);
+        hosts.rotate_left(first);
+        hosts.into_iter().take(ASKED_MEMBERS).cloned().collect()
+    }
+
+    /// Whether every shard of an unsaved step that was passed on to this host should have arrived by now.
+    fn is_overdue(&self, cx: &Context, step: &AgreedStep) -> bool {
+        step.step < cx.record.agreed || (self.newest.0 == step.attempt && cx.since(self.newest.1) >= PASSING)
+    }
+
+    /// An attempt has begun.
+    pub fn follow_record(&mut self, cx: &Context) {
+        if self.newest.0 != cx.record.last_agreed {
+            self.newest = (cx.record.last_agreed, cx.now);
         }
     }
 
@@ -211,7 +274,7 @@ impl Supply {
         match what {
             Wanted::Step(commit) if was_unsaved => {
                 self.steps.remove(&commit.step);
-                self.look_again_at = cx.now + ms(2);
+                self.look_again_at = cx.now + if self.is_overdue(cx, commit) { PASSING } else { ms(2) };
                 return;
             }
             Wanted::Step(commit) => {

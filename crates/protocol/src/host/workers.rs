@@ -416,6 +416,10 @@ impl Host {
                 None => break,
             }
         }
+        if worker.sent == Some(released) && !member {
+            // It may not be given the later steps yet, but its host may be the only one that can save them.
+            supply.fetch_unsaved(cx, released);
+        }
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
         let behind = released.0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));

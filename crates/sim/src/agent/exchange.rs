@@ -165,7 +165,7 @@ impl Agent {
                 let piece = Piece { bytes: bytes.into(), len: range.end - range.start };
                 shards.push(piece.clone());
                 let passed = PassedShard { round: buffer, number: shard, count: extent.shards, piece };
-                pass_on(world, self.machine, &exchanging.team.listeners, &passed);
+                pass_on(world, self.machine, exchanging.team.listeners.iter().map(|host| host.id), &passed);
                 if last {
                     self.buffers.insert(buffer, Held::new(std::mem::take(shards)));
                 }

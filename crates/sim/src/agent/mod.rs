@@ -14,6 +14,7 @@ use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, Location};
+use instep_protocol::saved::AgreedStep;
 use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
 use self::exchange::{Chunk, Exchanging};
@@ -44,6 +45,8 @@ pub enum Input {
     },
     Chunk(Chunk),
     Passed(PassedShard),
+    /// That host asks for a step that is not saved yet.
+    Asked(HostId, Arc<AgreedStep>),
     PeerTrouble(AttemptId, HostId),
     Written(u64),
     Fetched(Wanted, Vec<Location>, Vec<HostInfo>),
@@ -57,7 +60,7 @@ impl Input {
         match self {
             Self::Tick => 0,
             Self::Attached(..) | Self::Said(..) | Self::Gone { .. } | Self::Notice => 1,
-            Self::Chunk(_) | Self::Passed(_) | Self::PeerTrouble(..) => 2,
+            Self::Chunk(_) | Self::Passed(_) | Self::Asked(..) | Self::PeerTrouble(..) => 2,
             Self::Written(_) | Self::Fetched(..) | Self::Listed(_) => 3,
             Self::Link(connection, _) => 4 + connection,
         }
@@ -176,6 +179,7 @@ impl Agent {
             }
             Input::Gone { serial, failed } => self.bury(world, serial, failed),
             Input::Chunk(chunk) => self.receive_chunk(world, chunk),
+            Input::Asked(asker, step) => self.serve_from_memory(world, asker, &step),
             Input::Passed(shard) => self.receive_passed(shard),
             Input::PeerTrouble(attempt, peer) => self.host.handle_peer_trouble(attempt, peer),
             Input::Written(write) => self.finish_write(world, write),
@@ -352,6 +356,11 @@ impl Agent {
             Action::SaveRecord(record) => self.save_record(world, record),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {
+                if let Wanted::Step(step) = &what
+                    && pieces.iter().any(|piece| !piece.is_saved())
+                {
+                    self.ask_members(world, step, &peers);
+                }
                 let delay = world.about(4 * world.scenario.latency);
                 world.after(delay, Event::Agent(self.pid, Input::Fetched(what, pieces, peers)));
             }

@@ -1,7 +1,11 @@
-//! Shards that members pass on to listening hosts. They are the quick way to a step that is not committed yet.
+//! Steps that are not committed yet: members pass their shards on to listening hosts, and serve them from memory.
 
+use std::sync::Arc;
+
+use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::Buffer;
+use instep_protocol::saved::AgreedStep;
 
 use super::{Agent, Held, Input};
 use crate::storage::Piece;
@@ -16,8 +20,8 @@ pub struct PassedShard {
     pub piece: Piece,
 }
 
-pub fn pass_on(world: &mut World, from: usize, listeners: &[HostInfo], shard: &PassedShard) {
-    for listener in listeners.iter().map(|listener| listener.id.boot as Pid) {
+pub fn pass_on(world: &mut World, from: usize, listeners: impl IntoIterator<Item = HostId>, shard: &PassedShard) {
+    for listener in listeners.into_iter().map(|listener| listener.boot as Pid) {
         let Some(time) = world.finishing.passing_time(world.scenario.latency) else {
             world.count("shards dropped on the way to a listener");
             continue;
@@ -28,6 +32,28 @@ pub fn pass_on(world: &mut World, from: usize, listeners: &[HostInfo], shard: &P
 }
 
 impl Agent {
+    /// Asks other hosts for a step that is not saved. What they have in memory arrives like shards that are passed on.
+    pub(super) fn ask_members(&self, world: &mut World, step: &Arc<AgreedStep>, peers: &[HostInfo]) {
+        for peer in peers.iter().map(|peer| peer.id.boot as Pid) {
+            if let Some(time) = world.finishing.passing_time(world.scenario.latency / 2)
+                && world.answers(self.machine, world.homes[peer])
+            {
+                world.after(time, Event::Agent(peer, Input::Asked(self.id, step.clone())));
+            }
+        }
+    }
+
+    pub(super) fn serve_from_memory(&self, world: &mut World, asker: HostId, step: &AgreedStep) {
+        for (round, extent) in step.buffers() {
+            let Some(held) = self.buffers.get(&round) else { continue };
+            world.count("rounds fetched from a member's memory");
+            for (number, piece) in (0..).zip(&held.pieces) {
+                let shard = PassedShard { round, number, count: extent.shards, piece: piece.clone() };
+                pass_on(world, self.machine, [asker], &shard);
+            }
+        }
+    }
+
     pub(super) fn receive_passed(&mut self, shard: PassedShard) {
         if !self.keep.covers(shard.round) {
             return;

@@ -21,7 +21,7 @@ use crate::world::{Event, StoreMistake, World, ms, trace};
 /// Bytes in the agent's memory, whole and as the pieces that they are saved in.
 pub struct Held {
     pub whole: Bytes,
-    pieces: Vec<Piece>,
+    pub pieces: Vec<Piece>,
 }
 
 impl Held {
@@ -224,7 +224,7 @@ impl Agent {
             if step.buffers().all(|(buffer, _)| self.buffers.contains_key(&buffer)) {
                 world.tally.add("uncommitted steps that a listener had", u64::from(locations.is_empty()));
                 return self.host.handle_fetched(world.now, what, Ok(()));
-            } else if locations.is_empty() {
+            } else if !locations.iter().any(Location::is_saved) {
                 return self.host.handle_fetched(world.now, what, Err(format!("step {}, unsaved", step.step)));
             }
         }

@@ -217,6 +217,7 @@ impl Durability {
         self.store_move = store_move.and_then(|it| it.advance(cx, snapshots, is_drained));
         store_checks::start_due(cx, (!cx.is_moving).then(|| self.scrub.fence().id));
         self.scrub.handle_tick(cx);
+        self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
     }
 

@@ -74,6 +74,30 @@ impl SegmentWriter {
         is_new
     }
 
+    /// Counts the hosts that have fetched unsaved steps among their holders, if those can't save the next one.
+    pub fn find_holders(&mut self, cx: &Context) {
+        let is_able = |host: &HostId| {
+            cx.fleet.is_heard(cx.now, *host) && cx.fleet.get(*host).is_some_and(|peer| peer.can_write(cx.sink()))
+        };
+        let next = self.writing.as_ref().map(|writing| &writing.holders);
+        if next.or(self.unsaved().next().map(|first| &first.holders)).is_none_or(|it| it.iter().any(is_able)) {
+            return;
+        }
+        for peer in cx.fleet.heard(cx.now) {
+            let Some(last) = self.steps.iter().rposition(|it| Some(it.step.attempt) == peer.beat.holds) else {
+                continue;
+            };
+            let host = peer.info().id;
+            for uncommitted in self.steps.range_mut(..=last) {
+                uncommitted.holders.insert(host);
+            }
+            let last = self.steps[last].step.step;
+            if let Some(writing) = self.writing.as_mut().filter(|writing| writing.segment.last <= last) {
+                writing.holders.insert(host);
+            }
+        }
+    }
+
     /// Forgets the step of an attempt that has been aborted. Earlier steps of its segment are saved again.
     pub fn forget_after(&mut self, agreed: Step) {
         self.steps.retain(|uncommitted| uncommitted.step.step <= agreed);
