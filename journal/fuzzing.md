@@ -10,9 +10,13 @@ believes a decoded message. Three ways to reach it:
 - **A recorded tape of one machine's inputs, edited.** After the first edit the rest of the tape answers questions that
   were never asked, so the panics would be the harness's. Not tried.
 - **A closed loop, with edits on the way.** Chosen. The simulator is one, but its shells index by what messages say, and
-  its oracle rightly stops at the first lie. So `crates/mangle` has a small job of its own: five steps, a mismatch and a
-  cold restart. An input is a list of six-byte edits, each naming a message, a place and a change. Two kinds of edit turn
+  its oracle rightly stops at the first lie. So `crates/mangle` has a small job of its own: five steps, a mismatch, a
+  rolled-back ledger, a blackout with `instep recover`, and a change of store. It runs with a store and without. An input is a list of six-byte edits, each naming a message, a place and a change. Two kinds of edit turn
   a small varint into a huge one without shifting what follows.
+
+That job spends most of its messages on heartbeats, so an edit first picks a kind of message, by its first byte and its
+size, and then one of that kind. The targets for slots and stored records also have a mode that repairs the checksum after
+the edits, so that the code behind it is reached.
 
 cargo-fuzz works on stable Rust with `--sanitizer none`. The closed-loop targets ran 60 to 450 inputs a second under it,
 depending on the machine's load. The plain seeded test found most of the bugs, and libFuzzer two more. Failing inputs are
@@ -26,7 +30,12 @@ None of it can come from a stranger or from damage, which checksums stop.
 | a worker's `state_bytes` sized the leader's list of slices, with no bound | at most 4,096 slices |
 | a record whose log didn't follow its snapshot had the agent load it until memory ran out | a load must move a worker forwards |
 | a shard that finished in a withdrawn round | ignored |
+| a segment whose round claimed billions of shards made a host list them all, in 4 GiB and more | a step decodes only with sound rounds, at most 2^20 shards and 1 TiB |
+| a slot with the highest write count would overflow at the next write (found by reading; now a fixed input) | the write fails |
 | overflows from huge steps, indices, batches and sizes; a release build would have wrapped | saturate |
+
+The bound on shards is for each step. A message with many steps of the largest size, or a manifest with many slices and
+many replica hosts for each, still describes far more than its own length.
 
 My first fix for the endless load was one load for each pass. The worker's answer starts the next pass, so it ran out of
 memory all the same.

@@ -55,7 +55,16 @@ Five things keep it small. The first three were not measured against their absen
 | a removal, then such a blackout | 1 | 742,254 | 47,181 |
 
 `cargo test -p instep-model --test rules` took 27 s pinned to four cores of a busy machine, and 18 s before commit records.
-Counts move whenever the machines do. Larger searches need `--ignored`.
+Counts move whenever the machines do. Larger searches need `--ignored`:
+
+| faults | steps | outcome |
+| --- | --- | --- |
+| a removal, a blackout, and then the job finishes | 1 | 752,003 states |
+| a silence and a broken connection | 1 | 5,220,325 states |
+| a silence and a takeover | 1 | no verdict in 420 s; it had 15,592,024 states before commit records |
+| a host lost, and two timers overtake saving | 1 | 3,977,888 states; no rule is broken, but **the job can get stuck** |
+
+With four such timers the search had no verdict in 200 s, and with two steps as well it outgrew 16 GB.
 
 ## Would it notice?
 Nine flaws are switched on at the machines' edges, as tests.
@@ -81,6 +90,9 @@ obeys any link. Two needed a pair of faults: a verdict by step instead of by att
 - **A timer decided where the job stood.** After a blackout the ledger came back with only the fence of `init`, which has no
   witnesses and so no quorum. The leader gave the hosts 250 ms to answer and then fenced at step 0, although both had said in
   their first message that they held the job. It now waits for every connected host that holds the job.
+- **A slow disk and then a lost host stop a job of two hosts.** The slow host is left out of the witnesses for 30 s. If the
+  other is lost meanwhile, no new set can overlap the last. The survivor has the state and every record, and still waits for
+  `instep recover`. This is not fixed, and the search that finds it fails.
 - **A refusal can no longer be forgotten.** With prepare records on the disks, a cold leader could commit an attempt that a
   worker had seen refused, and the oracle had to excuse that. Now only a commit record counts, and the excuse is gone.
 

@@ -107,9 +107,9 @@ fn a_host_is_removed_around_a_takeover() {
 }
 
 #[test]
-#[ignore = "millions of states"]
+#[ignore = "millions of states; it finds a wait that journal/model-checking.md describes"]
 fn a_host_is_lost_and_many_timers_overtake_saving() {
-    holds(steps(2, Faults { stalls: 4, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
+    holds(steps(1, Faults { stalls: 2, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
 }
 
 #[test]
