@@ -7,7 +7,7 @@ and fails unless the bug is caught and the code as it is passes. It took 5 minut
 The bugs are replacements of text (`scripts/planted/bugs.py`). Switches in the runtime would save the builds, but would
 ship with it, and patch files go stale when a neighbouring line changes. A test checks that each replacement still fits.
 
-## The outcome
+## The outcome before commit records
 A name that ends in `-bare` is the same bug with the runtime's second line of defence removed too. The control passed all
 1,000 seeds and all four drills.
 
@@ -26,6 +26,27 @@ A name that ends in `-bare` is the same bug with the runtime's second line of de
 | `joiner-behind` | a snapshot is taken for that of the next step | 727, a joiner's state | a worker failed under no fault |
 | `joiner-behind-bare` | and no state is hashed | 721, a joiner's state | promises 2 and 3, naming the joiner |
 | `reshape` | shapes with the same number of elements get one key | 48, not all submitted it | promise 4, naming worker and tensor |
+
+## The outcome with commit records
+Only the simulator has judged these so far, on seeds 0 to 999, and the other bugs have not been run again. In that run the
+control itself failed two seeds. It passed all 1,000 on the later code that the last two rows are from.
+
+| bug | what is changed | seeds that fail |
+| --- | --- | --- |
+| `commit-before-sync` | the leader waits neither for a step's parts nor for its witnesses | 763, saved steps |
+| `commit-before-witnesses` | `Committed` is sent once the ledger has the record | 534, saved steps |
+| `receipt-when-agreed` | hosts hand a step to their workers as soon as it is agreed | 998, saved steps |
+| `needed-object-deleted` | the scrub deletes the newest snapshot's objects too | 298, saved steps |
+| `no-fencing` | as above | 103 |
+| `no-fencing-bare` | as above | 132 |
+| `no-quorum` | a starting leader asks for no quorum of hosts | 1, and only as a wait that no command ends |
+| `no-second-listing` | a fence counts as soon as the store has taken it | **none** |
+
+- **`no-second-listing` is not caught, so `make planted` fails.** Of 8,000 seeds 13 failed, all as waits for a quorum, which
+  the bug has nothing to do with; the control was not run on those seeds. The bug needs a starting leader that is paused
+  between its listing and its fence, while the old leader writes more than eight records and deletes the first of them.
+- **`no-quorum` is seldom caught.** Of 8,000 seeds 30 failed, and 10 of those broke a promise. A leader also gives connected
+  hosts 250 ms to answer, which is usually enough. The model of the real machines finds the lost step in five moves.
 
 ## What masks what
 - **Fencing.** In the drill, the leader that wakes is told by the first host's greeting that it lacks steps, and steps down,
