@@ -70,6 +70,9 @@ committed step. So the drill follows four workers' histories, looks every 0.25 m
 from carrying out any request, even one that has arrived. Only then does it kill. With no `store_ms` a step is saved within a few
 milliseconds, so an early receipt is caught reliably only with a slow store.
 
+To see that it can fail, the store was made to drop its newest commit record at that moment. The run failed with "committed twice",
+naming the step, a worker that had been told of it, and the worker that resumed.
+
 One worker on one host resumes, since the state's digest and the cursor are what is in doubt, and a second fleet would double a short drill.
 
 After `damage` the job gets a fixed time. Ending the wait early would need the drill to know which objects the job still needs,
