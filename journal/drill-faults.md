@@ -70,6 +70,9 @@ committed step. So the drill follows four workers' histories, looks every 0.25 m
 from carrying out any request, even one that has arrived. Only then does it kill. With no `store_ms` a step is saved within a few
 milliseconds, so an early receipt is caught reliably only with a slow store.
 
+To see that it can fail, the store was made to drop its newest commit record at that moment. The run failed with "committed twice",
+naming the step, a worker that had been told of it, and the worker that resumed.
+
 One worker on one host resumes, since the state's digest and the cursor are what is in doubt, and a second fleet would double a short drill.
 
 After `damage` the job gets a fixed time. Ending the wait early would need the drill to know which objects the job still needs,
@@ -82,6 +85,10 @@ continues its process group. Being stopped doesn't lengthen a sleep either, so t
 
 `cut_control` names no control machine in the plan. The filter is moved whenever another leader is seen. So the fault holds through a
 takeover, and on many machines the draw doesn't depend on when each of them saw the leader.
+
+Two of the first three long drills with it failed, with hosts "left out" for over 100 s under no fault. The drill was to blame. Its schedule
+stops at the end, and a cut of 0.8 s that was in force then lasted through the whole wait after it. Other faults excuse their targets from that
+wait, but this one leaves them healthy. It is now healed at the end.
 
 ## Holding a fault for its moment, on many machines
 One machine draws the target when the moment comes. Many machines see that moment at different times, and would draw
