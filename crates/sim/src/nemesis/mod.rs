@@ -286,6 +286,8 @@ impl Cluster {
                 // Only where others can outvote it, and between steps, as a faulty `apply` would.
                 let [first, .., last] = world.oracle.log().last_chunk::<3>()?;
                 let settled = first.at > self.nemesis.troubled_until && first.epoch == last.epoch && undisturbed;
+                // Receipts may lag behind a change of the members.
+                let settled = settled && world.ledgers[LedgerId::FLEET.0].state.epoch() <= last.epoch;
                 if !settled || last.members < 3 || worker.applied() < last.step || world.scenario.ends() {
                     return None;
                 }

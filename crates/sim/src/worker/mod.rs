@@ -210,6 +210,7 @@ impl Worker {
         if let Some(time) = self.flush.take().and_then(|flush| flush.aside) {
             let process = &mut Simulated::new(self.id, &mut self.user, world);
             self.machine.rest(process, Rest::Aside)?;
+            process.world.aside_until = process.world.aside_until.max(process.world.now + time);
             process.work(time);
         }
         Ok(Poll::Ready(()))
