@@ -517,6 +517,11 @@ impl Recovery {
         {
             resume::disband(&mut state);
         }
+        // Giving steps up removes the members too, and must not undo an operator's stop.
+        let is_same_run = |known: &Record| {
+            self.is_trusted || known.membership.crews.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
+        };
+        state.stopped |= known.is_some_and(|known| known.stopped && is_same_run(known));
         // Attempts are ordered by their indices, so each term has a range of its own.
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
