@@ -416,14 +416,7 @@ impl Recovery {
             commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !are_all_back
         });
         let may_be_redialling = !cx.config.embedded && cx.now < REDIAL && !are_all_back;
-        // The ledger may have lost agreed steps. Any member that has kept running has voted for them, and would tell.
-        let is_member_here = crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
-        let has_advanced = |known: &Record| known.step(known.agreed).is_none_or(|step| step.finishes.advance);
-        if may_be_redialling
-            && !is_member_here
-            && !crews.is_empty()
-            && known.is_some_and(|it| !it.finished && has_advanced(it))
-        {
+        if may_be_redialling && self.may_miss_agreed_steps(known, commit) {
             return wait("the last members' hosts, to say which steps they hold");
         }
         let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
@@ -431,6 +424,24 @@ impl Recovery {
             Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
             None => Ok(()),
         }
+    }
+
+    /// Whether workers may have applied steps that the ledger has lost, and that no host has told of yet.
+    ///
+    /// | the newest known state | yes, if the last known step was advanced and |
+    /// | --- | --- |
+    /// | is older than `commit` | one of its witnesses has not answered |
+    /// | has members, and is not finished | none of their hosts, which vote on every step, has answered |
+    fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
+        let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
+        let is_unheard = match known {
+            None => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
+            Some(Record { membership, finished, .. }) => {
+                let is_any_here = membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
+                !membership.is_empty() && !finished && !is_any_here
+            }
+        };
+        is_unheard && last.is_none_or(|step| step.finishes.advance)
     }
 
     /// The newest state of `commit` that a worker has, or that can be rebuilt.
