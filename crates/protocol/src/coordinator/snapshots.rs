@@ -32,6 +32,9 @@ const MOST_LOG_DESCRIPTION: usize = 4 << 20;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
 
+/// The workers that a snapshot is taken from, by host.
+type Sources = Vec<(HostInfo, Vec<Serial>)>;
+
 #[derive(Clone, Debug)]
 struct Taking {
     manifest: Manifest,
@@ -106,7 +109,7 @@ impl Protection {
 }
 
 /// The members that a snapshot is taken from, by host: veterans on hosts that can save, or else the next best.
-fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
+fn sources(cx: &Context) -> Sources {
     let record = &cx.record;
     let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
         let is_able = |peer: &Peer| peer.can_write(cx.sink()) && (even_shunned || cx.now >= peer.shunned_until);
@@ -122,7 +125,7 @@ fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
 
 /// The newest pending step whose commit workers outside the membership wait for, and those workers by host. When the
 /// last members have left, the commit may be waiting for a snapshot that only they can save.
-fn flushing_sources(cx: &Context) -> Option<(Step, Vec<(HostInfo, Vec<Serial>)>)> {
+fn flushing_sources(cx: &Context) -> Option<(Step, Sources)> {
     let able = || cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
     let steps = able().flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
     let newest = steps.filter(|step| *step > cx.record.commit.step && *step <= cx.record.agreed).max()?;
@@ -246,7 +249,7 @@ impl Snapshots {
         }
     }
 
-    fn order(&mut self, cx: &mut Context, sources: Vec<(HostInfo, Vec<Serial>)>, step: Step) {
+    fn order(&mut self, cx: &mut Context, sources: Sources, step: Step) {
         if sources.is_empty() {
             return;
         }

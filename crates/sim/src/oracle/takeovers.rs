@@ -182,7 +182,10 @@ impl World {
         let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
         let newest = on_disks.chain([&known]).max_by_key(|record| record.id)?;
         let store = StoreId::of(newest).filter(|old| Some(*old) == store);
-        let stored = store.into_iter().flat_map(|store| self.storage.store(store).contents.pieces());
+        // The leader may have read the store before a restore brought a piece back.
+        let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
+            store.contents.pieces().filter(|key| store.restored.get(key).is_none_or(|at| *at < since))
+        });
         let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
         let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());
         rebuildable(newest, &pieces).min(applied)

@@ -101,6 +101,8 @@ pub struct Store {
     pub was_emptied: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
+    /// Pieces that a restore has brought back, and when.
+    pub restored: BTreeMap<PieceKey, Time>,
 }
 
 /// A coordinator's request.
