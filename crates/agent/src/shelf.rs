@@ -136,3 +136,24 @@ impl Shelf {
         lock(&self.contents).1.remove(&buffer);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use instep_protocol::{AttemptId, Step};
+
+    use super::*;
+
+    #[test]
+    fn a_shard_is_found_by_its_number_in_the_step_and_only_for_its_attempt() {
+        let shelf = Shelf::new(Heap::create().unwrap());
+        let (step, attempt) = (Step(3), AttemptId { index: 1, hash: 9 });
+        for round in 0..2 {
+            let parts = shelf.round(Buffer::Round { step, attempt, round }, Extent::new(8, 0)).unwrap();
+            parts.fill(0, round, &[vec![round as u8; 8].into()]).unwrap();
+        }
+        let shard = |origin, index| shelf.shard(PieceKey { step, kind: PieceKind::Shard, origin, index });
+        assert_eq!(shard(9, 0).unwrap()[..], [0; 8]);
+        assert_eq!(shard(9, 1).unwrap()[..], [1; 8]);
+        assert_eq!((shard(9, 2), shard(8, 0)), (None, None));
+    }
+}

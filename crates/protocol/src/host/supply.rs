@@ -301,8 +301,10 @@ impl Supply {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::HostId;
     use crate::commit::CommitRecord;
-    use crate::saved::Segment;
+    use crate::membership::{Crew, Membership};
+    use crate::saved::{Extent, Segment};
 
     /// A host that knows of a snapshot, and of a log with these steps.
     fn context(snapshot: &Arc<Manifest>, log: std::ops::Range<u64>, committed: u64) -> Context {
@@ -326,6 +328,26 @@ mod tests {
         }
         let fetches = cx.out.iter().filter(|action| matches!(action, Action::Fetch { .. })).count();
         assert_eq!(fetches as u64, 2 * depth(&cx.record));
+    }
+
+    #[test]
+    fn members_are_asked_for_an_unsaved_step_once_its_shards_are_overdue() {
+        let mut cx = context(&Arc::default(), 0..0, 0);
+        let mut step = AgreedStep { step: Step(1), rounds: vec![Extent::new(8, 0)], ..AgreedStep::default() };
+        (step.attempt.index, step.finishes.advance) = (1, true);
+        let (step, member) = (Arc::new(step), HostId { disk: 7, boot: 0 });
+        let crews = vec![Crew { host: HostInfo { id: member, ..HostInfo::default() }, members: Vec::new() }];
+        cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+        (cx.record.agreed, cx.record.last_agreed, cx.record.pending) = (Step(1), step.attempt, [step.clone()].into());
+        let mut supply = Supply::default();
+        supply.follow_record(&cx);
+        for expected in [vec![], vec![member]] {
+            supply.next(&mut cx, Some(Step(0)));
+            let Some(Action::Fetch { pieces, .. }) = cx.out.pop_back() else { panic!("nothing is fetched") };
+            assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.replicas)), expected);
+            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err("it".into()));
+            cx.now += PASSING;
+        }
     }
 
     #[test]

@@ -510,3 +510,17 @@ impl Host {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::CommitRecord;
+
+    #[test]
+    fn a_worker_hears_of_no_commit_beyond_the_step_that_it_is_given() {
+        let committed = Arc::new(CommitRecord { step: Step(17), ..CommitRecord::default() });
+        let mut cx = Context { committed, ..Context::default() };
+        Worker::default().apply(&mut cx, 1, &AgreedStep { step: Step(4), ..AgreedStep::default() });
+        assert_eq!(cx.out.front(), Some(&Action::Tell(1, ToWorker::Committed(Step(4)))));
+    }
+}

@@ -322,3 +322,6 @@ impl Durability {
         Some(reason)
     }
 }
+
+#[cfg(test)]
+mod tests;

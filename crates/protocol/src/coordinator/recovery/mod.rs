@@ -282,3 +282,6 @@ impl Recovery {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,87 @@
+//! Saving steps that workers have applied already, when their hosts or their members fail.
+
+use super::*;
+use crate::coordinator::{Action, Config, Coordinator};
+use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::message::{Hello, Roster, ToHost};
+use crate::saved::Extent;
+use crate::{AttemptId, DiskId};
+
+fn host(disk: DiskId) -> HostInfo {
+    HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() }
+}
+
+fn step(number: u64) -> Arc<AgreedStep> {
+    let attempt = AttemptId { index: number, hash: number };
+    Arc::new(AgreedStep { step: Step(number), attempt, rounds: vec![Extent::new(8, 0)], ..AgreedStep::default() })
+}
+
+/// Steps 1 and 2 are agreed, and only host 1 has them. It has the one member, and host 2 has a learner.
+fn job() -> (Context, Durability) {
+    let mut cx = Coordinator::new(Config { copies: 1, ..Config::default() }).cx;
+    cx.now = ms(10_000);
+    for disk in [1, 2] {
+        cx.fleet.connect(cx.now, Hello { host: host(disk), job: None, has_unknown_data: false });
+        cx.fleet.get_mut(host(disk).id).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
+    }
+    let crews = vec![Crew { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+    (cx.record.agreed, cx.record.last_agreed) = (Step(2), step(2).attempt);
+    cx.record.pending = [step(1), step(2)].into();
+    let durability = Durability::new(&cx, &Start { holders: vec![vec![host(1).id]; 2], ..Start::default() });
+    cx.out.clear();
+    (cx, durability)
+}
+
+/// The disk of each host that was told to save a segment or a snapshot, and the last step in that.
+fn orders(cx: &mut Context) -> Vec<(DiskId, u64)> {
+    let order = |action| match action {
+        Action::Send(hosts, ToHost::Save(order)) => Some((hosts[0].disk, order.segment.last.0)),
+        Action::Send(hosts, ToHost::Order(order)) => Some((hosts[0].disk, order.step.0)),
+        _ => None,
+    };
+    cx.out.drain(..).filter_map(order).collect()
+}
+
+#[test]
+fn agreed_steps_do_not_share_a_segment_with_one_that_may_wait_for_their_commit() {
+    let (mut cx, mut durability) = job();
+    durability.segments.push(&step(3), [host(1).id].into_iter());
+    durability.segments.advance(&mut cx);
+    assert_eq!(orders(&mut cx), [(1, 2)]);
+}
+
+#[test]
+fn a_host_that_has_fetched_the_steps_saves_them_if_no_member_can() {
+    let (mut cx, mut durability) = job();
+    cx.fleet.get_mut(host(1).id).unwrap().beat.disk_failing = true;
+    for (held, expected) in [(1, vec![]), (2, vec![(2, 2)])] {
+        durability.segments.advance(&mut cx);
+        cx.fleet.get_mut(host(2).id).unwrap().beat.holds = Some(step(held).attempt);
+        durability.segments.find_holders(&cx);
+        durability.segments.advance(&mut cx);
+        assert_eq!(orders(&mut cx), expected);
+    }
+}
+
+#[test]
+fn steps_are_given_up_once_the_only_member_that_has_them_stays_silent() {
+    let (mut cx, mut durability) = job();
+    let fell_silent = cx.now;
+    while cx.restart.is_none() && cx.since(fell_silent) < ms(20_000) {
+        cx.now += ms(100);
+        cx.fleet.hear(cx.now, host(2).id);
+        durability.give_up_if_stranded(&mut cx);
+    }
+    assert_eq!(cx.since(fell_silent), MEMBER_SILENT + STRANDED);
+}
+
+#[test]
+fn a_worker_that_has_left_and_waits_for_its_commit_saves_the_snapshot() {
+    let (mut cx, _) = job();
+    cx.record.membership = Arc::default();
+    let roster = Roster { alive: [1].into(), flushing: vec![(1, Step(1))], ..Roster::default() };
+    cx.fleet.get_mut(host(1).id).unwrap().take_roster(cx.now, roster);
+    Snapshots::new(&cx).order_from_members(&mut cx);
+    assert_eq!(orders(&mut cx), [(1, 1)]);
+}
