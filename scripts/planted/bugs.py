@@ -31,6 +31,7 @@ SEGMENTS = "protocol/src/coordinator/durability/segments.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
 AUDIT = "protocol/src/audit.rs"
+WORKERS = "protocol/src/host/workers.rs"
 
 # Only the second worker of a host, and only in the first tensor of a round.
 DROPPED = [Edit(SUM, "|&(_, weight)| weight > 0", "|&(who, weight)| weight > 0 && (who, tensor) != (1, 0)")]
@@ -52,9 +53,17 @@ NO_COMPLAINT_OF_CHUNKS = [
 UNWITNESSED = [Edit(RECORDS, "self.awaited().is_some_and(Witnesses::is_empty)", "self.awaited().is_some()")]
 # The leader waits neither for a step's results to be synced, nor for its commit record.
 EARLY_COMMIT = [Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;"), *UNWITNESSED]
-# Hosts hand a step to their workers as soon as it is agreed.
-EARLY_RECEIPT = [
-    Edit("protocol/src/host/workers.rs", "it.step.step <= cx.committed.step", "it.step.step <= cx.record.agreed")
+# Hosts hand a step to workers that wait in `commit` as soon as it is agreed.
+EARLY_APPLY = [Edit(WORKERS, "awaited.step.step <= cx.committed.step", "awaited.step.step <= cx.record.agreed")]
+# Hosts tell their workers that a step is committed as soon as it is agreed.
+EARLY_RECEIPT = [Edit(WORKERS, "let step = step.min(cx.committed.step);", "let step = step.min(cx.record.agreed);")]
+# A worker keeps the receipts of steps that were given up, and hands them out once those numbers are committed.
+RECEIPT_BY_NUMBER = [
+    Edit("protocol/src/worker/receipts.rs", "self.uncommitted.retain(|receipt| Some(receipt.start.step) <= kept);", "")
+]
+# A starting leader gives up every step that is not committed, whoever holds it.
+HELD_STEP_GIVEN_UP = [
+    Edit("protocol/src/coordinator/recovery/resume.rs", "is_held(step.attempt)", "is_held(step.attempt) && false")
 ]
 NO_SYNC = [Edit("storage/src/disk/writer.rs", "self.file.sync_data()?;", "")]
 # The same through the page cache, where more is lost than in a device's cache.
@@ -134,7 +143,10 @@ BUGS = [
     Bug("old-chunk-bare", OLD_CHUNK + NO_COMPLAINT_OF_CHUNKS, "late-chunks"),
     Bug("commit-before-sync", EARLY_COMMIT, "blackouts"),
     Bug("commit-before-witnesses", UNWITNESSED, "blackouts", ("simulator",)),
+    Bug("commit-when-agreed", EARLY_APPLY, "blackouts", ("simulator",)),
     Bug("receipt-when-agreed", EARLY_RECEIPT, "blackouts", ("simulator",)),
+    Bug("receipt-by-step-number", RECEIPT_BY_NUMBER, "blackouts", ("simulator",)),
+    Bug("held-step-given-up", HELD_STEP_GIVEN_UP, "takeovers", ("simulator",)),
     Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
