@@ -52,10 +52,13 @@ def digest(state: dict, whole: bool = False) -> str:
     return hasher.hexdigest()[:16]
 
 
-def train(until=None, size=1000, ballast=0, compute_s=0.01, on_step=None, rate=1, **options):
+def train(
+    until=None, size=1000, ballast=0, compute_s=0.01, on_step=None, rate=1, advances=None, after_step=None, **options
+):
     """`size` numbers change in each step, and `ballast` bytes never do. Options are those of `instep.join`.
 
-    `on_step` is called with each step before anything is submitted. Any `rate` but 1 makes `apply` wrong.
+    `on_step` is called with each step before anything is submitted. Any `rate` but 1 makes `apply` wrong. A step
+    ends with `advance` if `advances(step)` is true, and otherwise with `commit`. `after_step` is then given the job.
     """
     state = initial(random.SystemRandom().getrandbits(31), size, ballast)
     secret, ramp = random.SystemRandom().getrandbits(31), np.arange(1, size + 1)
@@ -65,7 +68,11 @@ def train(until=None, size=1000, ballast=0, compute_s=0.01, on_step=None, rate=1
         facts = {"tally": update["tally"].tolist(), "digest": digest(state), "seed": state["seed"], "size": size}
         log("applied", step=update.step, replayed=update.replayed, **facts)
 
+    def on_commit(receipt):
+        _log_receipt(job, receipt, applied=job.applied, committed=job.committed, digest=digest(state))
+
     log("started")
+    options |= {"on_commit": on_commit} if advances else {}
     try:
         with instep.join(state, apply, **({} if "global_batch" in options else {"batch": 3}) | options) as job:
             log("joined", worker=job.worker, step=job.applied)
@@ -77,20 +84,25 @@ def train(until=None, size=1000, ballast=0, compute_s=0.01, on_step=None, rate=1
                 tally = np.array([len(step.samples), marks(list(step.samples)).sum(), secret])
                 step.submit("w", ramp * tally.sum(), op="sum")
                 step.submit("tally", tally, op="sum")
-                if receipt := step.commit():
-                    _log_receipt(job, receipt)
-                    _obey(job, state)
-                else:
+                verdict = step.advance() if advances and advances(step) else step.commit()
+                if not verdict:
                     log("refused", worker=job.worker, step=step.number)
-            log("ended", worker=job.worker, step=job.applied, digest=digest(state, whole=True), ballast=ballast)
+                    continue
+                if not advances:
+                    _log_receipt(job, verdict)
+                _obey(job, state)
+                if after_step:
+                    after_step(job)
+            facts = {"outcome": job.outcome, "committed": job.committed, "ballast": ballast}
+            log("ended", worker=job.worker, step=job.applied, digest=digest(state, whole=True), **facts)
     except instep.Error as error:
         log("error", kind=type(error).__name__, message=str(error))
         raise
 
 
-def _log_receipt(job, receipt) -> None:
+def _log_receipt(job, receipt, **facts) -> None:
     cursor = [receipt.cursor.next, [[owed.start, owed.stop] for owed in receipt.cursor.owed]]
-    facts = {"epoch": receipt.epoch, "members": len(receipt.members), "samples": list(receipt.samples)}
+    facts |= {"epoch": receipt.epoch, "members": len(receipt.members), "samples": list(receipt.samples)}
     log("receipt", worker=job.worker, step=receipt.step, cursor=cursor, **facts)
 
 

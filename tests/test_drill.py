@@ -263,7 +263,9 @@ def test_a_host_that_cannot_reach_the_leader_counts_as_healthy(tmp_path):
 def test_an_external_store_cannot_be_delayed_or_harmed(tmp_path):
     url = (tmp_path / "store").as_uri()
     assert "`fleet.store_ms`" in Drill(tmp_path, 1, store=True, store_ms=[5, 9]).run("--store", url, code=2).stderr
-    assert "`fault[0]`" in Drill(tmp_path, 1, [fault("damage", "store", 0)], store=True).run("--store", url, code=2).stderr
+    assert (
+        "`fault[0]`" in Drill(tmp_path, 1, [fault("damage", "store", 0)], store=True).run("--store", url, code=2).stderr
+    )
 
 
 def test_three_machines_resume_from_an_external_store(tmp_path):

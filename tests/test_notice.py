@@ -1,7 +1,6 @@
 """A preemption notice is obeyed even when the step can't be saved, so that no boundary is coming."""
 
 import os
-import resource
 import signal
 
 import pytest
@@ -10,17 +9,7 @@ import exact_sums
 import instep
 from harness import INSTEP, await_flag, log, wait_until
 from harness.cluster import command_for
-
-
-def survive_full_disks(host) -> None:
-    """Starts it again with SIGXFSZ ignored, so that a write beyond its limit fails instead of killing it."""
-    host.kill()
-    host.command = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *host.command]
-    host.start()
-
-
-def fill_disk(host, full: bool) -> None:
-    resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0 if full else resource.RLIM_INFINITY, resource.RLIM_INFINITY))
+from harness.obstacles import fill_disk, survive_full_disks
 
 
 @pytest.mark.parametrize("obstacle", ["full disks", "no store"])

@@ -33,6 +33,7 @@ def test_the_demo_passes():
 def test_the_example_runs_on_one_machine_and_is_exported(cluster, shell):
     run = shell("one", ONE_MACHINE)
     assert run.wait() == 0
+    assert "step 100 is saved" in run.output()
     assert (cluster.dir / "model.safetensors").stat().st_size > 0
 
 

@@ -13,9 +13,14 @@ def apply(update):
     state["w"] -= 0.05 * update["w"]
 
 
-with instep.join(state, apply, batch=8) as job:
+def report(receipt):
+    """Runs once the step is saved. By then the state may be a few steps further."""
+    if receipt.rank == 0 and receipt.step % 50 == 0:
+        print(f"step {receipt.step}, {len(receipt.members)} workers: w = {state['w'].round(3)}")
+
+
+with instep.join(state, apply, batch=8, on_commit=report) as job:
     for step in job.steps(until=300):
         rows = np.array(step.samples) % len(x)
         step.submit("w", x[rows].T @ (x[rows] @ state["w"] - y[rows]) / len(rows))
-        if (receipt := step.commit()) and receipt.rank == 0 and receipt.step % 50 == 0:
-            print(f"step {receipt.step}, {len(receipt.members)} workers: w = {state['w'].round(3)}")
+        step.advance()

@@ -24,15 +24,17 @@ args = parser.parse_args()
 torch.set_num_threads(args.threads)
 data = passages()
 model, optimizer, scheduler = build(args.steps)
-latest = {}
+losses = {}
 
 
 def note_loss(update):
-    latest["loss"] = float(update["loss"])
+    """A receipt may come several steps after its update, so the loss is kept by step."""
+    if not update.replayed:
+        losses[update.step] = float(update["loss"])
 
 
 def report(receipt):
-    record = {"step": receipt.step, "workers": len(receipt.members), **latest}
+    record = {"step": receipt.step, "workers": len(receipt.members), "loss": losses.pop(receipt.step)}
     if args.record:
         with args.record.open("a") as file:
             print(json.dumps(record), file=file)
@@ -43,7 +45,13 @@ def report(receipt):
 
 
 with instep.torch.join(
-    model, optimizer, scheduler=scheduler, global_batch=GLOBAL_BATCH, clip_grad_norm=CLIP, on_apply=note_loss
+    model,
+    optimizer,
+    scheduler=scheduler,
+    global_batch=GLOBAL_BATCH,
+    clip_grad_norm=CLIP,
+    on_apply=note_loss,
+    on_commit=report,
 ) as job:
     sampler = instep.torch.Sampler(job, len(data), seed=SEED)
     for step, batch in sampler.steps(DataLoader(data, batch_sampler=sampler), until=args.steps):
@@ -53,5 +61,4 @@ with instep.torch.join(
             loss = model(batch, labels=batch).loss
             loss.backward()
         step.submit("loss", loss, "sample_mean")
-        if receipt := step.commit():
-            report(receipt)
+        step.advance()

@@ -11,7 +11,7 @@ from ._errors import (
     UnsupportedType,
     UsageError,
 )
-from ._job import Job, join
+from ._job import Job, Outcome, join
 from ._native import Handle, __version__
 from ._records import Cursor, Membership, Receipt
 from ._replica import Stateful, Update
@@ -28,6 +28,7 @@ __all__ = [
     "Membership",
     "MismatchError",
     "Op",
+    "Outcome",
     "Receipt",
     "Refused",
     "StateMismatch",

@@ -58,7 +58,7 @@ class StateMismatch(Error):
 
 
 class Unreachable(Error):
-    """Nothing moved for `timeout` seconds. From `commit`, it means that the verdict is unknown."""
+    """Nothing moved for `timeout` seconds. From `advance` or `commit`, it means that the verdict is unknown."""
 
 
 class DataLost(Error):

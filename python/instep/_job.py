@@ -7,13 +7,16 @@ import os
 import shutil
 import sysconfig
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, Literal
 
 from . import _native
-from ._errors import UnsupportedType, UsageError, whole_number
+from ._callbacks import Callbacks
+from ._errors import UsageError, whole_number
 from ._records import Receipt
 from ._replica import Replica, Stateful, Update
 from ._step import Step
+
+Outcome = Literal["finished", "stopped", "preempted"]
 
 _FOREVER_S = 100 * 365 * 86_400
 
@@ -21,12 +24,11 @@ _FOREVER_S = 100 * 365 * 86_400
 class Job:
     """What `join` returns. Use it in a `with` statement, which leaves the job at the end."""
 
-    def __init__(self, native: _native.Job, replica: Replica, on_resize: Callable[[Receipt], object] | None) -> None:
+    def __init__(self, native: _native.Job, replica: Replica, callbacks: Callbacks) -> None:
         self._native = native
         self._replica = replica
-        self._on_resize = on_resize
-        self._epoch: int | None = None
-        self._loop_ended = False
+        self._callbacks = callbacks
+        self._outcome: Outcome | None = None
         replica.applied = native.applied()
         atexit.register(self._at_exit)
 
@@ -40,29 +42,68 @@ class Job:
         """The number of the last step in this worker's state. During `apply`, that is the step before the update's."""
         return self._replica.applied
 
+    @property
+    def committed(self) -> int:
+        """The last step that this worker knows to be saved. It binds the job as a receipt does.
+
+        It moves only inside the calls that run `on_commit`.
+        """
+        return self._native.committed()
+
+    @property
+    def outcome(self) -> Outcome | None:
+        """Why `steps` has ended, or `None` if it has not.
+
+        It is "finished" after step `until` or the last sample, "stopped" after `instep stop`, and "preempted" if
+        this worker was told to leave.
+        """
+        return self._outcome
+
     def steps(self, until: int | None = None) -> Iterator[Step]:
         """Yields the steps to be done, catching up between them when it must.
 
-        Ends once step `until` is applied, the job ends, or this worker is told to leave.
+        It ends when the job does or this worker is told to leave, once all that the worker has applied is committed.
+        If the job gives up steps that were never saved, the state is loaded again and `step.number` goes back.
+
+        Args:
+            until: Also ends it once this step is committed.
         """
         return self._steps(None if until is None else whole_number("until", until))
 
     def _steps(self, until: int | None) -> Iterator[Step]:
         while True:
+            self._outcome = None
             offer = self._native.next_step(until)
             # Catching up may have loaded a snapshot, which moves the count without any `apply`.
             self._replica.applied = self._native.applied()
-            self._loop_ended = offer is None
+            if offer is None:
+                self._outcome = self._native.outcome()
+            self._callbacks.report_resizes()
             if offer is None:
                 return
-            step = Step(self._native, *offer, self._on_receipt)
+            step = Step(self._native, *offer, self._callbacks)
             yield step
             step._collect_refusal()
 
+    def flush(self) -> bool:
+        """Waits until every step that this worker has applied is committed, and gives their receipts to `on_commit`.
+
+        Returns:
+            `False` if steps that it had applied were given up since the last flush, or are still in its state. The
+            state is then not the job's until the loop has loaded it again. Otherwise `True`.
+        """
+        is_saved = self._native.flush()
+        self._callbacks.report_resizes()
+        return is_saved
+
     @contextlib.contextmanager
     def aside(self) -> Iterator[None]:
-        """For long work between steps: the job goes on without this worker, which catches up at its next step."""
+        """For long work between steps: the job goes on without this worker, which catches up at its next step.
+
+        It flushes first.
+        """
         self._native.step_aside()
+        self._callbacks.report_resizes()
         yield
 
     def upcoming(self, k: int) -> list[list[int]]:
@@ -70,7 +111,7 @@ class Job:
         return self._native.upcoming(whole_number("k", k))
 
     def close(self) -> None:
-        """Leaves the job cleanly, as the end of `with` does. The last workers to leave save a final snapshot."""
+        """Flushes and leaves, as the end of `with` does. The last workers to leave save a final snapshot."""
         self._close(leave=True)
 
     def __enter__(self) -> "Job":
@@ -81,16 +122,13 @@ class Job:
         self._close(leave=is_clean_exit(error))
 
     def _at_exit(self) -> None:
-        self._close(leave=self._loop_ended)
+        self._close(leave=self._outcome is not None)
 
     def _close(self, *, leave: bool) -> None:
         atexit.unregister(self._at_exit)
         self._native.close(leave)
-
-    def _on_receipt(self, receipt: Receipt) -> None:
-        resized, self._epoch = receipt.epoch != self._epoch, receipt.epoch
-        if resized and self._on_resize is not None:
-            self._on_resize(receipt)
+        if leave:
+            self._callbacks.report_resizes()
 
 
 def is_clean_exit(error: BaseException | None) -> bool:
@@ -106,19 +144,24 @@ def join(
     global_batch: int | None = None,
     samples: int | None = None,
     timeout: float = 600,
+    on_commit: Callable[[Receipt], object] | None = None,
     on_resize: Callable[[Receipt], object] | None = None,
 ) -> Job:
     """Joins the job of the surrounding `instep run`, or else starts a job of one worker.
 
     Args:
         state: A dict of arrays, which is restored in place, or an object with `state_dict` and `load_state_dict`.
-        apply: Called once for each committed step, in order, also while catching up. Only it may change `state`,
+        apply: Called once for each agreed step, in order, also while catching up. Only it may change `state`,
             and it must do so deterministically.
         batch: Samples for each worker in each step.
         global_batch: Instead of `batch`, samples in each step whatever the membership.
         samples: Ends the job once this many are consumed.
         timeout: Seconds without progress after which a wait raises `Unreachable`.
-        on_resize: Called by `commit` with this worker's first receipt of each epoch. It ties no step.
+        on_commit: Gets the receipt of each committed step that this worker took part in: in order, and at most once.
+            It runs inside `advance`, `commit`, `flush`, `steps`, `aside` and `close`, and what it raises comes out of
+            them. It may read `job.worker`, `job.applied`, `job.committed` and the state, which is that after step
+            `job.applied` and may be ahead of the receipt.
+        on_resize: Gets this worker's first receipt of each epoch, as one of those calls returns. It ties no step.
     """
     if (batch is None) == (global_batch is None):
         raise UsageError("give exactly one of batch= and global_batch=")
@@ -126,11 +169,11 @@ def join(
     limit = None if samples is None else whole_number("samples", samples)
     if not isinstance(timeout, numbers.Real) or not timeout > 0:
         raise UsageError(f"timeout must be a positive number of seconds, not {timeout!r}")
-    if on_resize is not None and not callable(on_resize):
-        raise UnsupportedType(f"on_resize must be a function of one receipt, not {on_resize!r}")
     replica = Replica(state, apply)
-    native = _native.Job(replica, size, batch is None, limit, min(float(timeout), _FOREVER_S), _program())
-    return Job(native, replica, on_resize)
+    callbacks = Callbacks(replica, on_commit, on_resize)
+    on_receipt = callbacks.handle_receipt if callbacks.wants_receipts else None
+    native = _native.Job(replica, size, batch is None, limit, min(float(timeout), _FOREVER_S), _program(), on_receipt)
+    return Job(native, replica, callbacks)
 
 
 def _program() -> str:

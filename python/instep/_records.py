@@ -34,3 +34,12 @@ class Receipt:
     samples: list[int]
     """This worker's."""
     cursor: Cursor
+
+
+ReceiptFields = tuple[int, int, int, list[str], list[int], int, list[tuple[int, int]]]
+
+
+def receipt_from(fields: ReceiptFields) -> Receipt:
+    """Builds the receipt that the native module describes."""
+    step, epoch, rank, members, samples, fresh, owed = fields
+    return Receipt(step, epoch, rank, members, samples, Cursor(fresh, [range(*ends) for ends in owed]))

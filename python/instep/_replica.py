@@ -18,7 +18,7 @@ class Stateful(Protocol):
 
 
 class Update(_native.Results, Mapping[str, Array]):
-    """A committed step's results by name, in sorted order: read-only NumPy views, valid during `apply`."""
+    """An agreed step's results by name, in sorted order: read-only NumPy views, valid during `apply`."""
 
     __slots__ = ()
 

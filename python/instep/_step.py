@@ -1,14 +1,15 @@
 """One try at one step: what a worker submits to it, and how it learns the verdict."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal, TypeVar
 
 import numpy as np
 
 from . import _native
+from ._callbacks import Callbacks
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
-from ._records import Cursor, Membership, Receipt
+from ._records import Membership, Receipt, receipt_from
 from ._tensors import Array, numpy_dtype, to_numpy
 
 Op = Literal["mean", "sample_mean", "sum", "min", "max"]
@@ -39,15 +40,13 @@ class Buffer:
 class Step(_native.Submitter):
     """What `Job.steps` yields. Any thread may submit to it."""
 
-    __slots__ = ("_membership", "_on_receipt", "_refusal", "number", "samples")
+    __slots__ = ("_callbacks", "_membership", "_refusal", "number", "samples")
 
     def __new__(cls, job: _native.Job, ticket: int, *_: object) -> "Step":
         return super().__new__(cls, job, ticket)
 
-    def __init__(
-        self, job: _native.Job, ticket: int, number: int, samples: list[int], on_receipt: Callable[[Receipt], None]
-    ) -> None:
-        self._on_receipt = on_receipt
+    def __init__(self, job: _native.Job, ticket: int, number: int, samples: list[int], callbacks: Callbacks) -> None:
+        self._callbacks = callbacks
         self._membership: Membership | None = None
         self._refusal: Refused | MismatchError | None = None
         self.number = number
@@ -66,7 +65,7 @@ class Step(_native.Submitter):
 
     @property
     def refusal(self) -> Refused | MismatchError | None:
-        """Why the step was refused, once `wait`, `commit` or `abort` has shown that it was. Otherwise `None`."""
+        """Why the step was refused, once `wait`, `advance`, `commit` or `abort` has shown it. Otherwise `None`."""
         self._collect_refusal()
         return self._refusal
 
@@ -79,7 +78,7 @@ class Step(_native.Submitter):
     def abort(self) -> None:
         """Gives the attempt up, so that the step is offered to every member again. It doesn't wait.
 
-        The step is then refused: `commit`, which need not be called, returns `None`.
+        The step is then refused: `advance` returns `False` and `commit` returns `None`, and neither need be called.
         """
         if self.refusal is None:
             self._job.abort(self._ticket)
@@ -139,18 +138,26 @@ class Step(_native.Submitter):
         _check_text(name=name)
         self._submit(f"{_INTERNAL}barrier {name}", 0, "sum").wait()
 
-    def commit(self) -> Receipt | None:
-        """Waits for the verdict. If the step is committed, calls `apply` and returns the receipt.
+    def advance(self) -> bool:
+        """Waits until the step is agreed, and calls `apply`. The step is saved while the next one is computed.
 
-        Otherwise it returns `None`, and `refusal` says why.
+        Returns:
+            `True` once the step is applied. That is no report that it is saved: its receipt goes to `on_commit`.
+            `False` if the step is refused, and `refusal` then says why.
         """
-        verdict = self._job.commit(self._ticket)
-        if verdict is None:
-            return None
-        step, epoch, rank, members, samples, fresh, owed = verdict
-        receipt = Receipt(step, epoch, rank, members, samples, Cursor(fresh, [range(*ends) for ends in owed]))
-        self._on_receipt(receipt)
-        return receipt
+        is_applied = self._job.advance(self._ticket)
+        self._callbacks.report_resizes()
+        return is_applied
+
+    def commit(self) -> Receipt | None:
+        """Waits until the step is saved, and only then calls `apply`. That makes every member wait for the saving.
+
+        Returns:
+            The receipt, which `on_commit` gets too. `None` if the step is refused, and `refusal` then says why.
+        """
+        fields = self._job.commit(self._ticket)
+        self._callbacks.report_resizes()
+        return None if fields is None else receipt_from(fields)
 
 
 def _check_name(name: str) -> None:

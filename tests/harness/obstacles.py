@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import resource
 import socket
 import threading
 from collections.abc import Iterator
@@ -64,3 +65,14 @@ class Valve:
 def _split(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host, int(port)
+
+
+def survive_full_disks(host) -> None:
+    """Starts it again with SIGXFSZ ignored, so that a write beyond its limit fails instead of killing it."""
+    host.kill()
+    host.command = ["sh", "-c", 'trap "" XFSZ; exec "$@"', "sh", *host.command]
+    host.start()
+
+
+def fill_disk(host, full: bool) -> None:
+    resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0 if full else resource.RLIM_INFINITY, resource.RLIM_INFINITY))

@@ -147,13 +147,33 @@ pub enum ToWorker<B> {
     Holdup(Holdup),
     /// End the loop. `unless_bound`: the others have ended theirs, but one with steps to go may stay.
     End {
-        rest: Rest,
+        ending: Ending,
         unless_bound: bool,
     },
     /// The job needs nothing more from a worker that rests.
     Released,
     /// The job can't use it, for this reason.
     Incompatible(String),
+}
+
+/// Why a worker's loop ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ending {
+    /// Its last step is committed, the samples are consumed, or the other members have finished.
+    Finished,
+    /// An operator has stopped the job.
+    Stopped,
+    /// This worker was told to leave, by a notice or by an operator.
+    Preempted,
+}
+
+impl Ending {
+    pub fn rest(self) -> Rest {
+        match self {
+            Self::Finished | Self::Stopped => Rest::Ended,
+            Self::Preempted => Rest::Noticed,
+        }
+    }
 }
 
 /// Bytes in the host's shared memory: `payload` of them at `offset`, then a round's `table`.
@@ -179,7 +199,7 @@ impl<B> ToWorker<B> {
             Self::Forgotten(attempt) => ToWorker::Forgotten(attempt),
             Self::Chore(chore) => ToWorker::Chore(chore),
             Self::Holdup(holdup) => ToWorker::Holdup(holdup),
-            Self::End { rest, unless_bound } => ToWorker::End { rest, unless_bound },
+            Self::End { ending, unless_bound } => ToWorker::End { ending, unless_bound },
             Self::Committed(step) => ToWorker::Committed(step),
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::Released => ToWorker::Released,

@@ -64,9 +64,9 @@ impl<T> Guarded<T> {
     {
         loop {
             if let Some(guard) = self.value.try_lock() {
-                let mut value = guard
-                    .try_borrow_mut()
-                    .map_err(|_| misuse("the job can't be called from inside `apply`, or from a signal handler"))?;
+                let mut value = guard.try_borrow_mut().map_err(|_| {
+                    misuse("the job can't be called from inside `apply` or `on_commit`, or from a signal handler")
+                })?;
                 return call(&mut value);
             }
             // The holder may need the interpreter lock to finish.

@@ -5,9 +5,10 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use instep_worker::{Batch, Error, Handle, Op, Options, Rank, Reserved, Samples, StepNumber};
+use instep_worker::{Batch, Ending, Error, Handle, Op, Options, Rank, Refusal, Reserved, Samples, StepNumber};
 use numpy::{PyArrayDescr, PyUntypedArray, PyUntypedArrayMethods};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyBaseException;
@@ -18,6 +19,7 @@ use pyo3::types::PyList;
 use crate::array::{self, Element, Pinned};
 use crate::error::{self, exception, misuse};
 use crate::guarded::Guarded;
+use crate::receipt::{self, MemberList, ReceiptFields};
 use crate::replica::PythonReplica;
 
 /// Taking the interpreter lock back can cost milliseconds, so it is kept during copies smaller than this.
@@ -25,14 +27,13 @@ const LONG_COPY_BYTES: usize = 1 << 20;
 
 type Worker = instep_worker::Job<PythonReplica>;
 
-/// Step, epoch, rank, members, samples, the cursor's next sample, and its owed ranges.
-type Receipt = (u64, u64, u32, Py<PyList>, Vec<u64>, u64, Vec<(u64, u64)>);
-
 #[pyclass(frozen, module = "instep._native")]
 pub struct Job {
     #[pyo3(get)]
     worker: String,
     session: Guarded<Session>,
+    /// It is outside the session, so that callbacks and other threads can read it, also after the job is left.
+    committed: Arc<AtomicU64>,
     /// Why the step with this ticket was refused, until that step takes it. It outlives the session.
     refusal: Mutex<Option<(u64, Py<PyBaseException>)>>,
 }
@@ -40,12 +41,12 @@ pub struct Job {
 struct Session {
     worker: Worker,
     ticket: u64,
-    committed: bool,
+    /// `advance` or `commit` has returned.
+    finished: bool,
     aborted: bool,
     handles: Vec<Handle>,
     buffers: Vec<Option<Reserved>>,
-    /// Thousands of strings, so they are made once an epoch.
-    members: Option<(Arc<[String]>, Py<PyList>)>,
+    members: MemberList,
 }
 
 impl Session {
@@ -60,7 +61,7 @@ impl Session {
 
     fn retire_ticket(&mut self) {
         self.ticket += 1;
-        self.committed = false;
+        self.finished = false;
         self.aborted = false;
         self.handles.clear();
         self.buffers.clear();
@@ -70,16 +71,6 @@ impl Session {
         self.handles.push(handle);
         self.handles.len() - 1
     }
-
-    fn members(&mut self, py: Python<'_>, members: Arc<[String]>) -> PyResult<Py<PyList>> {
-        match &self.members {
-            Some((known, list)) if Arc::ptr_eq(known, &members) || *known == members => Ok(list.clone_ref(py)),
-            _ => {
-                let list = PyList::new(py, members.iter())?.unbind();
-                Ok(self.members.insert((members, list)).1.clone_ref(py))
-            }
-        }
-    }
 }
 
 impl Job {
@@ -88,9 +79,54 @@ impl Job {
             Session { ticket: current, .. } if *current != ticket => {
                 Err(misuse("this step is over; use the one that `job.steps()` yielded last"))
             }
-            Session { committed: true, .. } => Err(misuse("this step is over: `commit` has been called")),
+            Session { finished: true, .. } => Err(misuse("this step is over: `advance` or `commit` has been called")),
             _ => call(session),
         })
+    }
+
+    /// Makes a call in which receipts may be handed out, and publishes what it has learned of commits.
+    fn with_receipts<R: Send>(
+        &self,
+        py: Python<'_>,
+        worker: &mut Worker,
+        call: impl FnOnce(&mut Worker) -> Result<R, Error> + Send,
+    ) -> Result<R, Error> {
+        let outcome = py.detach(|| call(worker));
+        self.committed.store(worker.committed().0, Ordering::Relaxed);
+        outcome
+    }
+
+    /// The same, for a call that is about no step.
+    fn between_steps<R: Send>(
+        &self,
+        py: Python<'_>,
+        session: &mut Session,
+        call: impl FnOnce(&mut Worker) -> Result<R, Error> + Send,
+    ) -> PyResult<R> {
+        self.with_receipts(py, &mut session.worker, call).map_err(|error| exception(py, error))
+    }
+
+    /// Ends the step with `advance` or `commit`. `None` if it is refused.
+    fn finish<R: Send>(
+        &self,
+        py: Python<'_>,
+        session: &mut Session,
+        call: impl FnOnce(&mut Worker) -> Result<Result<R, Refusal>, Error> + Send,
+    ) -> PyResult<Option<R>> {
+        if !session.aborted && session.buffers.iter().any(Option::is_some) {
+            return Err(misuse("a buffer of this step was never submitted; call its `submit` before the step ends"));
+        }
+        // After Ctrl-C or a timeout, the call may be made again to learn the verdict.
+        let verdict = self.with_receipts(py, &mut session.worker, call);
+        let verdict = verdict.map_err(|error| self.step_error(py, session.ticket, error))?;
+        session.finished = true;
+        match verdict {
+            Ok(value) => Ok(Some(value)),
+            Err(refusal) => {
+                self.keep_refusal(py, session.ticket, &error::refusal(py, refusal));
+                Ok(None)
+            }
+        }
     }
 
     /// Keeps the first reason that the user is given for a step.
@@ -105,7 +141,7 @@ impl Job {
         }
     }
 
-    /// Makes the exception for an error of `wait` or `commit`, and keeps the refusal that it stands for, if any.
+    /// Makes the exception for an error of `wait`, `advance` or `commit`, and keeps the refusal that it stands for, if any.
     fn step_error(&self, py: Python<'_>, ticket: u64, error: Error) -> PyErr {
         if let Error::Refused(refusal) = &error {
             self.keep_refusal(py, ticket, &error::refusal(py, refusal.clone()));
@@ -129,6 +165,7 @@ impl Job {
         samples: Option<u64>,
         timeout: f64,
         program: PathBuf,
+        on_commit: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let py = replica.py();
         let mut options = Options::new(if batch_is_global { Batch::Global(batch) } else { Batch::PerWorker(batch) });
@@ -136,20 +173,24 @@ impl Job {
         options.timeout = Duration::try_from_secs_f64(timeout).map_err(|error| misuse(format!("timeout: {error}")))?;
         options.program = program;
         options.interrupt = Some(Box::new(|| Ok(Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(()))?)));
+        let committed = Arc::new(AtomicU64::new(0));
+        options.on_commit = on_commit.map(|callback| receipt::on_commit(callback, committed.clone()));
         let replica = PythonReplica::new(replica.unbind());
         let worker = py.detach(|| Worker::join(replica, options)).map_err(|error| exception(py, error))?;
+        committed.store(worker.committed().0, Ordering::Relaxed);
         let session = Session {
             worker,
             ticket: 0,
-            committed: false,
+            finished: false,
             aborted: false,
             handles: Vec::new(),
             buffers: Vec::new(),
-            members: None,
+            members: MemberList::default(),
         };
         Ok(Self {
             worker: session.worker.worker().to_owned(),
             session: Guarded::new(session),
+            committed,
             refusal: Mutex::default(),
         })
     }
@@ -158,11 +199,24 @@ impl Job {
         self.session.with(py, |session| Ok(session.worker.applied().0))
     }
 
+    fn committed(&self) -> u64 {
+        self.committed.load(Ordering::Relaxed)
+    }
+
+    fn outcome(&self, py: Python<'_>) -> PyResult<Option<&'static str>> {
+        let ending = self.session.with(py, |session| Ok(session.worker.ending()))?;
+        Ok(ending.map(|ending| match ending {
+            Ending::Finished => "finished",
+            Ending::Stopped => "stopped",
+            Ending::Preempted => "preempted",
+        }))
+    }
+
     /// The ticket, number and samples of the next step.
     fn next_step(&self, py: Python<'_>, until: Option<u64>) -> PyResult<Option<(u64, u64, Vec<u64>)>> {
         self.session.with(py, |session| {
             session.retire_ticket();
-            let offer = session.wait(py, |worker| worker.next_step(until.map(StepNumber)))?;
+            let offer = self.between_steps(py, session, |worker| worker.next_step(until.map(StepNumber)))?;
             Ok(offer.map(|offer| (session.ticket, offer.number.0, positions(&offer.samples))))
         })
     }
@@ -171,7 +225,7 @@ impl Job {
     fn membership(&self, py: Python<'_>, ticket: u64) -> PyResult<(u64, u32, Py<PyList>, u64)> {
         self.in_step(py, ticket, |session| {
             let seen = session.wait(py, Worker::membership)?;
-            Ok((seen.epoch.0, seen.rank.0, session.members(py, seen.members)?, seen.total_samples))
+            Ok((seen.epoch.0, seen.rank.0, session.members.of(py, &seen.members)?, seen.total_samples))
         })
     }
 
@@ -238,26 +292,19 @@ impl Job {
         })
     }
 
-    fn commit(&self, py: Python<'_>, ticket: u64) -> PyResult<Option<Receipt>> {
+    fn advance(&self, py: Python<'_>, ticket: u64) -> PyResult<bool> {
+        self.in_step(py, ticket, |session| Ok(self.finish(py, session, Worker::advance)?.is_some()))
+    }
+
+    fn commit(&self, py: Python<'_>, ticket: u64) -> PyResult<Option<ReceiptFields>> {
         self.in_step(py, ticket, |session| {
-            if !session.aborted && session.buffers.iter().any(Option::is_some) {
-                return Err(misuse("a buffer of this step was never submitted; call its `submit` before `commit`"));
-            }
-            // After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
-            let worker = &mut session.worker;
-            let verdict = py.detach(|| worker.commit()).map_err(|error| self.step_error(py, ticket, error))?;
-            session.committed = true;
-            let receipt = match verdict {
-                Ok(receipt) => receipt,
-                Err(refusal) => {
-                    self.keep_refusal(py, ticket, &error::refusal(py, refusal));
-                    return Ok(None);
-                }
-            };
-            let (members, samples) = (session.members(py, receipt.members)?, positions(&receipt.samples));
-            let owed = receipt.cursor.owed.ranges().iter().map(|range| (range.start, range.end)).collect();
-            Ok(Some((receipt.step.0, receipt.epoch.0, receipt.rank.0, members, samples, receipt.cursor.next, owed)))
+            let receipt = self.finish(py, session, Worker::commit)?;
+            receipt.map(|receipt| receipt::fields(py, &receipt, &mut session.members)).transpose()
         })
+    }
+
+    fn flush(&self, py: Python<'_>) -> PyResult<bool> {
+        self.session.with(py, |session| self.between_steps(py, session, Worker::flush))
     }
 
     fn abort(&self, py: Python<'_>, ticket: u64) -> PyResult<()> {
@@ -279,7 +326,7 @@ impl Job {
 
     fn step_aside(&self, py: Python<'_>) -> PyResult<()> {
         self.session.with(py, |session| {
-            session.wait(py, Worker::step_aside)?;
+            self.between_steps(py, session, Worker::step_aside)?;
             session.retire_ticket();
             Ok(())
         })
@@ -287,8 +334,11 @@ impl Job {
 
     /// Without `leave`, the job takes this worker for lost.
     fn close(&self, py: Python<'_>, leave: bool) -> PyResult<()> {
-        let Some(Session { mut worker, .. }) = self.session.take(py)? else { return Ok(()) };
-        py.detach(move || if leave { worker.leave() } else { Ok(()) }).map_err(|error| exception(py, error))
+        let Some(mut session) = self.session.take(py)? else { return Ok(()) };
+        let left = if leave { self.between_steps(py, &mut session, Worker::leave) } else { Ok(()) };
+        let worker = session.worker;
+        py.detach(move || drop(worker));
+        left
     }
 }
 

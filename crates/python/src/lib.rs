@@ -7,6 +7,7 @@ mod error;
 mod flatten;
 mod guarded;
 mod job;
+mod receipt;
 mod replica;
 mod results;
 mod sharing;

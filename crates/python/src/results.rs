@@ -1,4 +1,4 @@
-//! A committed step's results, lent to `apply` as read-only views that are made when asked for.
+//! An agreed step's results, lent to `apply` as read-only views that are made when asked for.
 
 use std::ops::Range;
 

@@ -85,7 +85,7 @@ impl Handle {
         Self { job: step.get().job.clone_ref(step.py()), ticket: step.get().ticket, index, convert }
     }
 
-    /// A copy of the result, of the same kind as what was submitted. Call it before `commit`.
+    /// A copy of the result, of the same kind as what was submitted. Call it before `advance` or `commit`.
     ///
     /// It ties the step to its epoch, and raises `Refused` if the attempt is aborted.
     fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {

@@ -37,7 +37,7 @@ fn join_and_train(
     let mut options = Options::new(batch);
     if workload.step.finish == Finish::Advance {
         let recorder = recorder.clone();
-        options.on_commit = Some(Box::new(move |receipt| Ok(recorder.write_receipt(receipt)?)));
+        options.on_commit = Some(Box::new(move |receipt, _| Ok(recorder.write_receipt(receipt)?)));
     }
     let mut trainer = Trainer {
         job: Job::join(State::new(workload, model, recorder.clone())?, options)?,

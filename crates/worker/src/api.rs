@@ -25,7 +25,7 @@ pub trait Replica: 'static {
     /// Takes on another worker's state, which may have grown more arrays than this one has.
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError>;
 
-    /// Applies one committed step. It must give the same bits on every worker, and again in a replay.
+    /// Applies one agreed step. It must give the same bits on every worker, and again in a replay.
     fn apply(&mut self, update: &Update<'_>) -> Result<(), UserError>;
 }
 
@@ -39,7 +39,7 @@ pub struct Tensor<'a> {
     pub data: &'a [u8],
 }
 
-/// The results of a committed step.
+/// The results of an agreed step.
 #[derive(Debug)]
 pub struct Update<'a> {
     pub step: StepNumber,
@@ -60,7 +60,14 @@ pub enum Batch {
 
 pub type Interrupt = Box<dyn FnMut() -> Result<(), UserError> + Send>;
 
-pub type OnCommit = Box<dyn FnMut(&Receipt) -> Result<(), UserError> + Send>;
+/// [`crate::Job::applied`] and [`crate::Job::committed`], for a callback, which can't call the job.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    pub applied: StepNumber,
+    pub committed: StepNumber,
+}
+
+pub type OnCommit = Box<dyn FnMut(&Receipt, Position) -> Result<(), UserError> + Send>;
 
 pub struct Options {
     pub batch: Batch,
@@ -123,7 +130,7 @@ pub enum Error {
     /// From `wait`: the result will never exist.
     #[error("{0}; go on with the loop")]
     Refused(Refusal),
-    /// From `wait` or `commit`, on the members for which [`Mismatch::is_raised_on`] holds.
+    /// From `wait`, `advance` or `commit`, on the members for which [`Mismatch::is_raised_on`] holds.
     #[error("{0}")]
     Mismatch(Box<Mismatch>),
     #[error("{0}")]

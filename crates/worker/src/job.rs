@@ -16,7 +16,7 @@ use crate::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Link, Pinned};
 use crate::notice::Notice;
 use crate::process::RealProcess;
 use crate::wait::{POLL, SPEAK, Wait};
-use crate::{Batch, Error, Offer, Options, Replica, Samples};
+use crate::{Batch, Ending, Error, Offer, Options, Position, Replica, Samples};
 
 /// One worker's part in a job.
 pub struct Job<R> {
@@ -91,9 +91,15 @@ impl<R: Replica> Job<R> {
     }
 
     /// Waits until every step that this worker has applied is committed. Returns `false` if some have been given up
-    /// since the last flush, in which case the next step to be offered is an earlier one.
+    /// since the last flush, or are still in the state. `next_step` loads the state again.
     pub fn flush(&mut self) -> Result<bool, Error> {
+        self.check_is_open()?;
         self.wait_with_receipts("its steps to be saved", Worker::poll_flush)
+    }
+
+    /// Why `next_step` has returned `None`, if its last call did.
+    pub fn ending(&self) -> Option<Ending> {
+        self.machine.ending()
     }
 
     pub fn state(&self) -> &R {
@@ -103,9 +109,7 @@ impl<R: Replica> Job<R> {
     /// Catches up if it must, and returns the next step to compute. `None` once step `until` is committed, the job
     /// has ended, or this worker is to leave.
     pub fn next_step(&mut self, until: Option<Step>) -> Result<Option<Offer>, Error> {
-        if self.process.link.is_closed() {
-            return Err(Error::Misuse("this worker has left the job".into()));
-        }
+        self.check_is_open()?;
         self.abandon()?;
         let mut wait = Wait::new("its next step");
         loop {
@@ -148,9 +152,21 @@ impl<R: Replica> Job<R> {
 
     /// Leaves for good. The last to leave stay until a snapshot of the last step is saved.
     pub fn leave(&mut self) -> Result<(), Error> {
-        let left = if self.process.link.is_closed() || self.machine.has_ended() { Ok(()) } else { self.end_loop() };
+        let left = if self.process.link.is_closed() || self.machine.has_ended() {
+            // An error of the callback's may have left some.
+            self.hand_out_receipts()
+        } else {
+            self.end_loop()
+        };
         self.process.link.close();
         left
+    }
+
+    fn check_is_open(&self) -> Result<(), Error> {
+        if self.process.link.is_closed() {
+            return Err(Error::Misuse("this worker has left the job".into()));
+        }
+        Ok(())
     }
 
     fn end_loop(&mut self) -> Result<(), Error> {
@@ -222,9 +238,10 @@ impl<R: Replica> Job<R> {
 
     fn hand_out_receipts(&mut self) -> Result<(), Error> {
         while let Some(receipt) = self.machine.take_receipt() {
+            let position = Position { applied: self.applied(), committed: self.committed() };
             let receipt = self.options.on_commit.is_some().then(|| self.describe(receipt));
             if let Some((on_commit, receipt)) = self.options.on_commit.as_mut().zip(receipt) {
-                on_commit(&receipt).map_err(Error::User)?;
+                on_commit(&receipt, position).map_err(Error::User)?;
             }
         }
         Ok(())

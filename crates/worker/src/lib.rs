@@ -19,6 +19,7 @@ mod step;
 mod wait;
 
 pub use instep_protocol::cursor::{Cursor, Samples};
+pub use instep_protocol::local::Ending;
 pub use instep_protocol::mismatch::{Kind, Mismatch};
 pub use instep_protocol::tensor::{DType, Op, Shape};
 pub use instep_protocol::worker::Refusal;

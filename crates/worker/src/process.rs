@@ -98,8 +98,11 @@ impl<R: Replica> Process for RealProcess<R> {
     }
 
     fn note_given_up(&mut self, applied: Step) {
+        // Its cursor is on the abandoned chain.
+        self.last_start = None;
         tell_user(&format!(
-            "warning: worker {} had applied steps up to {applied}, and the job has given some of them up; loading the state anew",
+            "warning: worker {} has applied steps up to {applied}, and the job has given up some that were never saved; \
+             its loop loads the state again and goes on from an earlier step",
             self.name
         ));
     }

@@ -17,7 +17,8 @@ def train(plan: Plan) -> None:
     history = Writer(plan.history, plan.born_us)
     state = State(plan, history)
     try:
-        with instep.join(state.arrays, state.apply, **plan.batch) as job:
+        on_commit = history.write_receipt if plan.finish == "advance" else None
+        with instep.join(state.arrays, state.apply, on_commit=on_commit, **plan.batch) as job:
             history.write(Record.JOINED, job.worker)
             trainer = Trainer(plan, job.worker, state, history)
             # What exists now lasts for good, and needn't be searched for cycles again and again.
@@ -117,7 +118,7 @@ class Trainer:
         self._history.write(Record.WAITED, step.number, seen.epoch, roster, tensor, result)
 
     def _finish(self, step: instep.Step) -> None:
-        # A workload that asks for `advance` is refused when it is read.
-        assert self._plan.finish == "commit"
-        if receipt := step.commit():
+        if self._plan.finish == "advance":
+            step.advance()
+        elif receipt := step.commit():
             self._history.write_receipt(receipt)

@@ -1,6 +1,6 @@
 """Buffers, such as BatchNorm's, which a forward pass changes although state may change only in `apply`.
 
-The state holds a shadow of each. The model's own are scratch: submitted at the commit, then reset from the shadows.
+The state holds a shadow of each. The model's own are scratch: submitted at the step's end, then reset from the shadows.
 """
 
 from typing import Any

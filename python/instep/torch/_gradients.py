@@ -2,7 +2,7 @@
 
 A hook can't know that it is the last: micro-batches and checkpointing fire it again. So a gradient goes early when
 its hook has fired as often as in every earlier step of this many samples. One whose count has varied, or that the
-user edits, waits for the commit. If a gradient does change after it has gone, the attempt is aborted and done again.
+user edits, is sent last. If a gradient does change after it has gone, the attempt is aborted and done again.
 """
 
 from dataclasses import dataclass, field

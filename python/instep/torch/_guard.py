@@ -109,7 +109,7 @@ def _bits(views: list[torch.Tensor]) -> torch.Tensor:
 
 def _complain(name: str) -> NoReturn:
     raise UsageError(
-        f"{name} was changed outside commit(), where a worker that catches up would miss it\n"
+        f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"
         "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() out of "
         "the loop, and move other changes to on_apply="
     )

@@ -41,36 +41,52 @@ class Step:
 
     @property
     def refusal(self) -> Refused | MismatchError | None:
-        """Why the step was refused, once `wait`, `commit` or `abort` has shown that it was. Otherwise `None`."""
+        """Why the step was refused, once `wait`, `advance`, `commit` or `abort` has shown it. Otherwise `None`."""
         return self._step.refusal
 
     def abort(self) -> None:
         """Gives the attempt up, so that the step is offered to every member again.
 
-        It leaves no gradients behind, and the buffers are the job's. `commit` need not be called.
+        It leaves no gradients behind, and the buffers are the job's. `advance` need not be called.
         """
         self._step.abort()
         self._aborted = True
         self._gradients.discard()
         self._training.buffers.reset()
 
-    def commit(self) -> Receipt | None:
-        """Averages, saves, clips, and steps the optimizers and the schedulers. `None` if the step is refused.
+    def advance(self) -> bool:
+        """Averages, clips, and steps the optimizers and the schedulers. The step is saved while the next is computed.
 
-        Either way, it leaves no gradients behind, and the buffers are the job's.
+        Whatever the verdict, it leaves no gradients behind, and the buffers are the job's.
+
+        Returns:
+            `True` once the step is applied; its receipt goes to `on_commit` when it is saved. `False` if it is refused.
         """
+        self._submit_the_rest()
+        with _with_advice():
+            return self._step.advance()
+
+    def commit(self) -> Receipt | None:
+        """Like `advance`, but it waits until the step is saved before it changes the model.
+
+        Returns:
+            The receipt, or `None` if the step is refused.
+        """
+        self._submit_the_rest()
+        with _with_advice():
+            return self._step.commit()
+
+    def _submit_the_rest(self) -> None:
         if self._aborted:
             # The loop may have computed more since.
             self.abort()
-        # After Ctrl-C or a timeout, `commit` may be called again to learn the verdict.
+        # After Ctrl-C or a timeout, `advance` or `commit` may be called again to learn the verdict.
         elif not self._submitted:
             self._training.guard.check()
             self._gradients.finish(self._step)
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
             self._submitted = True
-        with _with_advice():
-            return self._step.commit()
 
 
 class Job:
@@ -82,6 +98,7 @@ class Job:
         self._gradients = gradients
         self._in_loop = False
         self.worker = job.worker
+        self.flush = job.flush
         self.aside = job.aside
         self.upcoming = job.upcoming
 
@@ -89,6 +106,16 @@ class Job:
     def applied(self) -> int:
         """The number of the last step in this worker's model."""
         return self._job.applied
+
+    @property
+    def committed(self) -> int:
+        """The last step that this worker knows to be saved."""
+        return self._job.committed
+
+    @property
+    def outcome(self) -> _job.Outcome | None:
+        """Why `steps` has ended: "finished", "stopped" or "preempted". `None` if it has not."""
+        return self._job.outcome
 
     @property
     def grad_norm(self) -> float | None:
@@ -108,7 +135,12 @@ class Job:
             for step in self._job.steps(until):
                 self._training.buffers.reset()
                 self._gradients.begin(step)
-                yield Step(step, self._training, self._gradients)
+                offered = Step(step, self._training, self._gradients)
+                yield offered
+                if not offered._submitted:
+                    # The loop has walked away from the step, and `on_commit` must not see what it left.
+                    self._gradients.discard()
+                    self._training.buffers.reset()
                 # A replay would cover a change up, and the last snapshot would save it.
                 self._training.guard.check()
         self._in_loop = False
@@ -146,6 +178,16 @@ def _with_advice() -> Iterator[None]:
         raise StateMismatch(f"{error}. {ADVICE}, and let nothing in on_apply= depend on the worker") from None
 
 
+def _guarded(on_commit: Callable[[Receipt], object], training: Training) -> Callable[[Receipt], None]:
+    """`on_commit` may run just before `apply`, which would cover up a change that it makes to the model."""
+
+    def call(receipt: Receipt) -> None:
+        on_commit(receipt)
+        training.guard.check()
+
+    return call
+
+
 def join(
     model: torch.nn.Module,
     optimizer: torch.optim.Optimizer | Sequence[torch.optim.Optimizer],
@@ -161,20 +203,22 @@ def join(
     on_apply: Callable[[Update], object] | None = None,
     samples: int | None = None,
     timeout: float = 600,
+    on_commit: Callable[[Receipt], object] | None = None,
     on_resize: Callable[[Receipt], object] | None = None,
 ) -> Job:
     """Joins the job, and loads its state into the model and the optimizer. Each loss must be a mean over its samples.
 
     Args:
         optimizer: One, or a list of several with different parameters, which are stepped in that order.
-        scheduler: One, or a list of several. Each is stepped once for each committed step.
-        scaler: Scale the loss with it; `commit` unscales and updates.
+        scheduler: One, or a list of several. Each is stepped once in each step.
+        scaler: Scale the loss with it; `advance` unscales and updates.
         clip_grad_norm: The largest norm of the averaged gradient, over the parameters of all optimizers.
         wire_dtype: The type that gradients are sent and logged in, such as `torch.bfloat16`. By default, their own.
-        overlap: False submits nothing before `commit`.
+        overlap: False submits nothing before `advance`.
         extra_state: More objects to replicate and save, such as an average of the weights.
-        on_apply: Called after the optimizer in every committed step, also while catching up. It may change the state,
+        on_apply: Called after the optimizer in every step, also while catching up. It may change the state,
             deterministically, and read the results of the tensors that the loop submitted.
+        on_commit: Gets each receipt, as in `instep.join`. It may read the model, which may be ahead of the receipt.
 
     The other arguments are those of `instep.join`.
     """
@@ -200,6 +244,7 @@ def join(
         global_batch=global_batch,
         samples=samples,
         timeout=timeout,
+        on_commit=_guarded(on_commit, training) if callable(on_commit) else on_commit,
         on_resize=on_resize,
     )
     return Job(job, training, Gradients(training.parameters, wire_dtype, overlap))

@@ -71,6 +71,8 @@ class Training:
         self.buffers.adopt()
         for name, optimizer in self._optimizers.items():
             _load_optimizer(optimizer, state[name])
+        # They were those of a step that is not this state's last, and that the job may have given up.
+        self.grad_norm, self.skipped = None, False
         self.guard.remember()
 
     def apply(self, update: Update) -> None:

@@ -10,7 +10,7 @@ use super::{Action, Context, Host};
 use crate::audit::SavedHash;
 use crate::clock::ms;
 use crate::lineage::Shared;
-use crate::local::{Crews, Introduction, ToAgent, ToWorker};
+use crate::local::{Crews, Ending, Introduction, ToAgent, ToWorker};
 use crate::membership::Member;
 use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
 use crate::piece::Buffer;
@@ -132,9 +132,9 @@ impl Worker {
         }
     }
 
-    fn end(&mut self, cx: &mut Context, serial: Serial, rest: Rest) {
+    fn end(&mut self, cx: &mut Context, serial: Serial, ending: Ending) {
         if !std::mem::replace(&mut self.ended, true) {
-            cx.tell(serial, ToWorker::End { rest, unless_bound: false });
+            cx.tell(serial, ToWorker::End { ending, unless_bound: false });
         }
     }
 }
@@ -375,7 +375,7 @@ impl Host {
         if let Some(Awaited { step, is_last, .. }) = worker.awaited.take_if(is_due) {
             worker.apply(cx, serial, &step);
             if worker.going && is_last {
-                worker.end(cx, serial, Rest::Noticed);
+                worker.end(cx, serial, Ending::Preempted);
             }
         }
         let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member);
@@ -437,11 +437,13 @@ impl Host {
                 cx.tell(serial, ToWorker::Released);
             }
         } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {
-            worker.end(cx, serial, Rest::Noticed);
-        } else if current && (cx.record.stopped || cx.record.cursor.is_exhausted(worker.introduction.pace)) {
-            worker.end(cx, serial, Rest::Ended);
+            worker.end(cx, serial, Ending::Preempted);
+        } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {
+            worker.end(cx, serial, Ending::Finished);
+        } else if current && cx.record.stopped {
+            worker.end(cx, serial, Ending::Stopped);
         } else if current && std::mem::take(&mut worker.missed_finish) && cx.record.finished {
-            cx.tell(serial, ToWorker::End { rest: Rest::Ended, unless_bound: true });
+            cx.tell(serial, ToWorker::End { ending: Ending::Finished, unless_bound: true });
         }
     }
 

@@ -5,8 +5,7 @@ use std::task::Poll;
 
 use super::{Error, Process, Receipt, Refusal, StepResults, Worker};
 use crate::audit::Duty;
-use crate::local::{AttemptStart, Finish, ToAgent, ToWorker};
-use crate::message::Rest;
+use crate::local::{AttemptStart, Ending, Finish, ToAgent, ToWorker};
 use crate::tensor::{Key, Op};
 use crate::{Step, WorkerId};
 
@@ -291,7 +290,7 @@ impl<B> Worker<B> {
                     process.finish_audit();
                 }
                 if matches!(phase, Phase::Closed { last: true, .. }) && process.has_notice() {
-                    self.ending = Some(Rest::Noticed);
+                    self.ending = Some(Ending::Preempted);
                 }
                 let receipt = Receipt { start, members };
                 self.receipts.push(receipt.clone());

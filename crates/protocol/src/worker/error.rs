@@ -32,7 +32,7 @@ pub enum Error {
     Refused(Refusal),
     /// The attempt was aborted for a mismatch that is raised on this worker.
     Mismatch(Box<Mismatch>),
-    /// The worker had called `commit` for this step, and nobody remembers whether the attempt was committed.
+    /// The worker had called `advance` or `commit` for this step, and nobody remembers whether the attempt was agreed.
     OutcomeUnknown(Step),
     /// The job can't use this worker, for the given reason.
     Incompatible(String),
@@ -40,7 +40,7 @@ pub enum Error {
     NoAttempt,
     /// The tensor of this name came too late.
     SubmittedAfterCommit(String),
-    /// The worker has called `commit`, so the step may be committed whatever it does now.
+    /// The worker has called `advance` or `commit`, so the step may be committed whatever it does now.
     AbortedAfterCommit,
     /// A call of `advance` was interrupted, and `commit` can't take its place.
     CommitAfterAdvance,
@@ -57,10 +57,12 @@ impl fmt::Display for Error {
                 write!(f, "this worker was away so long that the verdict on step {step} is unknown")
             }
             Self::Incompatible(why) => f.write_str(why),
-            Self::NoAttempt => f.write_str("no step is open: it has been committed, or the loop has moved on"),
-            Self::SubmittedAfterCommit(name) => write!(f, "{name:?} was submitted after commit"),
+            Self::NoAttempt => {
+                f.write_str("no step is open: `advance` or `commit` has ended it, or the loop has moved on")
+            }
+            Self::SubmittedAfterCommit(name) => write!(f, "{name:?} was submitted after `advance` or `commit`"),
             Self::AbortedAfterCommit => {
-                f.write_str("a step can't be aborted after `commit`; call `commit` again to learn the verdict")
+                f.write_str("a step can't be aborted after `advance` or `commit`; call that again to learn the verdict")
             }
             Self::CommitAfterAdvance => {
                 f.write_str("this step was ended with `advance`; call that again, and then `flush`")

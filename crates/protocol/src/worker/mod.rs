@@ -25,7 +25,7 @@ pub use self::process::{AuditTask, Process, Snapshot, StepResults};
 pub use self::receipts::Receipt;
 use self::receipts::Receipts;
 use self::replica::Replica;
-use crate::local::{AttemptStart, ToAgent, ToWorker};
+use crate::local::{AttemptStart, Ending, ToAgent, ToWorker};
 use crate::message::Rest;
 use crate::{Step, WorkerId};
 
@@ -84,7 +84,9 @@ pub struct Worker<B> {
     /// The last step of the user's loop.
     until: Option<Step>,
     /// Why the loop ends before its next step.
-    ending: Option<Rest>,
+    ending: Option<Ending>,
+    /// Why the last loop ended, until another begins.
+    ended: Option<Ending>,
     notice_reported: bool,
 }
 
@@ -101,6 +103,7 @@ impl<B> Default for Worker<B> {
             attempt: None,
             until: None,
             ending: None,
+            ended: None,
             notice_reported: false,
         }
     }
@@ -122,7 +125,7 @@ impl<B> Worker<B> {
         let had_applied = self.replica.give_up_after(kept);
         self.receipts.handle_given_up(kept, had_applied);
         self.attempt.iter_mut().for_each(|attempt| attempt.give_up_after(kept));
-        self.ending.take_if(|rest| *rest == Rest::Ended);
+        self.ending.take_if(|ending| *ending != Ending::Preempted);
         (self.offer, self.flush_reported) = (None, None);
         self.inbox.retain_mut(|message| match message {
             ToWorker::Apply { step, attempt, .. } if Some(*step) > kept => {
@@ -130,7 +133,7 @@ impl<B> Worker<B> {
                 true
             }
             ToWorker::Load { step, .. } => Some(*step) <= kept,
-            ToWorker::Chore(_) | ToWorker::End { rest: Rest::Ended, .. } => false,
+            ToWorker::Chore(_) | ToWorker::End { ending: Ending::Finished | Ending::Stopped, .. } => false,
             _ => true,
         });
     }
@@ -146,13 +149,14 @@ impl<B> Worker<B> {
         self.receipts.take_ready()
     }
 
-    /// Waits until everything in the worker's state is committed or given up. Returns whether no step that it had
-    /// applied has been given up since the last flush.
+    /// Waits until everything in the worker's state is committed or given up. Returns `false` if a step that it had
+    /// applied has been given up since the last flush, or is still in its state.
     pub fn poll_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
-        Ok(self.poll_committed(process)?.map(|()| !self.receipts.take_has_lost_steps()))
+        Ok(self.poll_committed(process)?.map(|()| !self.receipts.take_has_lost_steps() && !self.replica.is_given_up()))
     }
 
     fn poll_committed<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
+        self.replica.report_given_up(process);
         if self.receipts.is_empty() && (self.replica.is_wrong() || self.applied() <= self.committed()) {
             return Ok(Poll::Ready(()));
         }
@@ -182,6 +186,11 @@ impl<B> Worker<B> {
         })
     }
 
+    /// Why the loop has ended, once it has. A loop that reaches its last step is finished, whatever else it was told.
+    pub fn ending(&self) -> Option<Ending> {
+        self.ended
+    }
+
     /// Whether the agent has been told that the worker's loop has ended.
     pub fn has_ended(&self) -> bool {
         matches!(self.presence, Presence::Resting(Rest::Ended | Rest::Noticed))
@@ -207,15 +216,17 @@ impl<B> Worker<B> {
     ) -> Result<Next, P::Error> {
         assert!(self.attempt.is_none(), "the last attempt has not ended");
         self.until = until;
+        self.ended = None;
         let done = !self.replica.is_wrong() && until.is_some_and(|until| self.applied() >= until);
-        if let Some(rest) = self.ending.or(done.then_some(Rest::Ended)) {
+        if let Some(ending) = self.ending.or(done.then_some(Ending::Finished)) {
             if self.poll_committed(process)?.is_pending() {
                 return Ok(Next::Pending);
             }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
-            self.ending = self.ending.filter(|rest| *rest == Rest::Noticed);
-            self.rest(process, rest)?;
-            return Ok(Next::Ended(rest));
+            self.ending = self.ending.filter(|ending| *ending == Ending::Preempted);
+            self.ended = Some(if done { Ending::Finished } else { ending });
+            self.rest(process, ending.rest())?;
+            return Ok(Next::Ended(ending.rest()));
         }
         if let Some(message) = self.inbox.pop_front() {
             self.handle_between_steps(process, message)?;
@@ -227,7 +238,7 @@ impl<B> Worker<B> {
         } else if let Some(start) = self.offer.take() {
             self.begin(process, start, None)?;
         } else if process.has_notice() {
-            self.ending = Some(Rest::Noticed);
+            self.ending = Some(Ending::Preempted);
         } else {
             // The next attempt may be long in coming.
             self.replica.audit_result(process)?;
@@ -321,8 +332,8 @@ impl<B> Worker<B> {
             ToWorker::Holdup(holdup) => process.note_holdup(holdup),
             ToWorker::End { unless_bound: true, .. } if self.until.is_some_and(|until| until > self.applied()) => {}
             // The user would take a wrong state for the job's result. The host says this again after the next load.
-            ToWorker::End { rest: Rest::Ended, .. } if self.replica.is_wrong() => {}
-            ToWorker::End { rest, .. } => self.ending = Some(rest),
+            ToWorker::End { ending: Ending::Finished | Ending::Stopped, .. } if self.replica.is_wrong() => {}
+            ToWorker::End { ending, .. } => self.ending = Some(ending),
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}

@@ -61,7 +61,7 @@ pub trait Process {
     /// The state after `step` was found to be wrong, and will be loaded again.
     fn note_drift(&mut self, step: Step);
 
-    /// The state after `applied` has steps that the job has given up, and is about to be loaded again.
+    /// The state after `applied` has steps that the job has given up, and will be loaded again if the loop goes on.
     fn note_given_up(&mut self, applied: Step);
 
     fn load(&mut self, snapshot: Snapshot<Self::Buffer>) -> Result<(), Self::Error>;

@@ -18,7 +18,7 @@ enum Origin {
     /// It differs from the job's, and is useless until the next snapshot is loaded.
     Wrong,
     /// It has steps that the job has given up, and is as useless.
-    GivenUp,
+    GivenUp { is_reported: bool },
 }
 
 /// What is known about the worker's state. The bytes are the process's.
@@ -42,7 +42,11 @@ impl Replica {
     }
 
     pub fn is_wrong(&self) -> bool {
-        matches!(self.origin, Origin::Wrong | Origin::GivenUp)
+        self.origin == Origin::Wrong || self.is_given_up()
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        matches!(self.origin, Origin::GivenUp { .. })
     }
 
     /// Whether `step` may be computed from this state, or applied to it.
@@ -55,9 +59,17 @@ impl Replica {
         self.chores.clear();
         let has_some = !self.is_initial() && !self.is_wrong() && Some(self.applied) > kept;
         if has_some {
-            self.origin = Origin::GivenUp;
+            self.origin = Origin::GivenUp { is_reported: false };
         }
         has_some
+    }
+
+    /// Tells the user, once, that the state has steps that are given up. A worker that leaves never loads another.
+    pub fn report_given_up<P: Process>(&mut self, process: &mut P) {
+        if let Origin::GivenUp { is_reported: false } = self.origin {
+            self.origin = Origin::GivenUp { is_reported: true };
+            process.note_given_up(self.applied);
+        }
     }
 
     /// Replaces the state. `healing` says that the job has found the present one wrong.
@@ -72,9 +84,7 @@ impl Replica {
         if healing && !self.is_wrong() {
             self.distrust(process);
         }
-        if self.origin == Origin::GivenUp {
-            process.note_given_up(self.applied);
-        }
+        self.report_given_up(process);
         let first = self.is_initial();
         // A load that fails may leave the state half replaced.
         self.origin = Origin::Wrong;

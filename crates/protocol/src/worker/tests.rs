@@ -1,5 +1,7 @@
 //! Scripts of messages and calls, each beside the effects that it must have.
 
+mod advance;
+
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -56,7 +58,9 @@ impl Process for Recorder {
 
     fn note_holdup(&mut self, _: Holdup) {}
 
-    fn note_given_up(&mut self, _: Step) {}
+    fn note_given_up(&mut self, step: Step) {
+        self.effects.push(format!("warn of {step}"));
+    }
 
     fn note_drift(&mut self, step: Step) {
         self.effects.push(format!("drift after {step}"));
@@ -208,6 +212,10 @@ fn apply_with(attempt: u64, step: u64, saved: SavedHash, hash_now: bool) -> ToWo
     ToWorker::Apply { attempt: id(attempt), step: Step(step), epoch: Epoch(1), saved, hash_now, rounds }
 }
 
+fn committed(step: u64) -> ToWorker<Key> {
+    ToWorker::Committed(Step(step))
+}
+
 fn chore(step: u64) -> ToWorker<Key> {
     ToWorker::Chore(Chore { snapshot: 0, step: Step(step), count: 1, copy: vec![0], hash: Vec::new() })
 }
@@ -319,7 +327,7 @@ fn a_replay_hashes_the_whole_state_only_where_it_is_told_to_and_at_the_end_of_th
     let mut script = Script::default();
     script.process.shows_hashing = true;
     let after = |step, hash_now| apply_with(step, step, SavedHash::After(SOUND), hash_now);
-    script.hear([load(4, false), after(5, false), after(6, true), apply(7, 7, SOUND), after(8, false)]);
+    script.hear([committed(8), load(4, false), after(5, false), after(6, true), apply(7, 7, SOUND), after(8, false)]);
     assert_eq!(script.next_step(Some(8)), Ok(Next::Ended(Rest::Ended)));
     script.process.effects.retain(|effect| !effect.starts_with("send"));
     script.expect(&["load 4", "replay 5", "replay 6", "hash", "hash", "replay 7", "replay 8", "hash"]);
@@ -329,7 +337,7 @@ fn a_replay_hashes_the_whole_state_only_where_it_is_told_to_and_at_the_end_of_th
 fn a_wrong_result_of_the_last_replayed_step_is_neither_copied_nor_computed_on_nor_handed_to_the_user() {
     let mut script = Script::default();
     let wrong = apply_with(1, 5, SavedHash::After(!SOUND), true);
-    let end = ToWorker::End { rest: Rest::Ended, unless_bound: false };
+    let end = ToWorker::End { ending: Ending::Finished, unless_bound: false };
     script.hear([load(4, false), chore(5), wrong, ToWorker::Open(start(2, 6)), end]);
     assert_eq!(script.next_step(Some(5)), Ok(Next::Pending));
     script.expect(&["load 4", "replay 5", "drift after 5", "send Drifted", "send reached 5"]);
@@ -367,7 +375,8 @@ fn a_notice_ends_the_loop_for_good_after_the_step_in_hand() {
     let mut script = Script::computing();
     script.process.notice = true;
     assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
-    assert_eq!(script.hear([apply(1, 5, SOUND), ToWorker::Open(start(2, 6))]).commit(), Ok(Poll::Ready(Some(1))));
+    script.hear([committed(5), apply(1, 5, SOUND), ToWorker::Open(start(2, 6))]);
+    assert_eq!(script.commit(), Ok(Poll::Ready(Some(1))));
     assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
     script.expect(&["send last close #1", "send Noticed", "apply 5", "send Rest(Noticed)"]);
     assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
@@ -376,8 +385,8 @@ fn a_notice_ends_the_loop_for_good_after_the_step_in_hand() {
 #[test]
 fn a_loop_that_has_ended_helps_with_the_last_snapshot_and_may_start_again() {
     let mut script = Script::default();
-    assert_eq!(script.hear([load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
-    let finish = ToWorker::End { rest: Rest::Ended, unless_bound: true };
+    assert_eq!(script.hear([committed(4), load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
+    let finish = ToWorker::End { ending: Ending::Finished, unless_bound: true };
     script.hear([apply(1, 5, SOUND), chore(4), finish, ToWorker::Released]);
     assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
     assert!(script.worker.has_ended());
