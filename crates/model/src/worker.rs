@@ -97,6 +97,8 @@ impl Process for Modelled<'_> {
 
     fn note_holdup(&mut self, _: Holdup) {}
 
+    fn note_given_up(&mut self, _: Step) {}
+
     fn note_drift(&mut self, step: Step) {
         unreachable!("the step after {step} was not the next to be replayed");
     }

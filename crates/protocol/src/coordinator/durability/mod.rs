@@ -68,7 +68,7 @@ impl Durability {
             segments,
             window,
             records: RecordWriter::new(cx),
-            scrub: Scrub::new(cx),
+            scrub: Scrub::new(cx, start.adopted),
             store_move: None,
             outcome: start.outcome.clone(),
             result_hash: None,
