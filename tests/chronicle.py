@@ -62,14 +62,17 @@ def train(
     """
     state = initial(random.SystemRandom().getrandbits(31), size, ballast)
     secret, ramp = random.SystemRandom().getrandbits(31), np.arange(1, size + 1)
+    digests = {}
 
     def apply(update):
         advance(state, update["w"] if rate == 1 else update["w"] * rate)
         facts = {"tally": update["tally"].tolist(), "digest": digest(state), "seed": state["seed"], "size": size}
+        digests[update.step] = facts["digest"]
         log("applied", step=update.step, replayed=update.replayed, **facts)
 
     def on_commit(receipt):
-        _log_receipt(job, receipt, applied=job.applied, committed=job.committed, digest=digest(state))
+        facts = {"digest": digest(state), "applied_digest": digests.get(job.applied)}
+        _log_receipt(job, receipt, applied=job.applied, committed=job.committed, **facts)
 
     log("started")
     options |= {"on_commit": on_commit} if advances else {}

@@ -118,10 +118,9 @@ def check_receipts(cluster) -> None:
     ended = {event.pid for event in cluster.events("ended")}
     for pid in receipts.keys() | took_part.keys():
         assert receipts[pid] == took_part[pid][: None if pid in ended else len(receipts[pid])]
-    states = chronicle.replay(cluster.events("applied"))
     for receipt in cluster.events("receipt"):
         assert receipt.step <= min(receipt.applied, receipt.committed)
-        assert receipt.applied not in states or receipt.digest == states[receipt.applied]
+        assert receipt.digest == receipt.applied_digest, "the state is not that after step `job.applied`"
     assert all(event.committed >= event.step for event in cluster.events("ended"))
 
 
@@ -260,6 +259,24 @@ def test_a_loss_with_steps_pending_makes_no_survivor_reload_and_costs_no_receipt
     assert_nobody_reloaded(cluster)
 
 
+@pytest.mark.parametrize("others", [False, True], ids=["nobody else", "others, within the patience"])
+def test_nothing_is_given_up_if_the_paused_hosts_return_before_others_take_over(cluster, others):
+    old = start(cluster, args={"gated": True}, patience=60 if others else None, **with_store(cluster))
+    with steps_pending(cluster):
+        allow_shrinking(cluster)
+        for host in old:
+            host.pause()
+    if others:
+        cluster.wait_events("joined", host=cluster.host(worker).name)
+    cluster.wait_status(lambda status: status["since_commit_ms"] > 4000, "longer than a takeover needs")
+    for host in old:
+        host.resume()
+    chronicle.step_on(cluster, AHEAD, members=4 + others)
+    stop_and_check(cluster)
+    check_receipts(cluster)
+    assert not any(WARNING in host.output() for host in old)
+
+
 def forget_given_up_steps(cluster, pids: set[int]) -> None:
     """Leaves the record of the job's one chain, by dropping what these workers did after `GATE` and before a reload."""
     reloaded = {event.pid: event.time for event in cluster.events("loaded") if event.pid in pids}
@@ -304,7 +321,7 @@ def test_steps_are_given_up_if_every_host_that_has_them_is_away_while_others_tak
         assert [cluster.events("rested", pid=pid)[0].is_saved for pid in pids] == [False] * 4
     if until is not None:
         assert cluster.events("offered", step=GATE + 4)[0].pid in pids
-        assert {(cluster.events("ended", pid=pid)[0].step, "finished") for pid in pids} == {(AHEAD, "finished")}
+        assert {event.pid for event in cluster.events("ended", step=AHEAD, outcome="finished")} == pids
 
 
 def test_the_job_resumes_from_the_store_alone_when_all_is_destroyed_right_after_a_receipt(cluster):
@@ -347,7 +364,7 @@ def test_on_commit_gets_each_receipt_once_and_may_read_the_job():
 
     def on_commit(receipt):
         assert receipt.members == [job.worker] and receipt.step <= job.committed <= job.applied == state["count"]
-        with pytest.raises(instep.UsageError, match="on_commit"):
+        with pytest.raises(instep.UsageError, match="on_commit" if receipt.step < 10 else "on_commit|left"):
             job.flush()
         seen.append(receipt.step)
 

@@ -216,6 +216,8 @@ impl Leader {
         let long_ready =
             |since: Time| !cx.record.can_step() || cx.since(since.max(self.last_commit)) > Liveness::lateness(cx);
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
+        // No learner can become ready while only silent members have the newest steps.
+        census.relief |= self.durability.unreachable_for(cx) > Liveness::lateness(cx);
         census
     }
 

@@ -64,7 +64,7 @@ pub struct Census {
     /// Members on hosts that are heard, waiting for someone.
     pub waiting: usize,
     pub resting: usize,
-    /// Learners that could take over have been ready for a while.
+    /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
     pub relief: bool,
 }
 

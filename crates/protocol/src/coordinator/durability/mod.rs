@@ -48,6 +48,8 @@ pub struct Durability {
     outcome: Option<(u64, String)>,
     /// The newest that the members have reported.
     result_hash: Option<ResultHash>,
+    /// Since when other hosts have been waiting for a step whose holders are all silent, members or not.
+    unreachable_since: Option<Time>,
     stranded_since: Option<Time>,
     last_chores: Time,
     /// Something may have changed that makes a record due.
@@ -72,6 +74,7 @@ impl Durability {
             store_move: None,
             outcome: start.outcome.clone(),
             result_hash: None,
+            unreachable_since: None,
             stranded_since: None,
             last_chores: Time::ZERO,
             is_stale: true,
@@ -218,12 +221,20 @@ impl Durability {
         self.give_up_if_stranded(cx);
     }
 
+    /// How long workers have been kept from catching up, because every host that has an unsaved step is silent.
+    pub fn unreachable_for(&self, cx: &Context) -> Duration {
+        self.unreachable_since.map_or(Duration::ZERO, |since| cx.since(since))
+    }
+
     /// Only a new term gives steps up, since its fence records that for ever.
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
         let is_there = |host: &HostId| cx.fleet.is_heard(cx.now, *host) || cx.record.membership.crew(*host).is_some();
         // Steps that are held back wait for a snapshot, which takes a worker that has been given them.
         let stranded = self.segments.first_stranded(self.is_held_back, is_there);
         let has_others = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.alive.is_empty());
+        let unreachable = self.segments.first_stranded(self.is_held_back, |host| cx.fleet.is_heard(cx.now, *host));
+        self.unreachable_since =
+            (has_others && unreachable.is_some()).then(|| self.unreachable_since.unwrap_or(cx.now));
         self.stranded_since = stranded.map(|_| self.stranded_since.unwrap_or(cx.now));
         if let Some((step, since)) = stranded.zip(self.stranded_since)
             && has_others
