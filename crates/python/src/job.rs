@@ -204,7 +204,7 @@ impl Job {
     }
 
     fn outcome(&self, py: Python<'_>) -> PyResult<Option<&'static str>> {
-        let ending = self.session.with(py, |session| Ok(session.worker.ending()))?;
+        let ending = self.session.with(py, |session| Ok(session.worker.ended()))?;
         Ok(ending.map(|ending| match ending {
             Ending::Finished => "finished",
             Ending::Stopped => "stopped",

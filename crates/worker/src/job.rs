@@ -98,8 +98,8 @@ impl<R: Replica> Job<R> {
     }
 
     /// Why `next_step` has returned `None`, if its last call did.
-    pub fn ending(&self) -> Option<Ending> {
-        self.machine.ending()
+    pub fn ended(&self) -> Option<Ending> {
+        self.machine.ended()
     }
 
     pub fn state(&self) -> &R {

@@ -187,7 +187,7 @@ impl<B> Worker<B> {
     }
 
     /// Why the loop has ended, once it has. A loop that reaches its last step is finished, whatever else it was told.
-    pub fn ending(&self) -> Option<Ending> {
+    pub fn ended(&self) -> Option<Ending> {
         self.ended
     }
 

@@ -142,10 +142,10 @@ fn the_loop_ends_only_once_its_steps_are_committed_and_says_why() {
     for (until, told, ending) in cases {
         let mut script = Script::ahead();
         assert_eq!(script.hear(told.map(end)).next_step(until), Ok(Next::Pending));
-        assert_eq!(script.worker.ending(), None);
+        assert_eq!(script.worker.ended(), None);
         script.expect(&["send Flush"]);
         assert_eq!(script.hear([committed(6)]).next_step(until), Ok(Next::Ended(ending.rest())));
-        assert_eq!((script.worker.ending(), script.receipts()), (Some(ending), vec![1, 2]));
+        assert_eq!((script.worker.ended(), script.receipts()), (Some(ending), vec![1, 2]));
     }
 }
 
