@@ -18,6 +18,8 @@ use crate::{AttemptId, Step, Time};
 const WORTH_LOADING: u64 = 32;
 /// How long after a step is agreed the shards that were passed on may still arrive. After that, members are asked.
 const PASSING: Duration = ms(50);
+/// The pause after an unsaved step was not found. It grows while members are asked in vain.
+const LOOK_AGAIN: Duration = ms(2);
 /// A step that no worker here may apply yet is fetched once it has waited this long for its commit.
 const STALLED: Duration = ms(1_000);
 /// How many members are asked for a step that is not saved.
@@ -48,6 +50,8 @@ pub struct Supply {
     /// Steps that are looked for only in memory, since they are not saved yet; and when to look again after a miss.
     unsaved: BTreeSet<Step>,
     look_again_at: Time,
+    /// How many requests to members have failed since a fetch last succeeded.
+    misses: u32,
     /// The newest agreed step, and when this host heard of it.
     newest: (AttemptId, Time),
     /// Counts the requests to members, so that each goes to others.
@@ -262,6 +266,7 @@ impl Supply {
         let was_unsaved = matches!(what, Wanted::Step(step) if self.unsaved.remove(&step.step));
         let Err(missing) = outcome else {
             *here = true;
+            self.misses = 0;
             if let Wanted::Step(commit) = what {
                 self.gaps.remove(&commit.step);
             }
@@ -274,7 +279,8 @@ impl Supply {
         match what {
             Wanted::Step(commit) if was_unsaved => {
                 self.steps.remove(&commit.step);
-                self.look_again_at = cx.now + if self.is_overdue(cx, commit) { PASSING } else { ms(2) };
+                self.misses += u32::from(self.is_overdue(cx, commit));
+                self.look_again_at = cx.now + (LOOK_AGAIN * self.misses.clamp(1, 100)).min(PASSING);
                 return;
             }
             Wanted::Step(commit) => {
