@@ -65,6 +65,11 @@ impl StoreMove {
             if matches!(self.stage, Stage::Snapshotting) {
                 cx.restart = Some(Restart { why: "the change of the store was called off".into(), is_trusted: true });
             }
+            // The closing record of an earlier command may be waiting for a store that is gone.
+            let is_given_up = cx.decisions.current().is_some_and(|decision| decision.accept_data_loss);
+            if matches!(self.stage, Stage::Closing) && is_given_up && cx.store_calls.trouble(cx.now).is_some() {
+                cx.restart = Some(Restart { why: "an operator has given up the store".into(), is_trusted: true });
+            }
             return Some(self).filter(|it| matches!(it.stage, Stage::Snapshotting | Stage::Closing));
         };
         let is_stuck = cx.store_calls.trouble(cx.now).is_some() || cx.record.membership.is_empty();

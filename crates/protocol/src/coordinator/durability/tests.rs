@@ -1,9 +1,10 @@
 //! Saving steps that workers have applied already, when their hosts or their members fail.
 
 use super::*;
-use crate::coordinator::{Action, Config, Coordinator};
+use crate::coordinator::recovery::Recovery;
+use crate::coordinator::{Action, Config, Coordinator, Role};
 use crate::membership::{Crew, HostInfo, Member, Membership};
-use crate::message::{Hello, Roster, ToHost};
+use crate::message::{Decision, DecisionKind, Hello, Roster, ToHost};
 use crate::saved::Extent;
 use crate::{AttemptId, DiskId};
 
@@ -84,4 +85,24 @@ fn a_worker_that_has_left_and_waits_for_its_commit_saves_the_snapshot() {
     cx.fleet.get_mut(host(1).id).unwrap().take_roster(cx.now, roster);
     Snapshots::new(&cx).order_from_members(&mut cx);
     assert_eq!(orders(&mut cx), [(1, 1)]);
+}
+
+#[test]
+fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
+    let (mut cx, _) = job();
+    let decide = |cx: &mut Context, id, accept_data_loss| {
+        let mut coordinator = Coordinator::new(Config::default());
+        coordinator.role = Role::Recovering(Box::new(Recovery::begin(cx, None, false)));
+        coordinator.handle_decision(Decision { id, kind: DecisionKind::Store(None), accept_data_loss });
+        cx.decisions = coordinator.cx.decisions;
+    };
+    Arc::make_mut(&mut cx.record.commit).store = Some("s3://old".into());
+    decide(&mut cx, 1, false);
+    let mut store_move = StoreMove::begin(&mut cx).unwrap();
+    store_move.handle_closing();
+    cx.call_store("s3://old", StoreRequest::ListRecords);
+    cx.now += ms(5_000);
+    decide(&mut cx, 2, true);
+    store_move.advance(&mut cx, &mut Snapshots::default(), true);
+    assert!(cx.restart.is_some());
 }
