@@ -49,7 +49,8 @@ pub struct Position {
 pub struct WorkerHistory {
     /// `None` before the first step.
     pub last: Option<Position>,
-    /// What it has applied since its last flush.
+    /// Its last step at its last flush, and what it has applied or loaded since.
+    flushed: Option<Position>,
     unflushed: Vec<Position>,
     /// The committed steps that it took part in and has no receipt for, and when each was first reported.
     owed: VecDeque<(Position, Time)>,
@@ -203,7 +204,9 @@ impl Oracle {
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
         let position = attempt.map(|attempt| Position { step, attempt });
-        self.history(worker).last = position;
+        let history = self.history(worker);
+        history.last = position;
+        history.unflushed.extend(position);
         self.report(now, position, storage)?;
         self.loads(worker, step, state)
     }
@@ -253,11 +256,14 @@ impl Oracle {
 
     /// A worker's `flush` returns `is_whole`.
     pub fn flushes(&mut self, now: Time, worker: WorkerId, is_whole: bool, storage: &Storage) -> Result<(), Violation> {
-        let applied = std::mem::take(&mut self.history(worker).unflushed);
+        let history = self.history(worker);
+        let applied = std::mem::take(&mut history.unflushed);
+        let flushed = std::mem::replace(&mut history.flushed, history.last);
         if is_whole {
             applied.into_iter().try_for_each(|position| self.report(now, Some(position), storage))?;
         } else {
-            let mut own = applied.into_iter().chain(self.histories[&worker].last);
+            // An operator may give up steps that were flushed already.
+            let mut own = applied.into_iter().chain(flushed);
             let has_cause = own.any(|position| self.records.is_dropped(position.attempt, position.step));
             demand!(has_cause, Saved, "the flush of {} fails, and none of its steps is given up", name(&worker));
         }

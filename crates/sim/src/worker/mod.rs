@@ -80,6 +80,8 @@ pub struct User {
     checkable: Vec<AttemptId>,
     /// A replay has gone wrong since the last load. Unlike a member's drift, that must be found before any attempt.
     misreplayed: bool,
+    /// It has told its host of a wrong state since its last attempt. The host may answer after it has sent another load.
+    has_reported_drift: bool,
     pub noticed: bool,
     pub whim: Option<Whim>,
     /// It is in the user's code, and handles no message.
@@ -131,6 +133,7 @@ impl Worker {
             faulty_replays,
             checkable: Vec::new(),
             misreplayed: false,
+            has_reported_drift: false,
             noticed: false,
             whim: None,
             busy: false,

@@ -92,6 +92,7 @@ impl Process for Simulated<'_> {
                 let what = format!("{} has a sound state, but can't replay the next step", name(&self.id));
                 self.world.check(broken(Promise::Joiner, what));
             }
+            ToAgent::Drifted => self.user.has_reported_drift = true,
             _ => {}
         }
         self.send_after(SOCKET_DELAY, message);
@@ -120,7 +121,7 @@ impl Process for Simulated<'_> {
     fn load(&mut self, snapshot: Snapshot<Bytes>) -> Result<(), Error> {
         let Self { id, user, world } = self;
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
-        let was_sound = user.drifted.is_none() && !user.misreplayed;
+        let was_sound = user.drifted.is_none() && !user.misreplayed && !user.has_reported_drift;
         world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
         if std::mem::take(&mut user.misreplayed) {
             world.count("wrong replays loaded anew");
@@ -231,6 +232,7 @@ impl Process for Simulated<'_> {
             Some(Whim::Err(..)) | None => {}
         }
         world.arenas[user.pid].tensors.clear();
+        user.has_reported_drift = false;
         let advances = world.finishing.next_finish(user.pid) == Finish::Advance;
         user.step = UserStep { script, advances, mistaken: mistake.is_some(), ..UserStep::default() };
         self.enter(attempt.start(), attempt.members());
