@@ -11,10 +11,14 @@ use super::decisions::Decisions;
 use super::durability::StoreHealth;
 use super::fleet::Fleet;
 use super::store_calls::StoreCalls;
+use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::message::{Sink, ToHost};
 use crate::record::Record;
 use crate::{HostId, JobId, Time};
+
+/// Messages of a process that has ended may still arrive for this long.
+const LAST_MESSAGES: Duration = ms(1_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -74,6 +78,19 @@ impl Context {
             self.send(host.id, ToHost::TurnedAway(why));
             self.fleet.remove(host.id);
         }
+    }
+
+    /// Whether the host may be welcomed. Two hosts with one disk id would count as one witness, and after a restart the
+    /// one that is behind could answer for both. So the later one waits, and is sent away if the other stays alive.
+    pub fn admits_disk(&mut self, host: HostId) -> bool {
+        let Some(twin) = self.fleet.earlier_twin(self.now, host) else { return true };
+        if self.fleet.get(host).is_some_and(|peer| twin.beaten > peer.connected + LAST_MESSAGES) {
+            let why = format!("its directory is a copy of that of {}. Start it with an empty --dir", twin.info().name);
+            self.note(format!("turned away {}: {why}", self.fleet.name(host)));
+            self.send(host, ToHost::TurnedAway(why));
+            self.fleet.remove(host);
+        }
+        false
     }
 
     pub fn send(&mut self, to: HostId, message: ToHost) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::{Coordinator, Role};
+use super::{Coordinator, Restart, Role};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::store_name;
@@ -19,11 +19,25 @@ pub struct Decisions {
     current: Option<(Decision, Time)>,
     /// The id of the last one that ended, and its answer.
     concluded: Option<(u64, Answer)>,
+    /// The id of the last one during which the job's store was found to be of no use.
+    store_failed_during: Option<u64>,
 }
 
 impl Decisions {
     pub fn current(&self) -> Option<&Decision> {
         self.current.as_ref().map(|(decision, _)| decision)
+    }
+
+    /// The job's store is of no use, so the present decision may give it up.
+    pub fn allow_giving_up_store(&mut self) {
+        self.store_failed_during = self.current().map(|decision| decision.id);
+    }
+
+    pub fn gives_up_store(&self) -> bool {
+        self.current().is_some_and(|decision| {
+            let is_accepted = matches!(decision.kind, DecisionKind::Store(_)) && decision.accept_data_loss;
+            is_accepted && self.store_failed_during == Some(decision.id)
+        })
     }
 
     pub fn conclude(&mut self, id: u64, answer: Answer) {
@@ -53,11 +67,21 @@ impl Coordinator {
         let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
         let is_moving = leader.is_some_and(|leader| leader.durability.is_moving());
         let is_store_failing = cx.store_calls.trouble(cx.now).is_some();
+        let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
         let answer = match (&decision.kind, cx.record.job, committed) {
             (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
                 Some(Answer::Refused(format!("there is a job already, {job}")))
             }
             (DecisionKind::Init, Some(job), Some(_)) => Some(Answer::Done(format!("created job {job}"))),
+            (DecisionKind::Store(Some(url)), _, Some(_))
+                if is_ours(url) && url.contains('?') && Some(url) != cx.config.store.as_ref() && !is_store_failing =>
+            {
+                Some(Answer::Refused(
+                    "this URL differs from the job's only in its options, so nothing was moved. If it is another \
+                     server, use another bucket or prefix there. If not, restart the coordinators with it"
+                        .into(),
+                ))
+            }
             (DecisionKind::Store(url), _, Some(committed)) if url.as_deref().map(store_name) == committed.store => {
                 let flag = committed.store.as_ref().map_or("without --store".into(), |it| format!("with --store {it}"));
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
@@ -79,15 +103,17 @@ impl Coordinator {
             return answer;
         }
         // Only recovery can begin a store again in the same place.
-        let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
         let refills_store =
             decision.accept_data_loss && matches!(&decision.kind, DecisionKind::Store(Some(url)) if is_ours(url));
         let is_new = cx.decisions.current.replace((decision.clone(), cx.now)).is_none();
         if is_new && leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
-            self.step_down("an operator has asked what can be recovered".into());
+            // Trusted, so that the job needs no more hosts after a mere question than before it.
+            cx.restart = Some(Restart { why: "an operator has asked what can be recovered".into(), is_trusted: true });
         } else if leader.is_some() && refills_store && is_store_failing && !is_moving && !is_carried_out {
+            cx.decisions.allow_giving_up_store();
             self.step_down("an operator has given up what the store held".into());
         }
-        Answer::Waiting(self.holdup().map_or("the leader".into(), |holdup| holdup.reason))
+        let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));
+        Answer::Waiting(reason.unwrap_or_else(|| "the leader".into()))
     }
 }

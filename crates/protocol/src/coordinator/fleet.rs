@@ -151,6 +151,15 @@ impl Fleet {
         });
     }
 
+    /// A host that is heard, has the same disk id, and connected earlier. Since a directory is locked by its host, either
+    /// that process has only just ended, or one directory is a copy of the other.
+    pub fn earlier_twin(&self, now: Time, host: HostId) -> Option<&Peer> {
+        let order = (self.get(host)?.connected, host);
+        let same_disk = self.peers.range(HostId { boot: 0, ..host }..=HostId { boot: u32::MAX, ..host });
+        let mut earlier = same_disk.filter(|(id, peer)| (peer.connected, **id) < order);
+        earlier.find(|(id, _)| self.is_heard(now, **id)).map(|(_, peer)| peer)
+    }
+
     pub fn get(&self, host: HostId) -> Option<&Peer> {
         self.peers.get(&host)
     }

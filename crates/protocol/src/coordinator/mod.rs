@@ -13,6 +13,7 @@ mod explain;
 mod first_step;
 mod fleet;
 mod foresight;
+mod handover;
 mod inquest;
 mod laggards;
 mod leader;
@@ -34,6 +35,7 @@ use std::time::Duration;
 pub use self::action::{Action, Config, Page, StoreAnswer, StoreRequest};
 use self::context::{Context, Restart};
 use self::fleet::Peer;
+use self::handover::Handover;
 use self::leader::Leader;
 use self::recovery::{Recovery, Start};
 use crate::clock::{AwakeClock, ms};
@@ -90,6 +92,7 @@ pub struct Coordinator {
     /// The caller's time at the last event, and at the last sign that we are in touch with the ledger.
     outside: Time,
     last_contact: Option<Time>,
+    handover: Handover,
 }
 
 impl Coordinator {
@@ -111,6 +114,7 @@ impl Coordinator {
             trusted: None,
             outside: Time::ZERO,
             last_contact: None,
+            handover: Handover::default(),
         }
     }
 
@@ -316,7 +320,7 @@ impl Coordinator {
     fn welcome(&mut self, mut hosts: Vec<HostId>, reconnected: bool) {
         let (Role::Leading(leader), cx) = (&mut self.role, &mut self.cx) else { return };
         cx.turn_away_strangers(cx.record.commit.job, |_| None);
-        hosts.retain(|host| cx.fleet.get(*host).is_some());
+        hosts.retain(|host| cx.fleet.get(*host).is_some() && cx.admits_disk(*host));
         if reconnected {
             hosts.iter().for_each(|host| leader.handle_reconnected(cx, *host));
         }

@@ -57,7 +57,7 @@ impl Coordinator {
             Role::Recovering(recovery) => recovery.is_misconfigured,
             Role::Standby(_) | Role::Claiming => true,
         };
-        if !yields {
+        if !yields && !self.is_turn_over() {
             self.cx.out.push_back(Action::Pulse);
         }
     }
@@ -96,15 +96,16 @@ impl Coordinator {
             watch.quiet_reads += 1;
         }
         let Context { record, config, .. } = &self.cx;
-        // Standbys wait for slightly different times, so that they seldom race.
+        // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
+        let jitter = ms(config.seed.rotate_left(record.term.0 as u32 % 64) % 100);
         let is_misconfigured = record.job.is_some() && config.store.as_deref().map(store_name) != record.commit.store;
-        let patience =
-            TAKEOVER.0 + ms(config.seed % 100) + if is_misconfigured { MISCONFIGURED } else { Duration::ZERO };
+        let patience = TAKEOVER.0 + jitter + if is_misconfigured { MISCONFIGURED } else { Duration::ZERO };
         let vacant = !config.shared_ledger || record.leader.is_empty() || record.leader == config.address;
         if vacant || (self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1) {
             let (leader, limits) = (config.address.clone(), config.limits);
             let claim = Body::Term { leader, nonce: self.cx.random(), limits };
             self.role = Role::Claiming;
+            self.handover.handle_claim();
             self.append(Item::Entry(self.cx.record.entry(claim)));
         }
     }

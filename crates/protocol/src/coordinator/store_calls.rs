@@ -66,6 +66,11 @@ impl StoreCalls {
         self.calls.clear();
     }
 
+    /// Forgets the requests to one store.
+    pub fn abandon_store(&mut self, url: &str) {
+        self.calls.retain(|_, call| call.url != url);
+    }
+
     pub fn is_pending(&self, test: impl Fn(&StoreRequest) -> bool) -> bool {
         self.calls.values().any(|call| test(&call.request))
     }

@@ -144,6 +144,12 @@ impl Scrub {
             cx.restart = Some(Restart { why: "another leader has written to the store".into(), is_trusted: false });
             return;
         }
+        // Ours are an unbroken run up to the newest. Others may be another job's, if the store was swapped under us.
+        let last_gap = numbers.windows(2).rposition(|pair| pair[0].saturating_add(1) != pair[1]);
+        numbers.drain(..last_gap.map_or(0, |gap| gap + 1));
+        if numbers.last().is_none_or(|highest| highest.saturating_add(KEPT_RECORDS) < newest) {
+            return;
+        }
         // Fences stay for ever, since a deposed leader may wake at any time. Any record that we can't place may be one.
         let is_plain = |number: u64| number > self.fence.id.sequence || self.inherited.contains(&number);
         numbers.retain(|number| is_plain(*number) && number.saturating_add(KEPT_RECORDS) < newest);

@@ -62,13 +62,17 @@ impl StoreMove {
     /// Returns the move for as long as it goes on.
     pub fn advance(mut self, cx: &mut Context, snapshots: &mut Snapshots, is_drained: bool) -> Option<Self> {
         let Some(decision) = cx.decisions.current().filter(|decision| decision.id == self.decision) else {
+            if let Stage::Checking(scan) = &self.stage {
+                cx.store_calls.abandon_store(&scan.url);
+            }
             if matches!(self.stage, Stage::Snapshotting) {
                 cx.restart = Some(Restart { why: "the change of the store was called off".into(), is_trusted: true });
             }
             return Some(self).filter(|it| matches!(it.stage, Stage::Snapshotting | Stage::Closing));
         };
-        let is_stuck = cx.store_calls.trouble(cx.now).is_some() || cx.record.membership.is_empty();
+        let is_stuck = cx.store_calls.trouble(cx.now).is_some();
         if decision.accept_data_loss && self.pauses_steps() && is_stuck {
+            cx.decisions.allow_giving_up_store();
             cx.restart = Some(Restart { why: "an operator has given up the store".into(), is_trusted: true });
         }
         // Hosts use one store at a time. So learners can't load the state while members save it to the new one.

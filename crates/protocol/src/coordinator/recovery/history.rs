@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use crate::commit::{CommitRecord, RecordId};
+use crate::lineage::Fence;
 use crate::{JobId, Step};
 
 /// A commit record that somebody has.
@@ -54,9 +55,16 @@ impl Sightings {
     /// | no committed step that the newest lacks | the newest is chosen |
     /// | all the steps of the newest, and more that are committed | the older one is chosen: the newest is the fence of a leader that didn't hear of it |
     /// | a committed step that the newest lacks, and lacks one of the newest's | there are two histories |
-    pub fn choose(&self, job: JobId) -> Option<Result<&Sighting, Box<Fork>>> {
+    ///
+    /// A newer generation replaces all older ones, unless it was begun without the record that the `ledger` has.
+    pub fn choose(&self, job: JobId, ledger: Option<RecordId>) -> Option<Result<&Sighting, Box<Fork>>> {
         let mut all = self.of(job);
         let mut chosen = all.next()?;
+        if let Some(ledger) = ledger.and_then(|id| self.0.get(&(job, id)))
+            && was_decided_elsewhere(&chosen.record, ledger)
+        {
+            return Some(Err(Box::new(Fork(chosen.clone(), ledger.clone()))));
+        }
         // A closing record begins a generation even if it is never committed, so only a loss outranks earlier steps.
         let last_loss = chosen.record.last_loss;
         for other in all.take_while(|other| other.record.id.generation >= last_loss) {
@@ -72,11 +80,22 @@ impl Sightings {
     }
 }
 
+/// Whether `newer` gives up committed steps of the ledger by a decision that was taken on another ledger, such as an
+/// `instep recover` on one host's directory. A fence is numbered above every record that its leader knew of.
+fn was_decided_elsewhere(newer: &CommitRecord, ledger: &Sighting) -> bool {
+    let ours = &ledger.record;
+    let is_unknown = |fence: &&Fence| !ours.lineage.fences().any(|known| known == *fence);
+    let branch = newer.lineage.fences().rev().take_while(is_unknown).last();
+    newer.id.generation > ours.id.generation
+        && !newer.contains(ours, ledger.committed)
+        && branch.is_some_and(|fence| fence.sequence < ours.id.sequence)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::commit::{CommitUpdate, StoreChange};
-    use crate::lineage::{Ballot, Fence};
+    use crate::lineage::Ballot;
     use crate::{Generation, Term};
 
     /// A record of a new term, which keeps the steps of `parent` and goes on to `step`.
@@ -96,7 +115,7 @@ mod tests {
     fn choice(records: &[&Arc<CommitRecord>]) -> Option<u64> {
         let mut sightings = Sightings::default();
         records.iter().for_each(|record| sightings.add(record, None, ""));
-        sightings.choose(JobId(0)).unwrap().ok().map(|chosen| chosen.record.step.0)
+        sightings.choose(JobId(0), None).unwrap().ok().map(|chosen| chosen.record.step.0)
     }
 
     #[test]

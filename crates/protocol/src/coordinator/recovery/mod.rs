@@ -87,6 +87,9 @@ pub struct Recovery {
     pub holdup: Holdup,
     /// This coordinator was started with another store than the job's, so a standby should take over.
     pub is_misconfigured: bool,
+    /// The wait is for hosts or records that are out of this coordinator's sight, and that a standby may see.
+    lacks_access: bool,
+    has_fence_failed: bool,
 }
 
 impl Recovery {
@@ -112,6 +115,8 @@ impl Recovery {
             phase: Phase::Gathering,
             holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
             is_misconfigured: false,
+            lacks_access: false,
+            has_fence_failed: false,
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -158,6 +163,10 @@ impl Recovery {
 
     fn is_promised(&self, answer: &Inventory) -> bool {
         answer.promised == self.ballot && answer.promise != Promise::Writing
+    }
+
+    pub fn is_hindered(&self) -> bool {
+        self.lacks_access || self.has_fence_failed
     }
 
     pub fn handle_out_of_touch(&mut self, now: Time) {
@@ -223,6 +232,7 @@ impl Recovery {
             && cx.store_calls.is_failing(cx.now)
         {
             let term = start.state.term;
+            self.has_fence_failed = true;
             cx.store_calls.abandon();
             (self.phase, self.scan, self.salvage, self.is_prepared) = (Phase::Gathering, None, None, false);
             self.raise_term(cx, term);

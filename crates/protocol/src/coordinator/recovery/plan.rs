@@ -57,11 +57,16 @@ fn describe_store(store: Option<&str>) -> String {
 
 impl Recovery {
     pub(super) fn plan(&mut self, cx: &mut Context) -> Result<Plan, Holdup> {
-        self.is_misconfigured = false;
         let decision = cx.decisions.current().cloned();
+        if self.is_own_store_of_no_use(cx) {
+            cx.decisions.allow_giving_up_store();
+        }
+        (self.is_misconfigured, self.lacks_access) = (false, false);
         // An operator who gives the job's store up names the one to go on with.
         let (store, abandons_store) = match &decision {
-            Some(Decision { kind: DecisionKind::Store(url), accept_data_loss: true, .. }) => (url.clone(), true),
+            Some(Decision { kind: DecisionKind::Store(url), .. }) if cx.decisions.gives_up_store() => {
+                (url.clone(), true)
+            }
             Some(Decision { kind: DecisionKind::Store(url), .. }) if self.is_moving_to(cx, url.as_deref()) => {
                 (url.clone(), false)
             }
@@ -82,7 +87,8 @@ impl Recovery {
             }
             check => check,
         };
-        let commit = match self.sightings.choose(job) {
+        let ledger = cx.record.job.map(|_| cx.record.commit.id);
+        let commit = match self.sightings.choose(job, ledger) {
             None => return wait("a host, to send its commit record"),
             Some(Ok(chosen)) => chosen.record.clone(),
             Some(Err(fork)) => {
@@ -114,8 +120,12 @@ impl Recovery {
         if commit.quorums.is_provisional() && !is_stored {
             overrule(self.check_holders_answered(cx, job))?;
         }
-        if !is_stored && !self.is_trusted {
-            overrule(self.check_quorum(cx, &commit))?;
+        // `instep recover` must report the hosts that it gives up, also those that a trusted leader would not wait for.
+        if !is_stored && (!self.is_trusted || (recovering.is_some() && !abandons_store)) {
+            let quorum = self.check_quorum(cx, &commit);
+            // What shows that the ledger is behind may be known to this process alone.
+            self.lacks_access = quorum.is_err() && cx.record.commit.id == commit.id;
+            overrule(quorum)?;
         }
         self.check_hosts_had_time(cx, &commit)?;
 
@@ -142,6 +152,14 @@ impl Recovery {
         Ok(Plan::Begin(Box::new(Start { outcome, ..start })))
     }
 
+    /// A store that works is never given up, whatever an operator would accept. The leader moves the job out of it.
+    fn is_own_store_of_no_use(&self, cx: &Context) -> bool {
+        let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
+        let is_empty = own_scan.and_then(|scan| scan.result()).is_some_and(|listing| listing.record.is_none());
+        let is_failing = self.has_fence_failed || cx.store_calls.trouble(cx.now).is_some();
+        cx.config.store.is_none() || self.is_misconfigured || is_empty || is_failing
+    }
+
     /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
     fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
         let newest = cx.record.job.and_then(|job| self.sightings.of(job).next());
@@ -166,6 +184,16 @@ impl Recovery {
             return wait(format!("the store {}, to say what it holds", store_name(url)));
         };
         if let Some(record) = &listing.record {
+            let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
+                || self.answers.values().any(|answer| answer.job == Some(record.job));
+            let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);
+            if let Some(id) =
+                cx.decisions.current().map(|it| it.id).filter(|_| cx.decisions.gives_up_store() && !is_ours)
+            {
+                let why = format!("the store {} holds another job than the ledger and the hosts", store_name(url));
+                cx.decisions.conclude(id, Answer::Refused(why));
+                return Err(self.holdup.clone());
+            }
             self.sightings.add(record, None, "the store");
         }
         Ok(Some(listing))
@@ -269,15 +297,21 @@ impl Recovery {
         if ours != commit.store && !is_adopted {
             self.is_misconfigured = true;
             let flag = commit.store.as_ref().map_or("without --store".into(), |name| format!("with --store {name}"));
+            let has_moved = stored.is_some_and(|stored| !stored.is_closing && stored.id >= commit.id);
+            let if_moved = ours.as_ref().filter(|_| has_moved).map(|name| {
+                format!(". If all of it has been moved here, run `instep store {name} --accept-data-loss`")
+            });
             return wait(format!(
                 "a coordinator with the job's store: the job has {}, and this coordinator was started with {}. Start it \
-                 {flag}; `instep store` then changes the store",
+                 {flag}; `instep store` then changes the store{}",
                 describe_store(commit.store.as_deref()),
                 describe_store(ours.as_deref()),
+                if_moved.unwrap_or_default(),
             ));
         }
         match (listing, ours) {
             (Some(Listing { highest: None, is_prepared, .. }), Some(name)) if !(commit.is_closing && *is_prepared) => {
+                self.lacks_access = true;
                 wait(format!(
                     "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
                  `instep store {name} --accept-data-loss`"
@@ -294,8 +328,11 @@ impl Recovery {
         };
         let nonce = stored.ballot().nonce;
         let fenced = cx.record.commit.lineage.fences().map(|fence| fence.ballot.nonce);
-        let is_deposed =
-            cx.record.claims.iter().copied().chain(fenced).chain(cx.last_fence).any(|known| known == nonce);
+        let is_known = cx.record.claims.iter().copied().chain(fenced).any(|known| known == nonce);
+        // A leader puts no further record until its ledger has the last. So ours is a copy if it lacks more than one.
+        let is_fence = stored.id.sequence == stored.lineage.current().sequence;
+        let is_in_step = is_fence || stored.id.sequence <= cx.record.commit.id.sequence.saturating_add(1);
+        let is_deposed = (is_known && is_in_step) || cx.last_fence == Some(nonce);
         if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
             return Ok(());
         }
@@ -528,8 +565,8 @@ fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result<(),
 fn describe_fork(Fork(newer, older): &Fork) -> String {
     format!(
         "an operator: the job has two histories, and both have committed steps. The first: {newer}. The second: {older}. \
-         `instep recover` keeps the first. To keep the second, start a coordinator with an empty ledger and only that \
-         history's hosts or store"
+         `instep recover` keeps the first. To keep the second, stop the first's hosts, and start a coordinator with an \
+         empty ledger and only the second's hosts or store"
     )
 }
 
