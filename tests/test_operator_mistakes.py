@@ -1,6 +1,5 @@
 """Copied directories, wrong stores, badly placed coordinators, and commands that are given at a bad moment."""
 
-import os
 import shutil
 
 import pytest
@@ -40,6 +39,11 @@ def store_of_another_job(cluster):
     cluster.finish(start_alone(cluster, args={"until": 5}, store=theirs.as_uri()))
     forget_history(cluster)
     return theirs
+
+
+def await_deletion_of_the_newest_record(cluster):
+    record = max((cluster.dir / "store/records").glob("0*"))
+    wait_until(lambda: not record.exists(), "the scrub to delete a record", 30)
 
 
 def test_a_leader_that_no_host_can_reach_hands_over(cluster):
@@ -149,12 +153,19 @@ def test_a_change_of_store_that_timed_out_leaves_the_scrub_running(cluster):
     warm_up(cluster, start_hosts(cluster, 2))
     refused = cluster.attempt("store", new, "--timeout", 3)
     assert refused.returncode == 1 and new in refused.stderr
-    record = (
-        cluster.dir
-        / "store/records"
-        / max(name for name in os.listdir(cluster.dir / "store/records") if name.isdigit())
-    )
-    wait_until(lambda: not record.exists(), "an old record to be deleted", 30)
+    await_deletion_of_the_newest_record(cluster)
+
+
+def test_an_object_that_cannot_be_deleted_leaves_the_scrub_running(cluster):
+    coordinator = cluster.coordinator(store=cluster.store())
+    hosts = start_hosts(cluster, 2)
+    advance(cluster, hosts, 10)
+    undeletable = next((cluster.dir / "store/data").glob("*-s10-*"))
+    undeletable.unlink()
+    undeletable.mkdir()
+    release(cluster, hosts)
+    wait_until(lambda: "can't be deleted" in coordinator.output(), "a warning", 30)
+    await_deletion_of_the_newest_record(cluster)
 
 
 def test_the_same_bucket_on_another_server_is_not_reported_as_a_move(cluster):

@@ -88,7 +88,7 @@ NO_SECOND_LISTING = [
         "self.phase = Phase::Ready(start);",
     )
 ]
-NO_QUORUM = [never("protocol/src/coordinator/recovery/plan.rs", "!is_stored && !self.is_trusted")]
+NO_QUORUM = [never("protocol/src/coordinator/recovery/plan.rs", "!is_stored && !is_trusted")]
 # The scrub also deletes the objects of the snapshot's own step, and so the snapshot.
 NEEDED_DELETED = [
     Edit(

@@ -43,8 +43,12 @@ impl StoreCalls {
     }
 
     pub fn handle(&mut self, now: Time, id: u64, answer: StoreAnswer) -> Option<Answered> {
-        if let StoreAnswer::Failed(error) = answer {
-            self.calls.get_mut(&id)?.failure = Some((error, Some(now + RETRY_AFTER)));
+        let call = self.calls.get_mut(&id)?;
+        // A deletion is tried once. Nothing depends on it, and the next listing finds what is left.
+        if let StoreAnswer::Failed(error) = &answer
+            && !matches!(call.request, StoreRequest::Delete { .. })
+        {
+            call.failure = Some((error.clone(), Some(now + RETRY_AFTER)));
             return None;
         }
         let Call { url, request, .. } = self.calls.remove(&id)?;

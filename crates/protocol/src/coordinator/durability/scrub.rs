@@ -49,6 +49,8 @@ pub struct Scrub {
     next_read: Option<Time>,
     /// A record of this term has released something. Before that, objects that we don't know may be a witness's.
     may_delete: bool,
+    /// A failed deletion has been reported.
+    has_warned: bool,
 }
 
 impl Scrub {
@@ -63,6 +65,7 @@ impl Scrub {
             last_read: ObjectName::default(),
             next_read: Some(cx.now),
             may_delete: false,
+            has_warned: false,
         }
     }
 
@@ -106,6 +109,10 @@ impl Scrub {
             (StoreRequest::ListObjects, _) => self.compare(cx, &url, Vec::new()),
             (StoreRequest::ReadObject(object), StoreAnswer::Pieces(found)) => self.check_pieces(cx, object, found),
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.delete_old_records(cx, &url, numbers),
+            (StoreRequest::Delete { .. }, StoreAnswer::Failed(error)) if !self.has_warned => {
+                self.has_warned = true;
+                cx.note(format!("warning: the store grows, since what is no longer needed can't be deleted: {error}"));
+            }
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
                 cx.note("the store has lost this term's fence; putting it back".into());
                 cx.call_store(&url, StoreRequest::CreateRecord { sequence, record });

@@ -122,7 +122,8 @@ impl Recovery {
             overrule(self.check_holders_answered(cx, job))?;
         }
         // `instep recover` must report the hosts that it gives up, also those that a trusted leader would not wait for.
-        if !is_stored && (!self.is_trusted || (recovering.is_some() && !abandons_store)) {
+        let is_trusted = self.is_trusted && (recovering.is_none() || abandons_store);
+        if !is_stored && !is_trusted {
             let quorum = self.check_quorum(cx, &commit);
             // What shows that the ledger is behind may be known to this process alone.
             self.lacks_access = quorum.is_err() && cx.record.commit.id == commit.id;
