@@ -232,7 +232,7 @@ impl Host {
             if worker.silence(self.cx.now).is_none()
                 && worker.rest != Some(Rest::Aside)
                 && !worker.released
-                && !busy.contains(serial)
+                && (worker.awaited.is_some() || !busy.contains(serial))
             {
                 self.cx.tell(*serial, ToWorker::Holdup(holdup.clone()));
             }
