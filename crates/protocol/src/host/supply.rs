@@ -8,12 +8,15 @@ use crate::clock::ms;
 use crate::lineage::Shared;
 use crate::membership::HostInfo;
 use crate::message::ToLeader;
+use crate::piece::Location;
 use crate::record::Record;
 use crate::saved::{AgreedStep, Manifest};
 use crate::{AttemptId, Step, Time};
 
 /// A worker this many steps behind a snapshot loads it instead of replaying.
 const WORTH_LOADING: u64 = 32;
+/// After this many failed fetches, hosts that are not a piece's replica hosts are asked too.
+const ASK_EVERYONE_AFTER: u32 = 2;
 
 /// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
 pub fn depth(record: &Record) -> u64 {
@@ -117,14 +120,21 @@ impl Supply {
 
     fn fetch(&self, cx: &mut Context, what: Wanted) {
         let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
-        let peers = members.chain(&self.directory).cloned().collect();
-        let pieces = match &what {
+        let peers: Vec<HostInfo> = members.chain(&self.directory).cloned().collect();
+        let mut pieces: Vec<Location> = match &what {
             Wanted::Snapshot(manifest) => manifest.locations().collect(),
             Wanted::Step(wanted) => {
                 let all = cx.committed.segment_of(wanted.step).into_iter().flat_map(|segment| segment.locations());
                 all.filter(|location| location.key.step == wanted.step).collect()
             }
         };
+        // A host whose write was given to another may have finished it all the same, and `instep recover` counts that.
+        if self.tries >= ASK_EVERYONE_AFTER {
+            for location in &mut pieces {
+                let others = self.directory.iter().map(|host| host.id).filter(|host| !location.replicas.contains(host));
+                location.replicas.extend(others.collect::<Vec<_>>());
+            }
+        }
         cx.out.push_back(Action::Fetch { what, pieces, peers });
     }
 

@@ -183,9 +183,9 @@ impl Recovery {
             {
                 self.phase = Phase::Ready(start);
             }
-            (Phase::Fencing(_), StoreRequest::CreateRecord { .. }, _) => self.scan_again(cx, &answered.url, false),
-            (Phase::Confirming(start), StoreRequest::ListRecords, _) => {
-                // Our fence is in the store, so its term is used up.
+            (Phase::Fencing(start), StoreRequest::CreateRecord { .. }, _)
+            | (Phase::Confirming(start), StoreRequest::ListRecords, _) => {
+                // Our fence may be in the store, even if only damaged, so its term is used up.
                 self.raise_term(cx, start.state.term);
                 self.scan_again(cx, &answered.url, false);
             }

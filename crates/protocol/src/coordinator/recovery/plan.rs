@@ -75,6 +75,9 @@ impl Recovery {
         }
         let recovering = decision.filter(|it| it.kind == DecisionKind::Recover || abandons_store);
 
+        // What an earlier command found is out of date.
+        self.salvage.take_if(|salvage| recovering.as_ref().is_none_or(|decision| decision.id != salvage.decision));
+
         let mut doubts = Vec::new();
         let mut overrule = |check: Result<(), Holdup>| match check {
             Err(holdup) if recovering.is_some() => {
@@ -125,7 +128,7 @@ impl Recovery {
         let mut is_new_generation = abandons_store;
         if let Some(decision) = recovering {
             self.check_all_have_promised(cx, job)?;
-            let kept = self.salvage(cx, &commit, store.as_deref())?;
+            let kept = self.salvage(cx, decision.id, &commit, store.as_deref())?;
             let report = describe_loss(commit.state(), kept, &doubts, decision.accept_data_loss);
             if !decision.accept_data_loss {
                 cx.decisions.conclude(decision.id, Answer::Done(report));
@@ -424,6 +427,7 @@ impl Recovery {
     fn salvage(
         &mut self,
         cx: &mut Context,
+        decision: u64,
         commit: &CommitRecord,
         store: Option<&str>,
     ) -> Result<Option<Step>, Holdup> {
@@ -435,7 +439,7 @@ impl Recovery {
             return wait("a host: with none, there is nothing to go on from");
         }
         self.salvage.take_if(|salvage| salvage.record != commit.id);
-        let salvage = self.salvage.get_or_insert_with(|| Salvage::begin(cx, commit, store));
+        let salvage = self.salvage.get_or_insert_with(|| Salvage::begin(cx, decision, commit, store));
         if salvage.is_complete(cx) {
             Ok(salvage.newest_state(commit))
         } else {

@@ -17,6 +17,8 @@ const READING: (Duration, u64) = (ms(15_000), 20_000);
 
 #[derive(Clone, Debug)]
 pub struct Salvage {
+    /// The id of the operator's decision that it is for.
+    pub decision: u64,
     /// The record whose pieces are sought.
     pub record: RecordId,
     began: Time,
@@ -28,7 +30,7 @@ pub struct Salvage {
 }
 
 impl Salvage {
-    pub fn begin(cx: &mut Context, record: &CommitRecord, store: Option<&str>) -> Self {
+    pub fn begin(cx: &mut Context, decision: u64, record: &CommitRecord, store: Option<&str>) -> Self {
         let bytes = record.needed().map(|location| location.len).fold(0, u64::saturating_add);
         let mut unread = BTreeSet::new();
         if let Some(url) = store {
@@ -37,7 +39,7 @@ impl Salvage {
         }
         let deadline = cx.now + READING.0 + ms(bytes / READING.1);
         let (asked, unanswered, found) = Default::default();
-        Self { record: record.id, began: cx.now, deadline, asked, unanswered, unread, found }
+        Self { decision, record: record.id, began: cx.now, deadline, asked, unanswered, unread, found }
     }
 
     pub fn handle_host(&mut self, host: HostId, pieces: Vec<PieceKey>) {
