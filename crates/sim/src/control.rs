@@ -82,7 +82,7 @@ impl Control {
             claimed: world.now,
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),
-            read: None,
+            read: Vec::new(),
             newest_attempt: 0,
             remembered: None,
             accepted: None,
@@ -109,8 +109,9 @@ impl Control {
                     && self.machine.record().recovering
                 {
                     let read = &mut world.knowledge[self.pid].read;
-                    *read =
-                        read.take().filter(|old| old.job == record.job && old.id > record.id).or(Some(record.clone()));
+                    if read.last().is_none_or(|last| last.id != record.id) {
+                        read.push(record.clone());
+                    }
                 }
                 self.machine.handle_store(now, id, answer);
             }
@@ -221,7 +222,7 @@ impl Control {
             Action::Append { position, after, item } => {
                 if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                     world.knowledge[control].heard.clear();
-                    world.knowledge[control].read = None;
+                    world.knowledge[control].read.clear();
                     world.knowledge[control].claimed = world.now;
                 }
                 if matches!(&item, Item::Checkpoint(state) if is_fence(&state.commit)) {

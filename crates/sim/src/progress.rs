@@ -158,6 +158,7 @@ impl Cluster {
         if now < calm {
             return Ok(());
         }
+        self.restaff();
         let job = self.world.ledgers[LedgerId::FLEET.0].state.job;
         if job.is_some() && job == self.world.job {
             self.clear_hosts(|disk| disk.job().is_some_and(|other| Some(other) != job));
@@ -217,6 +218,16 @@ impl Cluster {
         );
         demand!(now < calm + GATHER_WITHIN || ends, Progress, "never steady with all {staff} workers");
         Ok(())
+    }
+
+    /// An accepted loss may take a job back from its end. The operator then restarts hosts whose workers had finished.
+    fn restaff(&mut self) {
+        for machine in self.world.fleet().filter(|_| !self.world.is_over()).collect::<Vec<_>>() {
+            let agent = self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref());
+            if agent.is_some_and(|agent| agent.has_retired_worker) {
+                self.restart_machine(machine);
+            }
+        }
     }
 
     /// The command is repeated until it is in the ledger, as the real client does.

@@ -96,7 +96,7 @@ impl Cluster {
         waits.extend(fork.map(Wait::TwoHistories));
         // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
         let ahead = in_sight.iter().filter(|it| it.id.generation >= newest.last_loss && it.state() > newest.state());
-        for record in [newest].into_iter().chain(ahead.max_by_key(|record| record.id)) {
+        for record in [newest].into_iter().chain(ahead) {
             if self.fleet_controls().any(|control| control.store != StoreId::of(record)) {
                 waits.push(Wait::OtherStore(StoreId::of(record)));
             }

@@ -89,6 +89,8 @@ pub struct Agent {
     starting: u32,
     noticed: bool,
     pub exited: bool,
+    /// A worker was not replaced, since the job was over.
+    pub has_retired_worker: bool,
     /// A coordinator has told it to go, for this reason.
     pub turned_away: Option<String>,
     store: Option<StoreId>,
@@ -135,6 +137,7 @@ impl Agent {
             starting,
             noticed: false,
             exited: false,
+            has_retired_worker: false,
             turned_away: None,
             store: None,
             had_unknown_data,
@@ -315,6 +318,7 @@ impl Agent {
             self.host.handle_starting(self.starting);
             world.within(ms(400), Event::Launch(self.pid));
         }
+        self.has_retired_worker |= !failed && world.is_over();
         self.host.handle_gone(serial);
         if self.starting == 0 && self.workers.values().all(|worker| worker.gone) {
             self.host.handle_departing();

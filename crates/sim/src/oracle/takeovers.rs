@@ -39,8 +39,8 @@ pub struct LeaderKnowledge {
     pub heard: BTreeMap<DiskId, HostKnowledge>,
     /// Those answers as they were when it made its last fence, which may land much later.
     pub heard_at_fence: BTreeMap<DiskId, HostKnowledge>,
-    /// The newest record that it has read from a store since.
-    pub read: Option<Arc<CommitRecord>>,
+    /// The records that it has read from a store since.
+    pub read: Vec<Arc<CommitRecord>>,
     /// The highest index of an attempt that it has heard of, from its ledger or from a host.
     pub newest_attempt: u64,
     /// The newest record that it has had since it last led.
@@ -143,6 +143,8 @@ impl World {
             self.count("jobs created");
             if is_stray {
                 self.oracle.fork = Some("excused: two jobs met in an emptied store");
+            } else if self.job.is_some_and(|job| job != record.job) && self.seats[self.stray_seat()].process.is_some() {
+                self.oracle.fork = Some("excused: a job was created elsewhere while a stray run had the first");
             } else if self.job.replace(record.job) != Some(record.job) {
                 self.job_created = self.now;
                 self.forget_old_job(StoreId::of(record));
