@@ -24,6 +24,8 @@ const LOOK_AGAIN: Duration = ms(2);
 const STALLED: Duration = ms(1_000);
 /// How many members are asked for a step that is not saved.
 const ASKED_MEMBERS: usize = 3;
+/// After this many failed fetches, hosts that are not a piece's replica hosts are asked too.
+const ASK_EVERYONE_AFTER: u32 = 2;
 
 /// How many steps are fetched, and handed to a worker, ahead of what it has applied. Large steps cost memory.
 pub fn depth(record: &Record) -> u64 {
@@ -197,14 +199,21 @@ impl Supply {
 
     fn fetch(&self, cx: &mut Context, what: Wanted) {
         let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
-        let peers = members.chain(&self.directory).cloned().collect();
-        let pieces = match &what {
+        let peers: Vec<HostInfo> = members.chain(&self.directory).cloned().collect();
+        let mut pieces: Vec<Location> = match &what {
             Wanted::Snapshot(manifest) => manifest.locations().collect(),
             Wanted::Step(wanted) => {
                 let all = cx.committed.segment_of(wanted.step).into_iter().flat_map(|segment| segment.locations());
                 all.filter(|location| location.key.step == wanted.step).collect()
             }
         };
+        // A host whose write was given to another may have finished it all the same, and `instep recover` counts that.
+        if self.tries >= ASK_EVERYONE_AFTER {
+            for location in &mut pieces {
+                let others = self.directory.iter().map(|host| host.id).filter(|host| !location.replicas.contains(host));
+                location.replicas.extend(others.collect::<Vec<_>>());
+            }
+        }
         cx.out.push_back(Action::Fetch { what, pieces, peers });
     }
 
