@@ -192,6 +192,25 @@ def test_a_loss_accepted_on_one_hosts_directory_does_not_roll_the_live_job_back(
     assert_goes_on(cluster)
 
 
+def test_recover_keeps_the_fleets_history_when_an_experiment_on_a_copy_of_its_store_joins(cluster):
+    cluster.coordinator(store=cluster.store())
+    hosts = start_hosts(cluster, 2)
+    advance(cluster, hosts, 20)
+    copy = shutil.copytree(cluster.dir / "store", cluster.dir / "copy")
+    experiment = start_alone(cluster, args={"until": 25}, store=copy.as_uri(), takeover_wait=1)
+    cluster.finish(experiment)
+    cluster.events("receipt")
+    cluster.forget(lambda event: event.host == experiment.name)
+    release(cluster, hosts)
+    cluster.wait_status(lambda status: status["committed"] >= 40, "the fleet to go its own way")
+    stray = start_host(cluster, dir=experiment.dir)
+    assert_waits_for(cluster, "two histories")
+    kill(stray)
+    reached = newest(cluster)
+    assert f"goes on after step {reached}" in cluster.operate("recover", "--accept-data-loss")
+    assert_goes_on(cluster)
+
+
 def test_asking_what_would_be_lost_does_not_make_the_job_wait_for_more_hosts(cluster):
     cluster.coordinator()
     hosts = start_hosts(cluster, 2)

@@ -107,8 +107,9 @@ impl Coordinator {
             decision.accept_data_loss && matches!(&decision.kind, DecisionKind::Store(Some(url)) if is_ours(url));
         let is_new = cx.decisions.current.replace((decision.clone(), cx.now)).is_none();
         if is_new && leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
-            // Trusted, so that the job needs no more hosts after a mere question than before it.
-            cx.restart = Some(Restart { why: "an operator has asked what can be recovered".into(), is_trusted: true });
+            // After a mere question the job must need no more hosts than before it.
+            let why = "an operator has asked what can be recovered".into();
+            cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
         } else if leader.is_some() && refills_store && is_store_failing && !is_moving && !is_carried_out {
             cx.decisions.allow_giving_up_store();
             self.step_down("an operator has given up what the store held".into());

@@ -119,7 +119,8 @@ impl RecordWriter {
         awaited.is_empty() || !awaited.is_subset(&self.witnesses(cx))
     }
 
-    /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap.
+    /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap or leaves
+    /// fewer than `copies`: a job that loses all of its witnesses needs an operator.
     fn witnesses(&self, cx: &Context) -> Witnesses {
         let current = &cx.record.commit.quorums.witnesses;
         let takes_part = |peer: &&Peer| {
@@ -129,7 +130,8 @@ impl RecordWriter {
         };
         let able = || cx.fleet.heard(cx.now).filter(takes_part).filter(|peer| !peer.beat.disk_failing);
         let quick: Witnesses = able().filter(|peer| peer.can_keep(cx.now)).map(|peer| peer.info().id.disk).collect();
-        if self.unmet(&quick).is_none() { quick } else { able().map(|peer| peer.info().id.disk).collect() }
+        let is_enough = quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none();
+        if is_enough { quick } else { able().map(|peer| peer.info().id.disk).collect() }
     }
 
     fn unmet(&self, witnesses: &Witnesses) -> Option<&Witnesses> {

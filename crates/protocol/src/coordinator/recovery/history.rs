@@ -25,7 +25,8 @@ impl fmt::Display for Sighting {
     }
 }
 
-/// Two records that each have committed steps which the other contradicts.
+/// Two records that each have committed steps which the other contradicts. `instep recover` keeps the first: the one on
+/// the ledger's history if only one is, and otherwise the newer.
 #[derive(Clone, Debug)]
 pub struct Fork(pub Sighting, pub Sighting);
 
@@ -58,26 +59,37 @@ impl Sightings {
     ///
     /// A newer generation replaces all older ones, unless it was begun without the record that the `ledger` has.
     pub fn choose(&self, job: JobId, ledger: Option<RecordId>) -> Option<Result<&Sighting, Box<Fork>>> {
-        let mut all = self.of(job);
-        let mut chosen = all.next()?;
-        if let Some(ledger) = ledger.and_then(|id| self.0.get(&(job, id)))
-            && was_decided_elsewhere(&chosen.record, ledger)
-        {
-            return Some(Err(Box::new(Fork(chosen.clone(), ledger.clone()))));
-        }
-        // A closing record begins a generation even if it is never committed, so only a loss outranks earlier steps.
-        let last_loss = chosen.record.last_loss;
-        for other in all.take_while(|other| other.record.id.generation >= last_loss) {
-            if chosen.record.contains(&other.record, other.committed) {
-                continue;
+        let ledger = ledger.and_then(|id| self.0.get(&(job, id)));
+        let newest = self.of(job).next()?;
+        let choice = match ledger {
+            Some(ledger) if was_decided_elsewhere(&newest.record, ledger) => {
+                Err(Box::new(Fork(newest.clone(), ledger.clone())))
             }
-            if !other.record.contains(&chosen.record, chosen.record.state()) {
-                return Some(Err(Box::new(Fork(chosen.clone(), other.clone()))));
-            }
-            chosen = other;
+            _ => choose_among(self.of(job))?,
+        };
+        let (Err(fork), Some(ledger)) = (&choice, ledger) else { return Some(choice) };
+        let continues_ledger = |sighting: &&Sighting| sighting.record.contains(&ledger.record, ledger.committed);
+        match choose_among(self.of(job).filter(continues_ledger)) {
+            Some(Ok(ours)) if !continues_ledger(&&fork.0) => Some(Err(Box::new(Fork(ours.clone(), fork.0.clone())))),
+            _ => Some(choice),
         }
-        Some(Ok(chosen))
     }
+}
+
+fn choose_among<'a>(mut newest_first: impl Iterator<Item = &'a Sighting>) -> Option<Result<&'a Sighting, Box<Fork>>> {
+    let mut chosen = newest_first.next()?;
+    // A closing record begins a generation even if it is never committed, so only a loss outranks earlier steps.
+    let last_loss = chosen.record.last_loss;
+    for other in newest_first.take_while(|other| other.record.id.generation >= last_loss) {
+        if chosen.record.contains(&other.record, other.committed) {
+            continue;
+        }
+        if !other.record.contains(&chosen.record, chosen.record.state()) {
+            return Some(Err(Box::new(Fork(chosen.clone(), other.clone()))));
+        }
+        chosen = other;
+    }
+    Some(Ok(chosen))
 }
 
 /// Whether `newer` gives up committed steps of the ledger by a decision that was taken on another ledger, such as an
@@ -124,6 +136,20 @@ mod tests {
         assert_eq!(choice(&[&first, &next_term(&first, 1, 2, 30)]), Some(30));
         assert_eq!(choice(&[&later(&first, 100, 100), &next_term(&first, 1, 2, 20)]), Some(100));
         assert_eq!(choice(&[&later(&first, 100, 100), &next_term(&first, 1, 2, 21)]), None);
+    }
+
+    #[test]
+    fn of_two_histories_the_ledgers_comes_first() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 20);
+        let (ours, stray) = (later(&first, 100, 100), next_term(&first, 1, 2, 40));
+        let mut sightings = Sightings::default();
+        [&first, &ours, &stray].iter().for_each(|record| sightings.add(record, None, ""));
+        let steps = |ledger| {
+            let fork = sightings.choose(JobId(0), ledger).unwrap().unwrap_err();
+            (fork.0.record.step.0, fork.1.record.step.0)
+        };
+        assert_eq!(steps(Some(ours.id)), (100, 40));
+        assert_eq!([steps(Some(stray.id)), steps(Some(first.id)), steps(None)], [(40, 100); 3]);
     }
 
     #[test]

@@ -571,9 +571,9 @@ fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result<(),
     }
 }
 
-fn describe_fork(Fork(newer, older): &Fork) -> String {
+fn describe_fork(Fork(first, second): &Fork) -> String {
     format!(
-        "an operator: the job has two histories, and both have committed steps. The first: {newer}. The second: {older}. \
+        "an operator: the job has two histories, and both have committed steps. The first: {first}. The second: {second}. \
          `instep recover` keeps the first. To keep the second, stop the first's hosts, and start a coordinator with an \
          empty ledger and only the second's hosts or store"
     )
