@@ -1,6 +1,9 @@
 """A store that is damaged, rolled back, given up or not really shared never has a committed step redone."""
 
 import shutil
+import time
+
+import pytest
 
 from chronicle import kill, restart
 from harness import wait_until
@@ -8,6 +11,7 @@ from scenario import (
     advance,
     assert_goes_on,
     assert_says_why,
+    assert_waits_for,
     await_workers,
     back_up,
     files_in,
@@ -49,6 +53,25 @@ def test_a_flipped_bit_in_the_last_step_is_made_good_from_the_hosts(cluster):
 
     restart_hosts_first(cluster, coordinator, hosts)
     assert_goes_on(cluster)
+
+
+@pytest.mark.parametrize("blackout", [False, True])
+def test_a_damaged_record_that_nobody_has_is_passed_over_only_if_the_hosts_never_stopped(cluster, blackout):
+    coordinator = cluster.coordinator(min_workers=3, **with_store(cluster))
+    hosts = start_hosts(cluster, 3)
+    advance(cluster, hosts, 20)
+    time.sleep(1)
+    kill(coordinator, *(hosts if blackout else []))
+    # As if the leader had died just after a put, and the store had then damaged that record.
+    last = max(path for path in (cluster.dir / "store/records").iterdir() if path.name.isdigit())
+    last.with_name(str(int(last.name) + 1).zfill(len(last.name))).write_bytes(last.read_bytes()[:-1])
+    if blackout:
+        restart_hosts_first(cluster, coordinator, hosts)
+        assert_waits_for(cluster, "it is damaged in the store")
+        assert not goes_on(cluster, 2)
+    else:
+        coordinator.start()
+        assert_goes_on(cluster)
 
 
 def test_hosts_that_are_ahead_veto_a_ledger_and_a_store_from_one_backup(cluster):

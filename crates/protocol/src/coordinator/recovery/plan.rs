@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use super::history::Fork;
 use super::quorum::{self, Heard};
-use super::salvage::Salvage;
+use super::salvage::{Salvage, newest_in_memory};
 use super::{Recovery, Start, resume};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
@@ -109,7 +109,9 @@ impl Recovery {
         }
         if let Some(listing) = &listing {
             self.check_last_leader(cx, &commit, listing)?;
-            overrule(check_newest_readable(&commit, listing))?;
+            if !self.is_damaged_record_unreported(cx, &commit, listing) {
+                overrule(check_newest_readable(&commit, listing))?;
+            }
         }
         self.outbid(cx, job)?;
         let is_stored = listing.as_ref().is_some_and(|listing| !is_rolled_back(&commit, listing));
@@ -397,6 +399,16 @@ impl Recovery {
         Ok(())
     }
 
+    /// Whether the store's one record after `commit` can't have been reported. Receipts wait for the ledger and are given
+    /// by hosts, and neither the ledger nor most of the hosts, which never stopped, have heard of it.
+    fn is_damaged_record_unreported(&self, cx: &Context, commit: &CommitRecord, listing: &Listing) -> bool {
+        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed);
+        cx.record.commit.id == commit.id
+            && listing.highest == commit.id.sequence.checked_add(1)
+            && quorum::is_majority(&commit.quorums.witnesses, &uninterrupted.map(|(host, _)| host.disk).collect())
+            && !self.is_any_answer_due(cx)
+    }
+
     /// A record from before the first witnesses has no quorum. But a connected host that holds the job may know more.
     fn check_holders_answered(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
         let mut holders = cx.fleet.iter().filter(|peer| peer.hello.job == Some(job));
@@ -458,6 +470,14 @@ impl Recovery {
         }
     }
 
+    /// Whether the host's history is that of `commit` up to `step`.
+    fn is_on_history(&self, cx: &Context, answer: &Inventory, commit: &CommitRecord, step: Option<Step>) -> bool {
+        // A host doesn't send a record that the ledger has, or has gone beyond in the same term.
+        let sent = self.sightings.of(commit.job).find(|sighting| Some(sighting.record.id) == answer.newest);
+        let theirs = sent.map_or(&cx.record.commit, |sighting| &sighting.record);
+        answer.job == Some(commit.job) && commit.lineage.shared_with(&theirs.lineage).includes(step)
+    }
+
     /// The newest state of `commit` that a worker has, or that can be rebuilt.
     fn salvage(
         &mut self,
@@ -465,9 +485,10 @@ impl Recovery {
         commit: &CommitRecord,
         store: Option<&str>,
     ) -> Result<Option<Step>, Holdup> {
-        let has_state = |answer: &Inventory| answer.newest == Some(commit.id) && answer.applied >= commit.state();
-        if self.answers.values().any(has_state) {
-            return Ok(commit.state());
+        let ours = self.answers.values().filter(|answer| self.is_on_history(cx, answer, commit, answer.applied));
+        let in_memory = ours.filter_map(|answer| newest_in_memory(commit, answer)).max();
+        if in_memory.is_some() && in_memory == commit.state() {
+            return Ok(in_memory);
         }
         if store.is_none() && self.answers.is_empty() {
             return wait("a host: with none, there is nothing to go on from");
@@ -475,7 +496,7 @@ impl Recovery {
         self.salvage.take_if(|salvage| salvage.record != commit.id);
         let salvage = self.salvage.get_or_insert_with(|| Salvage::begin(cx, commit, store));
         if salvage.is_complete(cx) {
-            Ok(salvage.newest_state(commit))
+            Ok(salvage.newest_state(commit).max(in_memory))
         } else {
             wait("the hosts and the store, to check every piece that they hold")
         }
@@ -535,7 +556,11 @@ impl Recovery {
 
         let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
         // Members whose hosts have been on a history that is given up no longer have the state.
-        let has_strayed = |crew: &Crew| self.answers.get(&crew.host.id).is_some_and(|it| it.newest != Some(commit.id));
+        let has_strayed = |crew: &Crew| {
+            self.answers
+                .get(&crew.host.id)
+                .is_some_and(|answer| !self.is_on_history(cx, answer, &commit, commit.state()))
+        };
         let crews = &state.membership.crews;
         if crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none())
             || (is_new_generation && crews.iter().any(has_strayed))

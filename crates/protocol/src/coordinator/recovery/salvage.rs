@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::{Context, StoreRequest};
-use crate::message::ToHost;
+use crate::message::{Inventory, ToHost};
 use crate::piece::{ObjectName, PieceKey, PieceKind};
 use crate::{HostId, Step, Time};
 
@@ -81,5 +81,44 @@ impl Salvage {
             Some(missing) if missing.key.kind == PieceKind::Slice => None,
             Some(missing) => Some(Step(missing.key.step.0.saturating_sub(1))),
         }
+    }
+}
+
+/// The newest state of `record` that one of a host's workers has, or can reach with the results in the host's memory. A
+/// worker that waits for a receipt is a step behind the record on its host's disk.
+pub fn newest_in_memory(record: &CommitRecord, host: &Inventory) -> Option<Step> {
+    let applied = host.applied?.min(record.step);
+    let later = (applied.0..record.step.0).map_while(|before| record.logged(Step(before + 1)));
+    let reached = later.take_while(|step| host.held.contains(&step.attempt)).last().map_or(applied, |it| it.step);
+    // A record can't be cut back to before its snapshot.
+    (reached >= record.snapshot.as_ref()?.step).then_some(reached)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::AttemptId;
+    use crate::saved::{AgreedStep, Manifest, Segment};
+
+    #[test]
+    fn a_worker_that_is_behind_counts_with_the_results_that_its_host_holds() {
+        let attempt = |index| AttemptId { index, hash: 0 };
+        let step = |step| Arc::new(AgreedStep { step: Step(step), attempt: attempt(step), ..AgreedStep::default() });
+        let segment = Segment { steps: (17..=19).map(step).collect(), last: Step(19), ..Segment::default() };
+        let record = CommitRecord {
+            step: Step(19),
+            snapshot: Some(Arc::new(Manifest { step: Step(16), ..Manifest::default() })),
+            log: [Arc::new(segment)].into(),
+            ..CommitRecord::default()
+        };
+        let reached = |applied, held: &[u64]| {
+            let held = held.iter().copied().map(attempt).collect();
+            let host = Inventory { applied: Some(Step(applied)), held, ..Inventory::default() };
+            newest_in_memory(&record, &host).map(|step| step.0)
+        };
+        assert_eq!([reached(19, &[]), reached(18, &[19]), reached(17, &[18, 19]), reached(21, &[])], [Some(19); 4]);
+        assert_eq!([reached(18, &[]), reached(17, &[19]), reached(15, &[17])], [Some(18), Some(17), None]);
     }
 }
