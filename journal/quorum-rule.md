@@ -18,7 +18,8 @@ checker, against these requirements:
 3. A starting leader asks the hosts for their records, and for a promise to refuse lower terms. A host syncs the promise before
    it answers. One whose disk is full promises in memory, but each set needs one promise that is on a disk.
 4. The leader adopts the newest record among its ledger's and the answers. From each of that record's sets it needs all but
-   k - 1 promises. A majority is enough if their processes never restarted, and no answer shows a record that the ledger lacks.
+   k - 1 promises. A majority is enough if their processes never restarted. But it needs **all** of them if an answer shows a
+   record that the ledger lacks.
 5. A new job has the empty witness set. A record that lists it, even as an earlier set, has no steps, and is adopted only from
    the ledger.
 6. A leader that was out of touch for as long as a takeover takes must prove that it still leads, also if it was only starting.
@@ -36,10 +37,11 @@ strictly: the new leader may hear the stale host first and alone.
 
 Progress is checked from every reachable state. The check inflicts each loss that must be survived, and drives the survivors,
 with the model's own moves, until a new step is committed. "A third" and "k - 1" are of each set that the newest record lists.
-Losing the leader and a third is checked with an intact ledger only, since a ledger that is behind switches the majority rule off.
+Losing the leader and a third is checked with an intact ledger only, and the blackout with one that is not visibly behind.
 
 Unless a row says otherwise, there are three hosts, three copies, one takeover, two set changes, one rollback and one stale host.
-The counts are after merging states that differ only in the hosts' names, and vary slightly between runs.
+The counts are after merging states that differ only in the hosts' names, and vary slightly between runs. They were taken
+before the last sentence of clause 4 was added.
 
 | safety | states | | progress | states |
 | --- | --- | --- | --- | --- |
@@ -79,8 +81,9 @@ A is the old leader, B the new one, and a, b and c are hosts. "Restored" means t
 | the majority rule | Safe, but a large fleet waits after losing the leader and a third. |
 | the majority never restarted | b and c are killed, and a commits. Restored. b and c return. **Two stale hosts.** |
 | the majority agrees with the ledger | b and c are paused, and a commits. The ledger is emptied. b and c wake. **Two stale hosts.** |
+| all answer if the ledger is behind | The same with three copies, where b and c are all but k - 1. **Two stale hosts.** |
 
-The last three rows use one copy. A majority of three hosts is then fewer than all but k - 1, as in any fleet of more than
+The three rows on the majority use one copy. A majority of three hosts is then fewer than all but k - 1, as in any fleet of more than
 twice `copies` hosts.
 
 ## The options
@@ -99,6 +102,10 @@ of its hosts at once, and a ledger is usually restored after a blackout, when ev
 tolerates n - k stale hosts instead of half. The price is that a blackout which loses k or more disks waits for an operator.
 
 ## Wrong guesses
+- **All but k - 1 is enough even when the ledger is known to be behind.** It meets the requirements, and we built it so. Then a
+  fault test of the first version failed: two of three hosts are dropped, the third goes on and dies, the ledger is lost, and
+  the two return. Steps 38 to 66 got second receipts. None of the three cases of progress has a ledger that went back, so waiting
+  for all costs nothing that was promised. The price is that a lost ledger and one lost host need `instep recover`.
 - **A promise in memory is enough**, since a restart also ends the host's connections. But the old leader connects again.
 - **A record with no witnesses is harmless.** It is a quorum of nobody, and every host writes it. Our first fix, to distrust only
   that record, failed too: the first real set overlaps nothing, so an abandoned one is as bad.
@@ -116,17 +123,17 @@ both, compares the states, and checks what instep does.
 | --- | --- | --- |
 | The leader and a minority die. | A majority is paused and dropped. The rest commit and die. Restored. | goes on |
 | A blackout loses a's disk. | b and c are killed. a commits and is lost. Restored. | goes on |
-| The ledger is emptied, and a is lost. | b and c are dropped. a commits and is lost. The ledger is emptied. | goes on |
 | b restarts. The leader and a die. | c is dropped. a and b commit. Restored, b has an old disk, and a is away. | goes on |
 | A job of one host restarts. | It grew and committed. That host's disk and the ledger are both restored, and the others are away. | goes on |
 | A new job's first host arrives. | a and b committed and are away. The ledger is restored to the job's creation, and a new host arrives. | goes on |
 | a and b die under a live leader. | The leader is frozen together with its clock. B drops c and commits. The ledger is restored to where the frozen leader left it, and that leader reaches only c. | goes on |
+| The ledger is emptied, and a is lost. | b and c are dropped. a commits and is lost. The ledger is emptied. | waits |
 | Of two hosts, a dies with the leader. | b is paused. a commits and dies. Restored. | waits |
 | {a, b} is growing to {a, b, c}. The leader and a die. | The leader went on with a alone. Restored. | waits |
 | A blackout loses k disks. | The other hosts were killed. Those k committed and are lost. Restored. | waits |
 
-The fifth to seventh rows have at most one stale host, so no design meets the safety requirement to the letter without giving up
-progress. The seventh is the only place where safety rests on a clock, and the reason to restore etcd with the coordinators stopped.
+The fourth to sixth rows have at most one stale host, so no design meets the safety requirement to the letter without giving up
+progress. The sixth is the only place where safety rests on a clock, and the reason to restore etcd with the coordinators stopped.
 
 Not modelled: the data of steps, generations, a second job, and a host's refusal of a leader that lacks steps which the host knows to
 be committed. That refusal is a second line of defence. The news of a commit may reach only one host, so the rule must be safe without it.

@@ -17,6 +17,7 @@ from scenario import (
     files_in,
     goes_on,
     lose,
+    release,
     restore,
     start_host,
     start_hosts,
@@ -65,6 +66,7 @@ def test_a_damaged_record_that_nobody_has_is_passed_over_only_if_the_hosts_never
     # As if the leader had died just after a put, and the store had then damaged that record.
     last = max(path for path in (cluster.dir / "store/records").iterdir() if path.name.isdigit())
     last.with_name(str(int(last.name) + 1).zfill(len(last.name))).write_bytes(last.read_bytes()[:-1])
+    release(cluster, hosts)
     if blackout:
         restart_hosts_first(cluster, coordinator, hosts)
         assert_waits_for(cluster, "it is damaged in the store")

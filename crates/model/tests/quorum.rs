@@ -2,7 +2,7 @@
 
 use instep_model::Search;
 use instep_model::quorum::{
-    Budget, LEADER_AND_A_THIRD, LedgerWrite, Move, OutOfTouch, Promise, Quorum, Rule, Scenario, Syncs,
+    Budget, LEADER_AND_A_THIRD, LedgerBehind, LedgerWrite, Move, OutOfTouch, Promise, Quorum, Rule, Scenario, Syncs,
 };
 
 const CHOSEN: Rule = Rule::CHOSEN;
@@ -34,6 +34,11 @@ fn killed_majority() -> Scenario {
 
 fn stale_majority_and_empty_ledger() -> Scenario {
     Scenario { stale_hosts: 2, only_empty_ledgers: true, ..majority_rule_applies() }
+}
+
+/// With three copies, the two stale hosts are all but k - 1.
+fn all_but_one_stale_and_empty_ledger() -> Scenario {
+    Scenario { stale_hosts: 2, only_empty_ledgers: true, ..hosts(3) }
 }
 
 fn report(search: &Search<Move>) {
@@ -141,6 +146,7 @@ mod safety {
     #[test]
     fn after_losing_the_ledger_with_a_majority_stale() {
         is_safe(stale_majority_and_empty_ledger());
+        is_safe(all_but_one_stale_and_empty_ledger());
     }
 
     #[test]
@@ -303,7 +309,15 @@ mod a_clause_removed {
 
     #[test]
     fn the_majority_agrees_with_the_ledger() {
-        redoes_a_step(Rule { majority_agrees_with_ledger: false, ..CHOSEN }, stale_majority_and_empty_ledger());
+        redoes_a_step(Rule { ledger_behind: LedgerBehind::Ignored, ..CHOSEN }, stale_majority_and_empty_ledger());
+    }
+
+    #[test]
+    fn all_answer_if_the_ledger_is_behind() {
+        redoes_a_step(
+            Rule { ledger_behind: LedgerBehind::NeedsAllButK, ..CHOSEN },
+            all_but_one_stale_and_empty_ledger(),
+        );
     }
 }
 

@@ -107,7 +107,7 @@ fn a_blackout_that_loses_a_disk_looks_like_a_rollback_after_the_others_were_kill
 #[test]
 fn an_empty_ledger_looks_the_same_whether_or_not_the_absent_host_went_on_alone() {
     let harmful = History::of(3).step_with(&[A]).then(&[EmptyLedger]);
-    assert_eq!(choice(History::of(3).then(&[EmptyLedger]), harmful, &[B, C]), Choice::GoesOn);
+    assert_eq!(choice(History::of(3).then(&[EmptyLedger]), harmful, &[B, C]), Choice::Waits);
 }
 
 #[test]

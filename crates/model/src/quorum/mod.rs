@@ -21,7 +21,7 @@ use stateright::{Model, Property};
 use crate::search::{Search, search};
 pub use moves::Move;
 pub use progress::{BLACKOUT, FULL_DISKS, LEADER_AND_A_THIRD, LEADER_LIVES};
-pub use rule::{LedgerWrite, OutOfTouch, Promise, Quorum, Rule, Syncs};
+pub use rule::{LedgerBehind, LedgerWrite, OutOfTouch, Promise, Quorum, Rule, Syncs};
 use sets::{HostSet, HostSets, MAX_HOSTS};
 pub use state::Budget;
 use state::{Contact, Disk, Host, Leader, Ledger, MAX_LEADERS, Phase, Record, State, Steps, Term, Writing};

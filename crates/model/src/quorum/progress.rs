@@ -8,7 +8,7 @@ use super::{Move, Scenario};
 
 pub const LEADER_LIVES: &str = "a live leader goes on with any one witness";
 pub const LEADER_AND_A_THIRD: &str = "the job goes on after losing the leader and a third of each witness set";
-pub const BLACKOUT: &str = "the job goes on after a blackout that loses k - 1 disks of each witness set";
+pub const BLACKOUT: &str = "the job goes on after a blackout that loses k - 1 disks of each witness set, or the ledger";
 pub const FULL_DISKS: &str = "a new leader goes on if all hosts answer and one witness has room on its disk";
 
 /// The nonce of the leader that these checks start. No scenario's own takeovers reach it.
@@ -51,7 +51,10 @@ impl Scenario {
         let mut after = *state;
         after.hosts.iter_mut().for_each(|host| host.restart());
         self.all_hosts().subsets().all(|survivors| {
-            let tolerated = |set: HostSet| set.is_empty() || set.difference(survivors).len() < k(set, self.copies);
+            let mut records = survivors.iter().filter_map(|host| state.hosts[host.index()].disk.record);
+            let is_ledger_behind = records.any(|record| record.is_newer_than(state.ledger.record));
+            let spare = |set| if is_ledger_behind && self.was_rolled_back(state) { 0 } else { k(set, self.copies) - 1 };
+            let tolerated = |set: HostSet| set.is_empty() || set.difference(survivors).len() <= spare(set);
             let tolerated = state.sets_in_force().iter().all(tolerated);
             !tolerated || survivors.is_empty() || Rescue::new(self, &after).take_over(survivors, survivors)
         })

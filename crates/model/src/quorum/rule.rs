@@ -7,8 +7,7 @@ pub struct Rule {
     pub quorum: Quorum,
     /// The majority rule counts only processes that have followed the job without restarting.
     pub majority_never_restarted: bool,
-    /// The majority rule applies only if no answer shows a record that the ledger lacks.
-    pub majority_agrees_with_ledger: bool,
+    pub ledger_behind: LedgerBehind,
     pub syncs: Syncs,
     pub ledger_write: LedgerWrite,
     /// A new witness set shares a host with each earlier set.
@@ -28,12 +27,22 @@ pub struct Rule {
 /// How many hosts of a witness set must answer a starting leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quorum {
-    /// All but k - 1, or a majority under the two conditions.
+    /// All but k - 1, or a majority that never restarted. See also [`LedgerBehind`].
     AllButKOrMajority,
     AllButK,
     All,
     Majority,
     One,
+}
+
+/// What follows when an answer shows a record that the ledger lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LedgerBehind {
+    /// Every host of the set must answer.
+    NeedsAll,
+    /// The majority rule doesn't apply.
+    NeedsAllButK,
+    Ignored,
 }
 
 /// How many of its witnesses must sync a record before it is committed.
@@ -90,7 +99,7 @@ impl Rule {
     pub const CHOSEN: Self = Self {
         quorum: Quorum::AllButKOrMajority,
         majority_never_restarted: true,
-        majority_agrees_with_ledger: true,
+        ledger_behind: LedgerBehind::NeedsAll,
         syncs: Syncs::All,
         ledger_write: LedgerWrite::BeforeWitnesses,
         overlap: true,
@@ -112,7 +121,11 @@ impl Rule {
         }
         let all_but_k = set.len() + 1 - k(set, copies);
         match self.quorum {
-            Quorum::AllButKOrMajority => promised.len() >= all_but_k || self.has_majority(set, answers),
+            Quorum::AllButKOrMajority => match self.ledger_behind {
+                LedgerBehind::NeedsAll if answers.ledger_is_behind => promised == set,
+                LedgerBehind::NeedsAllButK if answers.ledger_is_behind => promised.len() >= all_but_k,
+                _ => promised.len() >= all_but_k || self.has_majority(set, answers),
+            },
             Quorum::AllButK => promised.len() >= all_but_k,
             Quorum::All => promised == set,
             Quorum::Majority => is_majority(promised, set),
@@ -121,9 +134,6 @@ impl Rule {
     }
 
     fn has_majority(&self, set: HostSet, answers: Answers) -> bool {
-        if self.majority_agrees_with_ledger && answers.ledger_is_behind {
-            return false;
-        }
         let counted = if self.majority_never_restarted { answers.never_restarted } else { answers.promised };
         is_majority(counted, set)
     }
