@@ -86,7 +86,15 @@ impl Coordinator {
                         reason: format!("a host or a store that holds {what}. If it is gone, run `instep recover`"),
                         data_lost: true,
                     }),
-                    None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: are_all_lost(cx, leader) }),
+                    None if are_all_lost(cx, leader) => Some(Holdup {
+                        reason: format!(
+                            "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
+                             are gone, run `instep recover`",
+                            cx.committed.step
+                        ),
+                        data_lost: true,
+                    }),
+                    None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
                 }
             }
             Role::Standby(_) | Role::Claiming => None,
