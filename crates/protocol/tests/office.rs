@@ -16,18 +16,24 @@ fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
     coordinator.handle_appended(now, true);
     let init = Decision { id: 1, kind: DecisionKind::Init, accept_data_loss: false };
     coordinator.handle_command(now, Command::Decide(init));
-    let mut items = Vec::new();
+    let (mut items, mut read) = (Vec::new(), None);
     while now < Duration::from_secs(1) {
         now += TICK;
         coordinator.handle_tick(now);
         while let Some(action) = coordinator.poll() {
-            if let Action::Append { item: checkpoint @ Item::Checkpoint(_), .. } = action {
-                items.push(checkpoint);
+            match action {
+                Action::Append { item, .. } => items.push(item),
+                Action::Read { from } => read = Some(from),
+                _ => {}
             }
         }
+        // The first read is answered so late that the leader raises its term, so its checkpoint looks like another's.
+        if let Some(from) = read.take_if(|_| now >= Duration::from_millis(600) && items.len() == 1) {
+            coordinator.handle_page(now, Page { first: from, items: items[from as usize..].to_vec(), pulse: 0 });
+        }
     }
-    assert_eq!(items.len(), 1);
-    coordinator.handle_page(now, Page { first: 1, items, pulse: 0 });
+    assert!(matches!(items[..], [Item::Entry(_), Item::Checkpoint(_)]));
+    coordinator.handle_page(now, Page { first: 0, items, pulse: 0 });
     coordinator.handle_appended(now, true);
     assert!(coordinator.is_leader());
 }
