@@ -112,9 +112,9 @@ def test_a_stranger_at_a_lost_standbys_address_can_hijack_a_connection_only_with
 
     with socket.create_server(split(lost_standby)) as trap:
         trap.settimeout(30)
-        # The host dials that address by itself, and so do these.
+        # The host dials that address by itself, and so do these. One that also knew the leader would hang up too soon.
         for _ in range(5):
-            cluster.spawn("operator", [INSTEP, "status", "--join", f"{lost_standby},{leader}", *flags])
+            cluster.spawn("operator", [INSTEP, "status", "--join", lost_standby, *flags])
             stranger.hijack(trap, leader, request)
 
     if flags:
