@@ -21,6 +21,7 @@ Hashing 15.8 GB on every member for each join would cost seconds. The hash is in
 all of them while it computes, each veteran hashes a share, and the leader adds the shares. A disagreement doesn't say who
 is wrong, so the step is run again with everyone hashing everything. Veterans then outweigh any number of newcomers, or a
 hundred joiners with another CPU would evict the job. On a tie nobody is believed and all reload from the log.
+That was not enough when nobody but newcomers is left: see [state-hash.md](state-hash.md).
 
 ## What went wrong
 Workers of one host that were more than 12 steps apart made the host drop and re-ask the same fetch for ever, and the

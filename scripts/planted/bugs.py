@@ -78,8 +78,9 @@ BEHIND = [
     )
 ]
 NO_AUDITS = [
-    Edit(AUDIT, "let windows = blocks.clamp(1, WINDOWS);", "let (blocks, windows) = (0, 1);"),
-    Edit(AUDIT, "match self {\n            Self::Window => 0..0,", "match Self::Window { Self::Window => 0..0,"),
+    Edit(AUDIT, "window: hash(self.window)", "window: hash(0..0)"),
+    Edit(AUDIT, "share_hash: hash(self.share_blocks)", "share_hash: hash(0..0)"),
+    Edit("protocol/src/worker/mod.rs", "compares.then_some(saved)", "compares.then_some(saved).filter(|_| false)"),
 ]
 
 # Signatures with the same number of elements get the same key.

@@ -276,6 +276,9 @@ impl Control {
                 }
             }
             Action::LogMismatch(mismatch) => tracing::warn!("a mismatch in {mismatch}"),
+            Action::GiveUp { launch } => {
+                self.tidings.send(Tiding::GivenUp(launch)).ok();
+            }
             Action::Exit(why) => self.exit(why),
         }
     }

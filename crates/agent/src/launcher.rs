@@ -20,7 +20,7 @@ use crate::{Error, Options, Source, failed_to};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Succeeded,
-    /// A worker failed more often than it may be restarted.
+    /// A worker failed more often than it may be restarted, or its state kept drifting.
     Failed,
     Interrupted,
 }
@@ -33,6 +33,8 @@ pub enum Tiding {
     Healthy(u32),
     /// The job has finished or was stopped.
     JobEnded,
+    /// The worker of this launch has drifted too often. It is not restarted, and the run has failed.
+    GivenUp(Option<u32>),
     Exit(Option<String>),
 }
 
@@ -42,6 +44,7 @@ struct Child {
     /// Restarts of its slot since a worker there was last healthy.
     restarts: u32,
     attached: bool,
+    given_up: bool,
 }
 
 /// A restart that is waiting out its delay.
@@ -72,7 +75,7 @@ impl Brood<'_> {
         unsafe { process.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let mut child = process.spawn().map_err(failed_to(format!("start {}", command[0].display())))?;
         let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
-        self.children.insert(launch, Child { pid, slot, restarts, attached: false });
+        self.children.insert(launch, Child { pid, slot, restarts, attached: false, given_up: false });
         self.exits.spawn(async move { (launch, child.wait().await) });
         Ok(())
     }
@@ -120,6 +123,8 @@ pub async fn supervise(
     loop {
         let next_restart = brood.pending.iter().map(|restart| restart.due).min();
         tokio::select! {
+            // What was said of a worker must be known before its exit is handled.
+            biased;
             tiding = tidings.recv() => match tiding {
                 Some(Tiding::Attached(launch)) => {
                     (attached, ever_attached) = (attached + 1, ever_attached + 1);
@@ -133,6 +138,13 @@ pub async fn supervise(
                 }
                 // The other hosts are about to leave, and take along the state that a restarted worker would load.
                 Some(Tiding::JobEnded) => brood.pending.iter_mut().for_each(|restart| restart.due = Instant::now()),
+                Some(Tiding::GivenUp(launch)) => {
+                    tracing::error!("a worker's state has drifted from the job's again and again, so this run has failed");
+                    outcome = Outcome::Failed;
+                    if let Some(child) = launch.and_then(|launch| brood.children.get_mut(&launch)) {
+                        child.given_up = true;
+                    }
+                }
                 Some(Tiding::Exit(None)) => return Ok(outcome),
                 Some(Tiding::Exit(Some(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),
@@ -143,7 +155,7 @@ pub async fn supervise(
                 let (pid, slot) = (Pid::as_raw(child.pid), child.slot);
                 if status.success() {
                     tracing::debug!("worker {slot} (pid {pid}) is done");
-                } else if let Some(delay) = policy.delay(child.restarts).filter(|_| !noticed) {
+                } else if let Some(delay) = policy.delay(child.restarts).filter(|_| !noticed && !child.given_up) {
                     let (restarts, most) = (child.restarts + 1, policy.max_restarts);
                     let when = if delay.is_zero() { String::new() } else { format!(" in {} s", delay.as_secs()) };
                     tracing::warn!("worker {slot} (pid {pid}) failed with {status}; restart {restarts} of {most}{when}");

@@ -7,7 +7,7 @@ use instep_protocol::local::{AttemptStart, Chore, ToAgent, ToWorker};
 use instep_protocol::message::Holdup;
 use instep_protocol::piece::Buffer;
 use instep_protocol::tensor::Key;
-use instep_protocol::worker::{self, Error, LocalAttempt, Next, Outcome, Process, Snapshot, StepResults};
+use instep_protocol::worker::{self, AuditTask, Error, LocalAttempt, Next, Outcome, Process, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step};
 
 use crate::Flaw;
@@ -113,7 +113,7 @@ impl Process for Modelled<'_> {
         Ok(())
     }
 
-    fn hash_window(&mut self, _: Step) -> Result<u64, Error> {
+    fn hash_state(&mut self) -> Result<u64, Error> {
         Ok(0)
     }
 
@@ -122,12 +122,12 @@ impl Process for Modelled<'_> {
         self.send(ToAgent::Copied { snapshot: chore.snapshot, place: 0, state_bytes: STATE_BYTES, model: 0, hashes })
     }
 
-    fn start_audit(&mut self, _: &LocalAttempt<Buffer>) -> Result<(), Error> {
+    fn start_audit(&mut self, _: AuditTask) -> Result<(), Error> {
         Ok(())
     }
 
     fn finish_audit(&mut self) -> Hashes {
-        Hashes { state_bytes: STATE_BYTES, window: 0, duty: 0 }
+        Hashes::of_one_block(STATE_BYTES, 0)
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Buffer>) {

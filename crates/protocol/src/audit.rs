@@ -1,10 +1,13 @@
-//! How replicas prove that they hold the same state, without each hashing all of it every step.
+//! Hashes of the state: how members are compared with each other, and a replay with what the members had.
 //!
-//! The state is cut in blocks, and the hash of any run of blocks is the wrapping sum of theirs. Every member hashes
-//! one rotating window each step. When there are newcomers they hash everything, and the veterans a share each.
+//! The state is cut in blocks, and the hash of any run of blocks is the wrapping sum of theirs. Before every step:
+//! - The members hash the whole state between them, each share by at least two of them where there are two. The sum is
+//!   saved in the step's commit.
+//! - All of them hash one rotating window too. That finds two who have drifted alike and have the same share.
+//! - A newcomer hashes everything by itself.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -17,20 +20,22 @@ pub const BLOCK_BYTES: u64 = 256 << 10;
 /// The window covers the whole state in at most this many steps.
 const WINDOWS: u64 = 256;
 
-/// The blocks that everyone hashes before `step`.
-pub fn window(step: Step, blocks: u64) -> Range<u64> {
-    let windows = blocks.clamp(1, WINDOWS);
-    part_range(blocks, (step.0 % windows) as u32, windows as u32)
+/// A saved hash of the whole state, which a replay of one step can be compared with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SavedHash {
+    /// Of the step's result.
+    After(u64),
+    /// Of the state before the step. The newest step has only this until its members have hashed the result.
+    Before(u64),
 }
 
 /// What a member hashes besides the window.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Duty {
-    #[default]
-    Window,
+    /// The share of member number `member`, among `members` who hash the state between them.
     Share {
-        index: u32,
-        of: u32,
+        member: u32,
+        members: u32,
     },
     Whole,
 }
@@ -38,93 +43,192 @@ pub enum Duty {
 impl Duty {
     /// The duties of the open attempt, by rank.
     pub fn of_all(record: &Record) -> impl Iterator<Item = Self> + '_ {
-        let veterans = (record.deal.hands.len() - record.newcomers.len()) as u32;
-        let mut shares = (0..veterans).map(move |index| Self::Share { index, of: veterans });
+        let members = veterans(record).count() as u32;
+        let mut shares = (0..members).map(move |member| Self::Share { member, members });
         record.membership.workers().map(move |worker| {
             if record.cause == Some(Cause::Audit) || record.newcomers.contains(&worker) {
                 Self::Whole
             } else {
-                shares.next().filter(|_| !record.newcomers.is_empty()).unwrap_or(Self::Window)
+                shares.next().unwrap_or(Self::Whole)
             }
         })
     }
 
-    pub fn blocks(self, blocks: u64) -> Range<u64> {
-        match self {
-            Self::Window => 0..0,
-            Self::Share { index, of } => part_range(blocks, index, of),
-            Self::Whole => 0..blocks,
+    /// Members that have the same share are far apart in rank, and so usually on different hosts.
+    fn share(self, step: Step, blocks: u64) -> Share {
+        let Self::Share { member, members } = self else { return Share::WHOLE };
+        let count = u64::from(members / 2).min(blocks).max(1);
+        Share { index: ((u64::from(member) + step.0 % count) % count) as u32, count: count as u32 }
+    }
+}
+
+/// The members whose states have been compared in a committed step.
+fn veterans(record: &Record) -> impl Iterator<Item = WorkerId> + '_ {
+    record.membership.workers().filter(|worker| !record.newcomers.contains(worker))
+}
+
+/// Part `index` of the blocks, cut in `count` parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+struct Share {
+    count: u32,
+    index: u32,
+}
+
+impl Share {
+    const WHOLE: Self = Self { count: 1, index: 0 };
+}
+
+/// The blocks that one member hashes before one step.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    window: Range<u64>,
+    share: Share,
+    share_blocks: Range<u64>,
+}
+
+impl Plan {
+    pub fn new(step: Step, duty: Duty, blocks: u64) -> Self {
+        let windows = blocks.clamp(1, WINDOWS);
+        let share = duty.share(step, blocks);
+        Self {
+            window: part_range(blocks, (step.0 % windows) as u32, windows as u32),
+            share,
+            share_blocks: part_range(blocks, share.index, share.count),
         }
+    }
+
+    pub fn blocks(&self) -> u64 {
+        (self.window.end - self.window.start) + (self.share_blocks.end - self.share_blocks.start)
+    }
+
+    /// `hash` gives the hash of a run of blocks.
+    pub fn hashes(self, state_bytes: u64, hash: impl Fn(Range<u64>) -> u64) -> Hashes {
+        Hashes { state_bytes, window: hash(self.window), share: self.share, share_hash: hash(self.share_blocks) }
     }
 }
 
 /// One member's hashes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hashes {
-    pub state_bytes: u64,
-    pub window: u64,
-    pub duty: u64,
+    state_bytes: u64,
+    window: u64,
+    share: Share,
+    share_hash: u64,
 }
 
-/// The hashes of many members, merged host by host.
+impl Hashes {
+    /// Those of a state of one block.
+    pub const fn of_one_block(state_bytes: u64, hash: u64) -> Self {
+        Self { state_bytes, window: hash, share: Share::WHOLE, share_hash: hash }
+    }
+}
+
+/// Many members' hashes of one state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Audit {
-    pub state_bytes: u64,
-    windows: BTreeSet<u64>,
-    shares: Option<u64>,
-    wholes: BTreeMap<u64, Vec<WorkerId>>,
+    by_worker: BTreeMap<WorkerId, Hashes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
-    Agreed,
+    /// With the hash of the whole state.
+    Agreed(u64),
     /// Someone differs, and only whole hashes can tell who.
     Disputed,
     Drifted(Vec<WorkerId>),
 }
 
+/// A hash of the whole state that no member contradicts.
+struct Consensus {
+    hash: u64,
+    /// Every block was hashed by at least this many members.
+    votes: u32,
+}
+
 impl Audit {
-    pub fn add(&mut self, worker: WorkerId, duty: Duty, hashes: Hashes) {
-        self.state_bytes = self.state_bytes.max(hashes.state_bytes);
-        self.windows.insert(hashes.window);
-        match duty {
-            Duty::Window => {}
-            Duty::Share { .. } => self.add_share(hashes.duty),
-            Duty::Whole => self.wholes.entry(hashes.duty).or_default().push(worker),
-        }
+    pub fn add(&mut self, worker: WorkerId, hashes: Hashes) {
+        self.by_worker.insert(worker, hashes);
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.state_bytes = self.state_bytes.max(other.state_bytes);
-        self.windows.extend(other.windows);
-        other.shares.into_iter().for_each(|share| self.add_share(share));
-        for (hash, workers) in other.wholes {
-            self.wholes.entry(hash).or_default().extend(workers);
+        self.by_worker.extend(other.by_worker);
+    }
+
+    pub fn state_bytes(&self) -> u64 {
+        self.by_worker.values().map(|hashes| hashes.state_bytes).max().unwrap_or(0)
+    }
+
+    /// `None` if two members differ, or if some share is missing.
+    fn consensus(&self) -> Option<Consensus> {
+        let first = self.by_worker.values().next()?;
+        let mut shares: BTreeMap<Share, Consensus> = BTreeMap::new();
+        for hashes in self.by_worker.values() {
+            let share = shares.entry(hashes.share).or_insert(Consensus { hash: hashes.share_hash, votes: 0 });
+            if (hashes.state_bytes, hashes.window, hashes.share_hash) != (first.state_bytes, first.window, share.hash) {
+                return None;
+            }
+            share.votes += 1;
         }
+        // Newcomers and veterans cut the state differently. Each complete cut gives a sum, and all must be equal.
+        let shares: Vec<_> = shares.into_iter().collect();
+        let mut whole: Option<Consensus> = None;
+        for cut in shares.chunk_by(|(a, _), (b, _)| a.count == b.count) {
+            if cut.len() != cut[0].0.count as usize {
+                continue;
+            }
+            let hash = cut.iter().map(|(_, share)| share.hash).fold(0, u64::wrapping_add);
+            let whole = whole.get_or_insert(Consensus { hash, votes: 0 });
+            if whole.hash != hash {
+                return None;
+            }
+            whole.votes += cut.iter().map(|(_, share)| share.votes).min().unwrap_or(0);
+        }
+        whole
     }
 
-    fn add_share(&mut self, share: u64) {
-        self.shares = Some(self.shares.unwrap_or(0).wrapping_add(share));
+    /// The hash of the whole state, if those who have answered so far are enough to save it. That takes two for every
+    /// block, so that one drifted member can't spoil it, or else the job's only veteran.
+    pub fn confirmed(&self, record: &Record) -> Option<u64> {
+        let Consensus { hash, votes } = self.consensus()?;
+        let veterans: Vec<WorkerId> = veterans(record).take(2).collect();
+        let is_alone = |only| self.by_worker.get(only).is_some_and(|hashes| hashes.share == Share::WHOLE);
+        (votes >= 2 || matches!(&veterans[..], [only] if is_alone(only))).then_some(hash)
     }
 
-    pub fn window(&self) -> u64 {
-        self.windows.first().copied().unwrap_or(0)
-    }
-
-    /// Judges the hashes of all members.
+    /// Judges the hashes of all members of the open attempt.
     pub fn judge(&self, record: &Record) -> Finding {
-        let references: BTreeSet<u64> = self.wholes.keys().copied().chain(self.shares).collect();
-        if self.windows.len() <= 1 && references.len() <= 1 {
-            return Finding::Agreed;
+        // A snapshot of the newest step is that state, whatever was saved before it.
+        let in_snapshot = record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.committed);
+        let saved = record.hash_after(record.committed).filter(|_| !in_snapshot);
+        if let Some(Consensus { hash, .. }) = self.consensus()
+            && saved.is_none_or(|saved| saved == hash)
+        {
+            return Finding::Agreed(hash);
         }
-        if self.wholes.values().map(Vec::len).sum::<usize>() < record.deal.hands.len() {
+        if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
             return Finding::Disputed;
         }
-        // Veterans outweigh any number of newcomers. On a tie nobody is believed, and all go back to the log.
-        let weight = |group: &[WorkerId]| (group.iter().filter(|w| !record.newcomers.contains(w)).count(), group.len());
-        let mut groups: Vec<&[WorkerId]> = self.wholes.values().map(Vec::as_slice).collect();
-        groups.sort_by_key(|group| Reverse(weight(group)));
-        let believed = matches!(groups[..], [first, second, ..] if weight(first) > weight(second));
-        Finding::Drifted(groups[usize::from(believed)..].concat())
+        let mut groups: BTreeMap<u64, Vec<WorkerId>> = BTreeMap::new();
+        for (worker, hashes) in &self.by_worker {
+            groups.entry(hashes.share_hash).or_default().push(*worker);
+        }
+        // With only one group, its members differ in something else, and none of them can be believed.
+        let believed = saved.or_else(|| heaviest(&groups, record)).filter(|_| groups.len() > 1);
+        groups.retain(|hash, _| Some(*hash) != believed);
+        Finding::Drifted(groups.into_values().flatten().collect())
     }
 }
+
+/// The hash that most veterans have, or among equals most members. On a tie nobody is believed.
+fn heaviest(groups: &BTreeMap<u64, Vec<WorkerId>>, record: &Record) -> Option<u64> {
+    let weight = |group: &[WorkerId]| (group.iter().filter(|w| !record.newcomers.contains(w)).count(), group.len());
+    let mut weighed: Vec<_> = groups.iter().map(|(hash, group)| (Reverse(weight(group)), *hash)).collect();
+    weighed.sort_unstable();
+    match weighed[..] {
+        [(first, hash), (second, _), ..] if first != second => Some(hash),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests;

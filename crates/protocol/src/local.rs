@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::audit::{Duty, Hashes};
+use crate::audit::{Duty, Hashes, SavedHash};
 use crate::cursor::{Cursor, Pace, Samples};
 use crate::message::{Holdup, Rest};
 use crate::mismatch::Mismatch;
@@ -53,6 +53,11 @@ pub enum ToAgent {
     Noticed,
     /// It has called `abort`, so every member is to compute the step again.
     Abort(AttemptId),
+    /// It has hashed its share of the result of a committed attempt that it took part in.
+    Hashed {
+        attempt: AttemptId,
+        hashes: Hashes,
+    },
 }
 
 /// An epoch's workers, host by host.
@@ -101,7 +106,10 @@ pub enum ToWorker<B> {
         attempt: AttemptId,
         step: Step,
         epoch: Epoch,
-        window: u64,
+        saved: SavedHash,
+        /// A worker that replays the step compares its state with `saved`. One that took part in it hashes its share
+        /// of the result before it gives the receipt.
+        hash_now: bool,
         rounds: Vec<B>,
     },
     /// Also says that any earlier attempt is void.
@@ -127,7 +135,7 @@ pub enum ToWorker<B> {
     },
     /// The job needs nothing more from a worker that rests.
     Released,
-    /// Its way of counting samples is not the job's.
+    /// The job can't use it, for this reason.
     Incompatible(String),
 }
 
@@ -144,9 +152,9 @@ impl<B> ToWorker<B> {
     pub fn resolve<C>(self, mut find: impl FnMut(B) -> Option<C>) -> Option<ToWorker<C>> {
         Some(match self {
             Self::Load { step, model, image, healing } => ToWorker::Load { step, model, image: find(image)?, healing },
-            Self::Apply { attempt, step, epoch, window, rounds } => {
+            Self::Apply { attempt, step, epoch, saved, hash_now, rounds } => {
                 let rounds = rounds.into_iter().map(find).collect::<Option<_>>()?;
-                ToWorker::Apply { attempt, step, epoch, window, rounds }
+                ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds }
             }
             Self::Result { attempt, round } => ToWorker::Result { attempt, round: find(round)? },
             Self::Open(opening) => ToWorker::Open(opening),

@@ -95,6 +95,11 @@ pub enum ToLeader {
     Ahead,
     /// The host has no workers left, and will go when dismissed.
     Goodbye,
+    /// Hashes of a committed attempt's result, from workers that took part in it.
+    Hashed {
+        attempt: AttemptId,
+        audit: Audit,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -278,6 +283,7 @@ pub enum ToHost {
         attempt: AttemptId,
         excused: Vec<HostId>,
         storer: HostId,
+        state_hash: u64,
     },
     Describe(Vec<Key>),
     Inquire(AttemptId),

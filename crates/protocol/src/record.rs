@@ -67,6 +67,15 @@ pub enum Body {
     },
     /// Every member has ended its loop, and the last snapshot is of the last step.
     Finish,
+    /// The members have hashed the newest step's result, and the next commit may be long in coming.
+    ResultHash(ResultHash),
+}
+
+/// The hash of the whole state after a committed attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ResultHash {
+    pub attempt: AttemptId,
+    pub hash: u64,
 }
 
 /// Why a step is run again.
@@ -150,6 +159,8 @@ pub struct Record {
     /// Consecutive commits up to the newest, from the snapshot or earlier.
     pub log: VecDeque<Arc<Commit>>,
     pub keep_from: Step,
+    /// It counts only while its attempt is the last committed one.
+    pub result_hash: Option<ResultHash>,
 
     /// The attempt at the next step. It runs only if [`Self::can_step`].
     pub attempt: AttemptId,
@@ -183,6 +194,14 @@ impl Record {
     pub fn commit_of(&self, step: Step) -> Option<&Arc<Commit>> {
         let back = self.committed.0.checked_sub(step.0)? as usize;
         self.log.iter().nth_back(back).filter(|commit| commit.step == step)
+    }
+
+    /// The saved hash of the whole state after `step`, if there is one.
+    pub fn hash_after(&self, step: Step) -> Option<u64> {
+        if step == self.committed {
+            return self.result_hash.filter(|saved| saved.attempt == self.last_committed).map(|saved| saved.hash);
+        }
+        self.commit_of(step.next()).map(|next| next.state_hash)
     }
 
     /// Whether replaying the log takes the state after `step` to the newest.
@@ -229,7 +248,7 @@ impl Record {
     }
 
     /// The seal of the open attempt. The leader and every host make the same one.
-    pub fn seal(&self, rounds: Vec<RoundPlan>, window: u64, stored: bool) -> Commit {
+    pub fn seal(&self, rounds: Vec<RoundPlan>, state_hash: u64, stored: bool) -> Commit {
         let begins_epoch = self.history.back().is_some_and(|note| note.step == self.committed.next());
         Commit {
             job: self.job.unwrap_or_default(),
@@ -240,7 +259,7 @@ impl Record {
             disks: if begins_epoch { self.membership.disks() } else { Vec::new() },
             cursor: self.deal.after.clone(),
             rounds,
-            window,
+            state_hash,
             digest: None,
             stored,
         }
@@ -282,6 +301,7 @@ impl Record {
                 self.log.retain(|commit| commit.step > *keep_from);
             }
             Body::Finish => self.finished = true,
+            Body::ResultHash(saved) => self.result_hash = Some(*saved),
         }
         Ok(())
     }
@@ -353,7 +373,7 @@ impl Body {
         match self {
             Self::Propose(proposal) => Some(proposal),
             Self::Commit { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
-            Self::Term { .. } | Self::Snapshot { .. } | Self::Finish => None,
+            Self::Term { .. } | Self::Snapshot { .. } | Self::Finish | Self::ResultHash(_) => None,
         }
     }
 }

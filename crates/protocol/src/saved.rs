@@ -102,8 +102,8 @@ pub struct Commit {
     pub disks: Vec<u32>,
     pub cursor: Cursor,
     pub rounds: Vec<RoundPlan>,
-    /// The members' hash of the audit window before this step, against which a replay is checked.
-    pub window: u64,
+    /// The members' hash of the whole state before this step, against which a replay is checked.
+    pub state_hash: u64,
     /// Of all shards. A seal is written before they are finished, and has none.
     pub digest: Option<u64>,
     /// Whether the store had every shard too, before the commit.

@@ -131,6 +131,7 @@ impl World {
                     self.oracle.manifests.push(manifest.clone());
                 }
                 Body::Commit { .. } => self.oracle.rewound = false,
+                Body::ResultHash(_) => self.count("hashes saved ahead of a commit"),
                 Body::Term { cold: true, .. } => self.count("cold starts"),
                 Body::Term { cold: false, .. } => self.count("takeovers"),
                 _ => {}
@@ -173,6 +174,7 @@ fn describe(item: &Item) -> String {
         Body::Retry { cause, .. } => format!("retry: {cause}"),
         Body::Snapshot { manifest, keep_from } => format!("snapshot of step {}, keep from {keep_from}", manifest.step),
         Body::Finish => "finish".into(),
+        Body::ResultHash(saved) => format!("hash of the result of #{}", saved.attempt.index),
     };
     let change = entry.body.proposal().map(|proposal| format!(" ({})", proposal.reason)).unwrap_or_default();
     format!("#{} {what}{change}", entry.parent.index + 1)

@@ -15,7 +15,7 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
-    /// The first of them. From 1000000000 on, stores may trail and hosts give up writes.
+    /// The first of them. From 1000000000 on, stores may trail, hosts give up writes, and replays go wrong.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// By default, one for each core.

@@ -27,6 +27,10 @@ pub struct Scenario {
     pub trailing_store: bool,
     /// Hosts give up what they have yet to write of an attempt that is over.
     pub drops_writes: bool,
+    /// Workers report their hashes of a result ahead of the next commit.
+    pub reports_hashes: bool,
+    /// Some workers' `apply` gets one word wrong when it replays a step.
+    pub faulty_replays: bool,
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
@@ -82,6 +86,9 @@ impl Scenario {
             store,
             trailing_store: second_series && !store && rng.u32(..4) > 0,
             drops_writes: second_series,
+            reports_hashes: second_series,
+            // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
+            faulty_replays: second_series && !marathon && steps.is_multiple_of(2),
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit },

@@ -38,6 +38,9 @@ fn they_hold_with_a_store_that_trails_and_writes_that_are_given_up() {
     let summary = sweep(SECOND_SERIES..SECOND_SERIES + 2_000, cores);
     assert!(summary.failures.is_empty(), "{}", summary.failures[0]);
     assert!(summary.tally.of("writes given up") > 0);
+    for what in ["hashes saved ahead of a commit", "wrong replays loaded anew", "workers given up for drifting"] {
+        assert!(summary.tally.of(what) > 0, "the sample had no {what}");
+    }
 }
 
 #[test]

@@ -134,7 +134,7 @@ impl From<worker::Error> for Error {
             worker::Error::Refused(refusal) => Self::Refused(refusal),
             worker::Error::Mismatch(mismatch) => Self::Mismatch(mismatch),
             worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
-            worker::Error::ReplayDiverges(_) | worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
+            worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
             worker::Error::NoAttempt
             | worker::Error::AbortedAfterCommit
             | worker::Error::SubmittedAfterCommit(_)

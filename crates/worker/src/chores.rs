@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use instep_protocol::Step;
-use instep_protocol::audit::{self, Duty, Hashes};
+use instep_protocol::audit::{Hashes, Plan};
 use instep_protocol::local::{Chore, ToAgent};
 use instep_protocol::saved::{part_hash, part_range};
+use instep_protocol::worker::AuditTask;
 
 use crate::image::Flat;
 use crate::link::Voice;
@@ -16,6 +16,8 @@ use crate::{Error, Image, Replica};
 
 /// Hashing up to this many blocks is quicker than starting a thread.
 const INLINE_BLOCKS: u64 = 2;
+/// Stands for an audit that never ended. No state is empty, so this agrees with none.
+const NO_HASHES: Hashes = Hashes::of_one_block(0, 0);
 
 /// The replica, and the threads that are reading it. It can't be changed or dropped before they have ended.
 pub(crate) struct Guarded<R> {
@@ -74,9 +76,9 @@ impl<R> Guarded<R> {
 
     /// The outcome of the last audit that was started.
     pub fn hashes(&mut self) -> Hashes {
-        let Some(audit) = self.audit.take() else { return Hashes::default() };
+        let Some(audit) = self.audit.take() else { return NO_HASHES };
         let hashes = match audit {
-            Audit::Running(thread) => thread.join().unwrap_or_default(),
+            Audit::Running(thread) => thread.join().unwrap_or(NO_HASHES),
             Audit::Done(hashes) => hashes,
         };
         self.audit = Some(Audit::Done(hashes));
@@ -116,14 +118,20 @@ impl<R: Replica> Guarded<R> {
         }
     }
 
-    /// Starts hashing the state as it is before `step`.
-    pub fn start_audit(&mut self, step: Step, duty: Duty) -> Result<(), Error> {
+    /// Starts hashing the state, and tells the agent the outcome if the task asks for that.
+    pub fn start_audit(&mut self, task: AuditTask, voice: Arc<Voice>) -> Result<(), Error> {
         let flat = self.flat()?;
         self.hashes();
-        let (window, share) = (audit::window(step, flat.blocks()), duty.blocks(flat.blocks()));
-        let inline = (window.end - window.start) + (share.end - share.start) <= INLINE_BLOCKS;
-        let hash =
-            move || Hashes { state_bytes: flat.bytes, window: flat.hash_blocks(window), duty: flat.hash_blocks(share) };
+        let plan = Plan::new(task.step, task.duty, flat.blocks());
+        let inline = plan.blocks() <= INLINE_BLOCKS;
+        let hash = move || {
+            let hashes = plan.hashes(flat.bytes, |blocks| flat.hash_blocks(blocks));
+            if let Some(attempt) = task.result_of {
+                // If the agent is gone, the worker's own next call says so.
+                voice.say(&ToAgent::Hashed { attempt, hashes }).ok();
+            }
+            hashes
+        };
         self.audit = Some(if inline { Audit::Done(hash()) } else { Audit::Running(spawn(hash)?) });
         Ok(())
     }

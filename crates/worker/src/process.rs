@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use instep_protocol::audit::{self, Hashes};
+use instep_protocol::audit::Hashes;
 use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Chore, Span, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::tensor::{Key, Signature};
-use instep_protocol::worker::{LocalAttempt, Process, Snapshot, StepResults};
+use instep_protocol::worker::{AuditTask, LocalAttempt, Process, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step};
 use rustc_hash::FxHashMap;
 
@@ -113,17 +113,17 @@ impl<R: Replica> Process for RealProcess<R> {
         applied.inspect_err(|_| self.link.close()).map_err(Error::User)
     }
 
-    fn hash_window(&mut self, step: Step) -> Result<u64, Error> {
+    fn hash_state(&mut self) -> Result<u64, Error> {
         let flat = self.state.flat()?;
-        Ok(flat.hash_blocks(audit::window(step, flat.blocks())))
+        Ok(flat.hash_blocks(0..flat.blocks()))
     }
 
     fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
         self.state.start_copy(chore, self.model, self.link.voice.clone())
     }
 
-    fn start_audit(&mut self, attempt: &LocalAttempt<Pinned>) -> Result<(), Error> {
-        self.state.start_audit(attempt.start().step, attempt.start().duty)
+    fn start_audit(&mut self, task: AuditTask) -> Result<(), Error> {
+        self.state.start_audit(task, self.link.voice.clone())
     }
 
     fn finish_audit(&mut self) -> Hashes {

@@ -83,7 +83,7 @@ impl Agent {
             self.workers.retain(|other| *other != serial);
             return self.machine.handle_gone(serial);
         }
-        let hashes = Hashes { state_bytes: STATE_BYTES, ..Hashes::default() };
+        let hashes = Hashes::of_one_block(STATE_BYTES, 0);
         self.said.push_back((serial, ToAgent::Wait(attempt, tensors[0].key())));
         self.said.push_back((serial, ToAgent::Close { attempt, hashes, last: step >= LAST_STEP }));
     }

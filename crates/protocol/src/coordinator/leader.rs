@@ -9,6 +9,7 @@ use super::foresight::Foresight;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
+use super::result_hash::ResultHashes;
 use super::salvage::Salvage;
 use super::snapshots::{Protection, Snapshots};
 use super::troubles::Troubles;
@@ -39,6 +40,7 @@ pub struct Leader {
     pub negotiation: Option<Negotiation>,
     foresight: Foresight,
     inquest: Inquest,
+    result_hashes: ResultHashes,
     pub liveness: Liveness,
     pub troubles: Troubles,
     pub admission: Admission,
@@ -64,6 +66,7 @@ impl Leader {
                 .then(|| Negotiation::new(cx, &Catalogue::default(), &Foresight::default())),
             foresight: Foresight::default(),
             inquest: Inquest::default(),
+            result_hashes: ResultHashes::default(),
             liveness: Liveness::new(cx.now),
             troubles: Troubles::default(),
             admission: Admission::default(),
@@ -116,6 +119,7 @@ impl Leader {
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));
             }
+            ToLeader::Hashed { attempt, audit } => self.result_hashes.handle_hashed(&cx.record, attempt, audit),
             ToLeader::Holdings(holdings) => self.salvage.hear(*holdings),
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead => {}
         }
@@ -212,6 +216,10 @@ impl Leader {
         if !tick {
             return None;
         }
+        // Before any removal, since a lone member's hash counts only while it is one.
+        if let Some(body) = self.result_hashes.decide(&cx.record) {
+            return Some(body);
+        }
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
             return Some(Body::Propose(proposal));
         }
@@ -239,7 +247,7 @@ impl Leader {
         let Some(commit) = negotiation.commit(cx) else {
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
-        self.snapshots.state_bytes = negotiation.audit.state_bytes;
+        self.snapshots.state_bytes = negotiation.audit.state_bytes();
         if !self.protection.insert(Protection::of(cx)).allows_commit(cx) {
             self.snapshots.order_from_members(cx);
             return None;
@@ -351,7 +359,7 @@ impl Leader {
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.committed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.committed)),
-            Body::Term { .. } | Body::Propose(_) => {}
+            Body::Term { .. } | Body::Propose(_) | Body::ResultHash(_) => {}
         }
         if cx.record.attempt == cx.record.head {
             self.catalogue.next_attempt();

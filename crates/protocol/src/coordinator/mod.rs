@@ -21,6 +21,7 @@ mod negotiation;
 mod patience;
 mod placement;
 mod reading;
+mod result_hash;
 mod salvage;
 mod snapshots;
 mod survey;

@@ -191,7 +191,7 @@ impl Negotiation {
         // Nothing follows a foreseen round until it is sure, and a signature may be on its way.
         let unsure = self.forecast.as_ref().is_some_and(|forecast| forecast.announced.is_some());
         let Some(payload) = self.uncut.payload(catalogue).filter(|_| !unsure) else { return };
-        let last = self.finding == Some(Finding::Agreed) && self.partial.is_empty();
+        let last = self.state_hash().is_some() && self.partial.is_empty();
         let wanted = self.uncut.keys().iter().any(|key| self.wanted.contains(key));
         let is_near = |forecast: &Forecast| {
             (1..=forecast.tail).contains(&forecast.bytes) && self.closed == 0 && self.wanted.is_empty()
@@ -211,10 +211,11 @@ impl Negotiation {
             forecast.announced = Some(keys.clone());
             self.cut(cx, catalogue, keys, true);
         }
-        if last && !self.sealed {
+        if let Some(state_hash) = self.state_hash().filter(|_| last && !self.sealed) {
             (self.sealed, self.trace.sealed) = (true, cx.now);
             let storer = self.ring.place(1)[0];
-            cx.send_to_members(ToHost::Seal { attempt: cx.record.attempt, excused: self.excused.clone(), storer });
+            let excused = self.excused.clone();
+            cx.send_to_members(ToHost::Seal { attempt: cx.record.attempt, excused, storer, state_hash });
         }
     }
 
@@ -248,8 +249,16 @@ impl Negotiation {
     pub fn commit(&self, cx: &Context) -> Option<Arc<Commit>> {
         let digest = self.seats.values().next()?.vote?;
         let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
-        let seal = cx.record.seal(self.rounds.clone(), self.audit.window(), cx.waits_for_store());
+        let seal = cx.record.seal(self.rounds.clone(), self.state_hash()?, cx.waits_for_store());
         unanimous.then(|| Arc::new(Commit { digest: Some(digest), ..seal }))
+    }
+
+    /// The hash of the whole state before the step, once all members agree on it.
+    fn state_hash(&self) -> Option<u64> {
+        match self.finding {
+            Some(Finding::Agreed(hash)) => Some(hash),
+            _ => None,
+        }
     }
 
     pub fn is_sealed(&self) -> bool {

@@ -58,6 +58,11 @@ pub enum Action {
     ProbePeer(HostInfo),
     /// The job keeps its pieces in this store too.
     UseStore(Option<String>),
+    /// A worker is about to be told to stop, since its state keeps drifting. Starting it again would not help, and the
+    /// run has failed however it exits.
+    GiveUp {
+        launch: Option<u32>,
+    },
     /// The agent may exit, or with a reason must.
     Exit(Option<String>),
 }

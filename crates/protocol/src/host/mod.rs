@@ -10,6 +10,7 @@ mod context;
 mod manifests;
 mod puts;
 mod saving;
+mod state_checks;
 mod supply;
 mod tally;
 mod workers;
@@ -169,10 +170,10 @@ impl Host {
                     open.handle_withdraw(&mut self.cx, index);
                 }
             }
-            ToHost::Seal { attempt, excused, storer } => {
+            ToHost::Seal { attempt, excused, storer, state_hash } => {
                 if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
                     let me = self.cx.id();
-                    open.handle_seal(&mut self.cx, !excused.contains(&me), storer == me);
+                    open.handle_seal(&mut self.cx, !excused.contains(&me), storer == me, state_hash);
                 }
             }
             ToHost::Inquire(attempt) => {

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Scribble};
+use super::state_checks::{self, StateChecks};
 use super::supply::{self, Feed};
 use super::{Action, Context, Host};
+use crate::audit::SavedHash;
 use crate::clock::ms;
 use crate::local::{Crews, Introduction, ToAgent, ToWorker};
 use crate::membership::Member;
@@ -30,6 +32,7 @@ pub struct Worker {
     /// It is in its loop.
     present: bool,
     healing: bool,
+    checks: StateChecks,
     candidate: bool,
     /// The attempt that it was offered and has had no verdict on.
     opened: Option<AttemptId>,
@@ -41,6 +44,8 @@ pub struct Worker {
     ended: bool,
     /// The members finished the job while it was catching up.
     missed_finish: bool,
+    /// It has been told that it has drifted too often.
+    given_up: bool,
 }
 
 impl Worker {
@@ -53,7 +58,9 @@ impl Worker {
     }
 
     pub fn heal(&mut self) {
-        self.healing = true;
+        if !std::mem::replace(&mut self.healing, true) {
+            self.checks.handle_drifted();
+        }
         self.forget_state();
     }
 
@@ -80,11 +87,15 @@ impl Worker {
     }
 
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &Commit) {
-        let Commit { attempt, step, epoch, window, .. } = *commit;
+        let Commit { attempt, step, epoch, state_hash, .. } = *commit;
+        let took_part = self.opened.take() == Some(attempt);
+        let saved = cx.record.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
+        let hash_now =
+            if took_part { self.checks.commits(&cx.record, step) } else { self.checks.replays(&cx.record, step) };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
-        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, window, rounds });
+        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds });
         self.sent = Some(step);
-        if self.opened.take() == Some(attempt) {
+        if took_part {
             self.reached = step;
         }
     }
@@ -172,10 +183,18 @@ impl Host {
                 }
                 (worker.reached, worker.present) = (step, true);
             }
+            ToAgent::Hashed { attempt, hashes } => {
+                worker.checks.handle_hashed(cx.now, attempt, hashes);
+                // This comes in every step, and can usually wait for a tick.
+                if !state_checks::follows_snapshot(&cx.record, cx.record.committed) {
+                    return;
+                }
+            }
             ToAgent::Noticed => worker.going = true,
             ToAgent::Drifted => {
                 worker.heal();
                 worker.opened = None;
+                worker.ended &= worker.going;
             }
             ToAgent::Rest(rest) => {
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
@@ -276,6 +295,7 @@ impl Host {
             self.offer(serial, worker, &mut crews);
             self.see_off(serial, worker, member);
         }
+        state_checks::report(&mut self.cx, workers.iter_mut().map(|(serial, worker)| (*serial, &mut worker.checks)));
         self.workers = workers;
         self.supply.end_pass(&mut self.cx, self.starting > 0);
         self.saving = self.saving.take().and_then(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
@@ -288,6 +308,14 @@ impl Host {
 
     fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let Self { cx, supply, .. } = self;
+        if let Some(why) = worker.checks.verdict() {
+            if !std::mem::replace(&mut worker.given_up, true) {
+                cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
+                cx.tell(serial, ToWorker::Incompatible(why));
+            }
+            worker.ended = true;
+            return;
+        }
         let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member && worker.opened.is_none());
         if worker.is_done() || worker.opened == Some(cx.record.attempt) || (away && !cx.record.finished) {
             worker.candidate = false;
@@ -304,6 +332,7 @@ impl Host {
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
                     cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
                     (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
+                    worker.checks.handle_loaded();
                 }
                 None => break,
             }

@@ -5,6 +5,7 @@ use std::task::Poll;
 
 use super::{Error, Process, Refusal, StepResults, Worker};
 use crate::WorkerId;
+use crate::audit::Duty;
 use crate::local::{AttemptStart, ToAgent, ToWorker};
 use crate::message::Rest;
 use crate::tensor::{Key, Op};
@@ -12,8 +13,11 @@ use crate::tensor::{Key, Op};
 /// What became of an attempt.
 #[derive(Clone, Debug, Hash)]
 pub enum Outcome<B> {
-    /// It was committed, with these rounds of results.
-    Committed(Vec<B>),
+    /// It was committed, with these rounds of results. `hash_now` is that of [`ToWorker::Apply`].
+    Committed {
+        rounds: Vec<B>,
+        hash_now: bool,
+    },
     Aborted(Refusal),
     /// It ended so long ago that nobody knows how.
     Forgotten,
@@ -110,7 +114,7 @@ impl<B> Worker<B> {
             outcome,
             raised: false,
         };
-        process.start_audit(&attempt)?;
+        self.replica.audit(process, attempt.start.duty)?;
         process.begin_attempt(&attempt);
         self.attempt = Some(attempt);
         Ok(())
@@ -140,8 +144,8 @@ impl<B> Worker<B> {
         match message {
             ToWorker::Open(next) if next.attempt == ours => {}
             ToWorker::Open(next) if local.carries_into(&next) => self.carry(process, next)?,
-            ToWorker::Apply { attempt, rounds, .. } if attempt == ours => {
-                local.outcome = Some(Outcome::Committed(rounds));
+            ToWorker::Apply { attempt, rounds, hash_now, .. } if attempt == ours => {
+                local.outcome = Some(Outcome::Committed { rounds, hash_now });
             }
             ToWorker::Void { attempt, mismatch } if attempt == ours => {
                 local.outcome = Some(Outcome::Aborted(mismatch.map_or(Refusal::ByJob, Refusal::Mismatch)));
@@ -164,9 +168,7 @@ impl<B> Worker<B> {
         let aborted = std::mem::replace(&mut attempt.start, next);
         attempt.members = self.members.clone();
         attempt.phase = Phase::Computing;
-        if attempt.start.duty != aborted.duty {
-            process.start_audit(attempt)?;
-        }
+        self.replica.audit(process, attempt.start.duty)?;
         process.carry_attempt(aborted.attempt, attempt);
         Ok(())
     }
@@ -209,7 +211,7 @@ impl<B> Worker<B> {
         match &attempt.outcome {
             Some(Outcome::Aborted(refusal)) => return Err(Error::Refused(refusal.clone()).into()),
             Some(Outcome::Forgotten) => return Err(Error::Refused(Refusal::ByJob).into()),
-            Some(Outcome::Committed(_)) => return Err(Error::NoAttempt.into()),
+            Some(Outcome::Committed { .. }) => return Err(Error::NoAttempt.into()),
             None if process.has_result(key) => return Ok(Poll::Ready(())),
             None => {}
         }
@@ -253,9 +255,15 @@ impl<B> Worker<B> {
         let closed = local.is_closed();
         let LocalAttempt { start, members, phase, outcome, .. } = local;
         match outcome {
-            Some(Outcome::Committed(rounds)) => {
-                let AttemptStart { attempt, step, epoch, .. } = start;
-                self.replica.apply(process, StepResults { attempt, step, epoch, rounds, replayed: false })?;
+            Some(Outcome::Committed { rounds, hash_now }) => {
+                let AttemptStart { attempt, step, epoch, rank, .. } = start;
+                let results = StepResults { attempt, step, epoch, rounds, replayed: false };
+                let duty = Duty::Share { member: rank.0, members: members.len() as u32 };
+                self.replica.commit(process, results, duty)?;
+                if hash_now {
+                    self.replica.audit_result(process)?;
+                    process.finish_audit();
+                }
                 if phase == (Phase::Closed { last: true }) && process.has_notice() {
                     self.ending = Some(Rest::Noticed);
                 }
@@ -277,7 +285,7 @@ impl<B> Worker<B> {
         match &attempt.outcome {
             Some(Outcome::Aborted(refusal)) => Ok(refusal.clone()),
             _ if attempt.is_closed() => Err(Error::AbortedAfterCommit.into()),
-            Some(Outcome::Forgotten | Outcome::Committed(_)) => Ok(Refusal::ByJob),
+            Some(Outcome::Forgotten | Outcome::Committed { .. }) => Ok(Refusal::ByJob),
             None => {
                 attempt.outcome = Some(Outcome::Aborted(Refusal::ByUser));
                 process.send(ToAgent::Abort(attempt.start.attempt))?;

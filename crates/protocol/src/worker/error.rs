@@ -34,8 +34,6 @@ pub enum Error {
     Mismatch(Box<Mismatch>),
     /// The worker had called `commit` for this step, and nobody remembers whether the attempt was committed.
     OutcomeUnknown(Step),
-    /// Loading a snapshot and replaying the log up to this step keeps giving a wrong state.
-    ReplayDiverges(Step),
     /// The job can't use this worker, for the given reason.
     Incompatible(String),
     /// The call needs an attempt, and the worker is in none.
@@ -56,11 +54,6 @@ impl fmt::Display for Error {
             Self::OutcomeUnknown(step) => {
                 write!(f, "this worker was away so long that the verdict on step {step} is unknown")
             }
-            Self::ReplayDiverges(step) => write!(
-                f,
-                "replaying the log up to step {step} gives this worker another state than the job's\n\
-                 hint: `apply` must give the same bits everywhere, and nothing else may change the state"
-            ),
             Self::Incompatible(why) => f.write_str(why),
             Self::NoAttempt => f.write_str("no step is open: it has been committed, or the loop has moved on"),
             Self::SubmittedAfterCommit(name) => write!(f, "{name:?} was submitted after commit"),

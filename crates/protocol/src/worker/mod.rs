@@ -20,7 +20,7 @@ use std::task::Poll;
 
 pub use self::attempt::{LocalAttempt, Outcome, Receipt};
 pub use self::error::{Error, Refusal};
-pub use self::process::{Process, Snapshot, StepResults};
+pub use self::process::{AuditTask, Process, Snapshot, StepResults};
 use self::replica::Replica;
 use crate::local::{AttemptStart, ToAgent, ToWorker};
 use crate::message::Rest;
@@ -163,6 +163,8 @@ impl<B> Worker<B> {
         } else if process.has_notice() {
             self.ending = Some(Rest::Noticed);
         } else {
+            // The next attempt may be long in coming.
+            self.replica.audit_result(process)?;
             return Ok(Next::Pending);
         }
         Ok(if self.attempt.is_some() { Next::Step } else { Next::Progress })
@@ -214,10 +216,12 @@ impl<B> Worker<B> {
                 self.presence.unconfirm();
                 self.replica.load(process, step, model, image, healing)?;
             }
-            ToWorker::Apply { attempt, step, epoch, window, rounds } if !self.replica.is_wrong() => {
+            ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds } if !self.replica.is_wrong() => {
                 self.offer = None;
                 let results = StepResults { attempt, step, epoch, rounds, replayed: true };
-                if self.replica.replay(process, results, window)? {
+                // The state at the end of the loop is the user's result, whatever steps the job has taken since.
+                let compares = hash_now || self.until == Some(step);
+                if self.replica.replay(process, results, compares.then_some(saved))? {
                     self.report_position(process)?;
                 } else {
                     process.send(ToAgent::Drifted)?;
@@ -250,6 +254,8 @@ impl<B> Worker<B> {
             ToWorker::Chore(chore) => self.replica.add_chore(process, chore)?,
             ToWorker::Holdup(holdup) => process.note_holdup(holdup),
             ToWorker::End { unless_bound: true, .. } if self.until.is_some_and(|until| until > self.applied()) => {}
+            // The user would take a wrong state for the job's result. The host says this again after the next load.
+            ToWorker::End { rest: Rest::Ended, .. } if self.replica.is_wrong() => {}
             ToWorker::End { rest, .. } => self.ending = Some(rest),
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             // The rest concern an attempt that is over, or a state that is wrong.

@@ -1,7 +1,7 @@
 //! The seam between the worker's rules and the process that they run in.
 
 use super::{Error, LocalAttempt};
-use crate::audit::Hashes;
+use crate::audit::{Duty, Hashes};
 use crate::local::{Chore, ToAgent};
 use crate::message::Holdup;
 use crate::tensor::Key;
@@ -27,6 +27,15 @@ pub struct StepResults<B> {
     pub rounds: Vec<B>,
     /// This worker took no part in the attempt.
     pub replayed: bool,
+}
+
+/// The hashing of the state that comes before a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct AuditTask {
+    pub step: Step,
+    pub duty: Duty,
+    /// The attempt that the state is the result of, if this worker took part in it.
+    pub result_of: Option<AttemptId>,
 }
 
 /// Everything that [`super::Worker`] does to the world, or asks of it. No method waits for a message.
@@ -56,16 +65,16 @@ pub trait Process {
 
     fn apply(&mut self, results: StepResults<Self::Buffer>) -> Result<(), Self::Error>;
 
-    /// Hashes the blocks of the state that [`crate::audit::window`] names for `step`.
-    fn hash_window(&mut self, step: Step) -> Result<u64, Self::Error>;
+    /// Hashes the whole state.
+    fn hash_state(&mut self) -> Result<u64, Self::Error>;
 
     /// Starts copying slices of the state for a snapshot. The process sends [`ToAgent::Copied`] when it is done.
     fn start_copy(&mut self, chore: Chore) -> Result<(), Self::Error>;
 
-    /// Starts hashing the state as the attempt's duty demands.
-    fn start_audit(&mut self, attempt: &LocalAttempt<Self::Buffer>) -> Result<(), Self::Error>;
+    /// Starts hashing. If the task has a `result_of`, the process sends [`ToAgent::Hashed`] when it is done.
+    fn start_audit(&mut self, task: AuditTask) -> Result<(), Self::Error>;
 
-    /// The hashes of the last audit that was started.
+    /// Waits for the last audit that was started, and returns its hashes.
     fn finish_audit(&mut self) -> Hashes;
 
     /// Empties the queue of submissions, and labels it with the attempt.

@@ -1,11 +1,9 @@
 //! The rules for the worker's copy of the state: loading it, replaying the log onto it, and when to distrust it.
 
-use super::{Error, Process, Snapshot, StepResults};
-use crate::Step;
+use super::{AuditTask, Process, Snapshot, StepResults};
+use crate::audit::{Duty, SavedHash};
 use crate::local::Chore;
-
-/// A state that is found wrong this often, with nothing but a snapshot and replay behind it, will never be right.
-const FAILED_REPLAYS: u32 = 3;
+use crate::{AttemptId, Step};
 
 /// Where the state has come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -15,8 +13,8 @@ enum Origin {
     Initial,
     /// It was loaded from a snapshot, and steps may have been replayed onto it.
     Replayed,
-    /// It was a member's in a committed step, and so has passed an audit.
-    Audited,
+    /// It is the result of this attempt, in which the worker took part. `duty` is its share among that attempt's members.
+    Committed { attempt: AttemptId, duty: Duty },
     /// It differs from the job's, and is useless until the next snapshot is loaded.
     Wrong,
 }
@@ -26,7 +24,8 @@ enum Origin {
 pub(super) struct Replica {
     applied: Step,
     origin: Origin,
-    failed_replays: u32,
+    /// The duty of the last audit that was started of the present state.
+    audited: Option<Duty>,
     /// Snapshot tasks for steps that have not been applied yet.
     chores: Vec<Chore>,
 }
@@ -59,42 +58,84 @@ impl Replica {
         healing: bool,
     ) -> Result<(), P::Error> {
         if healing && !self.is_wrong() {
-            self.distrust(process)?;
+            self.distrust(process);
         }
         let first = self.is_initial();
         // A load that fails may leave the state half replaced.
         self.origin = Origin::Wrong;
         process.load(Snapshot { step, model, image, first })?;
         self.origin = Origin::Replayed;
-        self.applied = step;
-        self.start_due_chores(process)
+        self.advance(process, step)
     }
 
-    /// Applies a step that others computed, if this state is the one that they computed it from. `window` is their
-    /// hash of that state. Returns whether the step was applied.
+    /// Applies a step that others computed, and compares the whole state with `saved` if that is given. Returns whether
+    /// the state is still to be trusted.
     pub fn replay<P: Process>(
         &mut self,
         process: &mut P,
         results: StepResults<P::Buffer>,
-        window: u64,
+        saved: Option<SavedHash>,
     ) -> Result<bool, P::Error> {
-        if !self.is_ready_for(results.step) || process.hash_window(results.step)? != window {
-            self.distrust(process)?;
+        let step = results.step;
+        let is_sound = match saved {
+            _ if !self.is_ready_for(step) => false,
+            Some(SavedHash::Before(hash)) => process.hash_state()? == hash,
+            Some(SavedHash::After(_)) | None => true,
+        };
+        if !is_sound {
+            self.distrust(process);
             return Ok(false);
         }
-        self.apply(process, results)?;
+        process.apply(results)?;
+        self.origin = Origin::Replayed;
+        self.applied = step;
+        if let Some(SavedHash::After(hash)) = saved
+            && process.hash_state()? != hash
+        {
+            self.distrust(process);
+            return Ok(false);
+        }
+        self.advance(process, step)?;
         Ok(true)
     }
 
-    pub fn apply<P: Process>(&mut self, process: &mut P, results: StepResults<P::Buffer>) -> Result<(), P::Error> {
-        let StepResults { step, replayed, .. } = results;
+    /// Applies a step that this worker took part in.
+    pub fn commit<P: Process>(
+        &mut self,
+        process: &mut P,
+        results: StepResults<P::Buffer>,
+        duty: Duty,
+    ) -> Result<(), P::Error> {
+        let StepResults { attempt, step, .. } = results;
         assert!(self.is_ready_for(step), "step {step} can't be applied to {self:?}");
         process.apply(results)?;
+        self.origin = Origin::Committed { attempt, duty };
+        self.advance(process, step)
+    }
+
+    /// The state is now that after `step`.
+    fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
         self.applied = step;
-        if !replayed {
-            self.origin = Origin::Audited;
-        }
+        self.audited = None;
         self.start_due_chores(process)
+    }
+
+    /// Starts hashing the state for the next step, unless that has been started with the same duty.
+    pub fn audit<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<(), P::Error> {
+        if self.audited != Some(duty) {
+            let result_of = if let Origin::Committed { attempt, .. } = self.origin { Some(attempt) } else { None };
+            process.start_audit(AuditTask { step: self.applied.next(), duty, result_of })?;
+            self.audited = Some(duty);
+        }
+        Ok(())
+    }
+
+    /// Starts hashing the result of the worker's last step ahead of the next attempt, which usually asks for the same.
+    pub fn audit_result<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        match self.origin {
+            Origin::Committed { duty, .. } if self.audited.is_none() => self.audit(process, duty),
+            _ => Ok(()),
+        }
     }
 
     pub fn add_chore<P: Process>(&mut self, process: &mut P, chore: Chore) -> Result<(), P::Error> {
@@ -114,13 +155,9 @@ impl Replica {
         Ok(())
     }
 
-    fn distrust<P: Process>(&mut self, process: &mut P) -> Result<(), Error> {
-        self.failed_replays = if self.origin == Origin::Audited { 0 } else { self.failed_replays + 1 };
+    /// The host counts these, and gives the worker up after a few.
+    fn distrust<P: Process>(&mut self, process: &mut P) {
         self.origin = Origin::Wrong;
-        if self.failed_replays >= FAILED_REPLAYS {
-            return Err(Error::ReplayDiverges(self.applied));
-        }
         process.note_drift(self.applied);
-        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use super::*;
-use crate::audit::{Duty, Hashes};
+use crate::audit::{Duty, Hashes, SavedHash};
 use crate::cursor::Cursor;
 use crate::local::Chore;
 use crate::message::Holdup;
@@ -13,8 +13,10 @@ use crate::mismatch::tests::judge;
 use crate::tensor::{Key, Op};
 use crate::{AttemptId, Epoch, HostId, Rank};
 
-/// The hash of every window of a sound state.
-const WINDOW: u64 = 7;
+/// The hash of a sound state.
+const SOUND: u64 = 7;
+/// The duty of the scripted worker, while no member comes or goes.
+const SHARE: Duty = Duty::Share { member: 0, members: 2 };
 
 /// A process that writes down what is done to it. A buffer is the key of the one tensor in it.
 #[derive(Default)]
@@ -23,6 +25,8 @@ struct Recorder {
     results: Vec<Key>,
     notice: bool,
     unread: bool,
+    /// Whether to write down all hashing, and not only unusual audits.
+    shows_hashing: bool,
 }
 
 impl Process for Recorder {
@@ -66,8 +70,11 @@ impl Process for Recorder {
         Ok(())
     }
 
-    fn hash_window(&mut self, _: Step) -> Result<u64, Error> {
-        Ok(WINDOW)
+    fn hash_state(&mut self) -> Result<u64, Error> {
+        if self.shows_hashing {
+            self.effects.push("hash".into());
+        }
+        Ok(SOUND)
     }
 
     fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
@@ -75,15 +82,20 @@ impl Process for Recorder {
         Ok(())
     }
 
-    fn start_audit(&mut self, attempt: &LocalAttempt<Key>) -> Result<(), Error> {
-        if attempt.start().duty != Duty::Window {
-            self.effects.push(format!("audit {:?}", attempt.start().duty));
+    fn start_audit(&mut self, task: AuditTask) -> Result<(), Error> {
+        if task.duty != SHARE {
+            self.effects.push(format!("audit {:?}", task.duty));
+        } else if self.shows_hashing {
+            self.effects.push(format!("audit result of {:?}", task.result_of.map(|attempt| attempt.index)));
         }
         Ok(())
     }
 
     fn finish_audit(&mut self) -> Hashes {
-        Hashes::default()
+        if self.shows_hashing {
+            self.effects.push("finish audit".into());
+        }
+        Hashes::of_one_block(1, SOUND)
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Key>) {
@@ -176,7 +188,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         samples: std::iter::once(0..2).collect(),
         total_samples: 4,
         after: Cursor::default(),
-        duty: Duty::Window,
+        duty: SHARE,
         seat: [0, 2, 2],
     }
 }
@@ -185,8 +197,13 @@ fn load(step: u64, healing: bool) -> ToWorker<Key> {
     ToWorker::Load { step: Step(step), model: 0, image: Key(step), healing }
 }
 
-fn apply(attempt: u64, step: u64, window: u64) -> ToWorker<Key> {
-    ToWorker::Apply { attempt: id(attempt), step: Step(step), epoch: Epoch(1), window, rounds: vec![Key(step)] }
+fn apply(attempt: u64, step: u64, before: u64) -> ToWorker<Key> {
+    apply_with(attempt, step, SavedHash::Before(before), true)
+}
+
+fn apply_with(attempt: u64, step: u64, saved: SavedHash, hash_now: bool) -> ToWorker<Key> {
+    let rounds = vec![Key(step)];
+    ToWorker::Apply { attempt: id(attempt), step: Step(step), epoch: Epoch(1), saved, hash_now, rounds }
 }
 
 fn chore(step: u64) -> ToWorker<Key> {
@@ -198,7 +215,7 @@ fn a_step_is_applied_only_once_it_is_committed() {
     let mut script = Script::computing();
     assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
     script.expect(&["send close #1"]);
-    assert_eq!(script.hear([apply(1, 5, WINDOW)]).commit(), Ok(Poll::Ready(Some(1))));
+    assert_eq!(script.hear([apply(1, 5, SOUND)]).commit(), Ok(Poll::Ready(Some(1))));
     script.expect(&["apply 5"]);
 }
 
@@ -208,7 +225,7 @@ fn submissions_are_carried_into_the_next_attempt_which_is_closed_and_audited_ane
     assert_eq!(script.commit(), Ok(Poll::Pending));
     let next = AttemptStart { duty: Duty::Whole, ..start(2, 5) };
     assert_eq!(script.hear([ToWorker::Open(next)]).commit(), Ok(Poll::Pending));
-    assert_eq!(script.hear([apply(2, 5, WINDOW)]).commit(), Ok(Poll::Ready(Some(2))));
+    assert_eq!(script.hear([apply(2, 5, SOUND)]).commit(), Ok(Poll::Ready(Some(2))));
     script.expect(&["send close #1", "audit Whole", "carry #1 into #2", "send close #2", "apply 5"]);
 }
 
@@ -260,7 +277,7 @@ fn an_open_attempt_can_be_abandoned_but_a_closed_one_is_seen_through() {
     assert_eq!(script.worker.poll_abandon(&mut script.process), Ok(Poll::Pending));
     let late = script.worker.prepare_submission(&mut script.process, "w", Op::Sum);
     assert_eq!(late, Err(Error::SubmittedAfterCommit("w".into())));
-    script.hear([apply(1, 5, WINDOW)]);
+    script.hear([apply(1, 5, SOUND)]);
     assert_eq!(script.worker.poll_abandon(&mut script.process), Ok(Poll::Ready(())));
     script.expect(&["send close #1", "apply 5"]);
 }
@@ -268,7 +285,7 @@ fn an_open_attempt_can_be_abandoned_but_a_closed_one_is_seen_through() {
 #[test]
 fn a_worker_that_was_left_behind_replays_and_keeps_later_buffers_until_then() {
     let mut script = Script::computing();
-    assert_eq!(script.hear([apply(2, 5, WINDOW), apply(3, 6, WINDOW)]).commit(), Ok(Poll::Ready(None)));
+    assert_eq!(script.hear([apply(2, 5, SOUND), apply(3, 6, SOUND)]).commit(), Ok(Poll::Ready(None)));
     assert_eq!(script.worker.oldest_buffer(), Some(&Key(5)));
     assert_eq!(script.next_step(None), Ok(Next::Pending));
     script.expect(&["replay 5", "send reached 5", "replay 6", "send reached 6"]);
@@ -288,26 +305,57 @@ fn an_offer_is_not_begun_while_newer_messages_are_unread() {
 #[test]
 fn a_wrong_state_is_not_used_until_it_is_loaded_again() {
     let mut script = Script::default();
-    script.hear([load(4, false), apply(1, 5, !WINDOW), apply(1, 5, WINDOW), chore(4), ToWorker::Open(start(2, 5))]);
+    script.hear([load(4, false), apply(1, 5, !SOUND), apply(1, 5, SOUND), chore(4), ToWorker::Open(start(2, 5))]);
     assert_eq!(script.next_step(None), Ok(Next::Pending));
     script.expect(&["load 4", "drift after 4", "send Drifted", "send reached 4"]);
-    assert_eq!(script.hear([load(4, true), apply(1, 5, WINDOW)]).next_step(None), Ok(Next::Pending));
+    assert_eq!(script.hear([load(4, true), apply(1, 5, SOUND)]).next_step(None), Ok(Next::Pending));
     script.expect(&["load 4", "replay 5", "send reached 5"]);
 }
 
 #[test]
-fn the_third_failed_replay_is_an_error() {
+fn a_replay_hashes_the_whole_state_only_where_it_is_told_to_and_at_the_end_of_the_loop() {
     let mut script = Script::default();
-    for _ in 0..2 {
-        assert_eq!(script.hear([load(4, false), apply(1, 5, !WINDOW)]).next_step(None), Ok(Next::Pending));
+    script.process.shows_hashing = true;
+    let after = |step, hash_now| apply_with(step, step, SavedHash::After(SOUND), hash_now);
+    script.hear([load(4, false), after(5, false), after(6, true), apply(7, 7, SOUND), after(8, false)]);
+    assert_eq!(script.next_step(Some(8)), Ok(Next::Ended(Rest::Ended)));
+    script.process.effects.retain(|effect| !effect.starts_with("send"));
+    script.expect(&["load 4", "replay 5", "replay 6", "hash", "hash", "replay 7", "replay 8", "hash"]);
+}
+
+#[test]
+fn a_wrong_result_of_the_last_replayed_step_is_neither_copied_nor_computed_on_nor_handed_to_the_user() {
+    let mut script = Script::default();
+    let wrong = apply_with(1, 5, SavedHash::After(!SOUND), true);
+    let end = ToWorker::End { rest: Rest::Ended, unless_bound: false };
+    script.hear([load(4, false), chore(5), wrong, ToWorker::Open(start(2, 6)), end]);
+    assert_eq!(script.next_step(Some(5)), Ok(Next::Pending));
+    script.expect(&["load 4", "replay 5", "drift after 5", "send Drifted", "send reached 5"]);
+}
+
+#[test]
+fn a_result_is_hashed_once_and_before_the_receipt_only_if_the_host_asks() {
+    let cases: [(_, &[&str], &[&str]); 2] = [
+        (true, &["apply 5", "audit result of Some(1)", "finish audit"], &[]),
+        (false, &["apply 5"], &["audit result of Some(1)"]),
+    ];
+    for (hash_now, in_commit, while_idle) in cases {
+        let mut script = Script::computing();
+        script.process.shows_hashing = true;
+        script.hear([apply_with(1, 5, SavedHash::Before(SOUND), hash_now)]);
+        assert_eq!(script.commit(), Ok(Poll::Ready(Some(1))));
+        script.expect(in_commit);
+        assert_eq!(script.next_step(None), Ok(Next::Pending));
+        script.expect(while_idle);
+        assert_eq!(script.hear([ToWorker::Open(start(2, 6))]).next_step(None), Ok(Next::Step));
+        script.expect(&["begin #2"]);
     }
-    assert_eq!(script.hear([load(4, true), apply(1, 5, !WINDOW)]).next_step(None), Err(Error::ReplayDiverges(Step(4))));
 }
 
 #[test]
 fn a_snapshot_task_starts_at_exactly_its_step() {
     let mut script = Script::default();
-    script.hear([load(4, false), chore(3), chore(5), apply(1, 5, WINDOW), apply(2, 6, WINDOW)]);
+    script.hear([load(4, false), chore(3), chore(5), apply(1, 5, SOUND), apply(2, 6, SOUND)]);
     assert_eq!(script.next_step(None), Ok(Next::Pending));
     script.expect(&["load 4", "replay 5", "copy 5", "send reached 5", "replay 6", "send reached 6"]);
 }
@@ -317,7 +365,7 @@ fn a_notice_ends_the_loop_for_good_after_the_step_in_hand() {
     let mut script = Script::computing();
     script.process.notice = true;
     assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
-    assert_eq!(script.hear([apply(1, 5, WINDOW), ToWorker::Open(start(2, 6))]).commit(), Ok(Poll::Ready(Some(1))));
+    assert_eq!(script.hear([apply(1, 5, SOUND), ToWorker::Open(start(2, 6))]).commit(), Ok(Poll::Ready(Some(1))));
     assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
     script.expect(&["send last close #1", "send Noticed", "apply 5", "send Rest(Noticed)"]);
     assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
@@ -328,7 +376,7 @@ fn a_loop_that_has_ended_helps_with_the_last_snapshot_and_may_start_again() {
     let mut script = Script::default();
     assert_eq!(script.hear([load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
     let finish = ToWorker::End { rest: Rest::Ended, unless_bound: true };
-    script.hear([apply(1, 5, WINDOW), chore(4), finish, ToWorker::Released]);
+    script.hear([apply(1, 5, SOUND), chore(4), finish, ToWorker::Released]);
     assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
     assert!(script.worker.has_ended());
     assert_eq!(script.next_step(None), Ok(Next::Pending));
@@ -385,5 +433,5 @@ fn a_step_that_may_be_committed_cannot_be_aborted() {
     let mut script = Script::computing();
     assert_eq!(script.commit(), Ok(Poll::Pending));
     assert_eq!(script.worker.abort(&mut script.process), Err(Error::AbortedAfterCommit));
-    assert_eq!(script.hear([apply(1, 5, WINDOW)]).commit(), Ok(Poll::Ready(Some(1))));
+    assert_eq!(script.hear([apply(1, 5, SOUND)]).commit(), Ok(Poll::Ready(Some(1))));
 }

@@ -313,6 +313,8 @@ impl Agent {
             }
             Action::UseStore(_) => {}
             Action::LogMismatch(mismatch) => trace!(world, Story, "a{} logs {mismatch}", self.pid),
+            // The worker exits, and the simulator starts another in its place.
+            Action::GiveUp { .. } => {}
             Action::Exit(None) => self.exited = true,
             Action::Exit(Some(why)) => {
                 // Before its first step a job has nothing to lose, and an empty ledger may found another.

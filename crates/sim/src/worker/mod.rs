@@ -9,7 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::audit::Hashes;
+use instep_protocol::audit::{Hashes, SavedHash};
 use instep_protocol::local::{Introduction, ToWorker};
 use instep_protocol::message::Rest;
 use instep_protocol::tensor::Key;
@@ -21,6 +21,7 @@ pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
 use crate::oracle::broken;
+use crate::scenario::pick;
 use crate::world::{Event, Pid, World, ms};
 use crate::{Promise, agent};
 
@@ -65,6 +66,12 @@ pub struct User {
     pub drifted: Option<Step>,
     /// How many calls of `apply` have gone wrong.
     wrong_applies: u32,
+    /// How many more of its replays go wrong, each in one word of one step.
+    faulty_replays: u32,
+    /// The attempts that it was sent to replay with the hash of their result. A fault in any other could go unnoticed.
+    checkable: Vec<AttemptId>,
+    /// A replay has gone wrong since the last load. Unlike a member's drift, that must be found before any attempt.
+    misreplayed: bool,
     pub noticed: bool,
     pub whim: Option<Whim>,
     /// It is in the user's code, and handles no message.
@@ -105,17 +112,21 @@ impl Worker {
         );
         let state = State((0..words).map(|_| world.rng.u64(..)).collect());
         world.oracle.initial_states.push(state.clone());
+        let faulty_replays = if world.scenario.faulty_replays { pick(&mut world.rng, &[0, 0, 1, 2, 3]) } else { 0 };
         let user = User {
             pid,
             state,
             drifts: false,
             drifted: None,
             wrong_applies: 0,
+            faulty_replays,
+            checkable: Vec::new(),
+            misreplayed: false,
             noticed: false,
             whim: None,
             busy: false,
             step: UserStep::default(),
-            hashes: Hashes::default(),
+            hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
         };
         Self { machine: worker::Worker::default(), id, user, resting: false, exit: None }
@@ -137,7 +148,14 @@ impl Worker {
 
     pub fn handle(&mut self, world: &mut World, input: Input) {
         match input {
-            Input::Told(message) => self.machine.receive(message),
+            Input::Told(message) => {
+                if let ToWorker::Apply { attempt, saved: SavedHash::After(_), .. } = &message
+                    && self.user.faulty_replays > 0
+                {
+                    self.user.checkable.push(*attempt);
+                }
+                self.machine.receive(message);
+            }
             Input::Wake => self.user.busy = false,
             Input::Poke => {}
             Input::RestedEnough => {
@@ -164,10 +182,7 @@ impl Worker {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
             Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
-            // Seed 152645 spoils three replays of one worker, which rightly concludes that its `apply` is at fault.
-            Error::ReplayDiverges(_) if self.user.drifted.is_some() && self.user.wrong_applies >= 3 => {
-                world.count("workers whose replays kept diverging");
-            }
+            Error::Incompatible(_) if self.user.wrong_applies >= 3 => world.count("workers given up for drifting"),
             Error::Incompatible(_) if world.accepts_data_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
@@ -179,7 +194,11 @@ impl Worker {
         match self.machine.poll_next_step(&mut Simulated::new(self.id, &mut self.user, world), until)? {
             Next::Progress | Next::Step => {}
             Next::Pending => return Ok(Poll::Pending),
-            Next::Ended(_) => {
+            Next::Ended(rest) => {
+                if rest == Rest::Ended && self.user.misreplayed {
+                    world
+                        .check(broken(Promise::Joiner, format!("{} ends its loop with a wrong state", name(&self.id))));
+                }
                 self.resting = true;
                 world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough));
             }

@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::audit::{self, Hashes};
+use instep_protocol::audit::{Hashes, Plan};
 use instep_protocol::local::{AttemptStart, Chore, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::Key;
-use instep_protocol::worker::{Error, LocalAttempt, Outcome, Process, Refusal, Snapshot, StepResults};
+use instep_protocol::worker::{AuditTask, Error, LocalAttempt, Outcome, Process, Refusal, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step, WorkerId};
 
 use super::script::{self, Move};
 use super::state::{read_round, shards_of};
 use super::{Input, SOCKET_DELAY, State, User, UserStep, Whim, name};
 use crate::oracle::{Application, Entrant, broken};
+use crate::scenario::Scenario;
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, agent};
 
@@ -59,10 +60,6 @@ impl<'a> Simulated<'a> {
         self.world.after(delay, Event::Agent(self.id.host.boot as Pid, agent::Input::Said(self.id.serial, message)));
     }
 
-    fn window(&self, step: Step) -> u64 {
-        self.user.state.hash(audit::window(step, self.world.scenario.words))
-    }
-
     /// Puts the user's step, with all that it has submitted, into an attempt.
     fn enter(&mut self, start: &AttemptStart, members: &Arc<[WorkerId]>) {
         let Self { id, user, world } = self;
@@ -90,7 +87,7 @@ impl Process for Simulated<'_> {
     fn send(&mut self, message: ToAgent) -> Result<(), Error> {
         match message {
             ToAgent::Rest(rest) => trace!(self.world, Story, "{} rests: {rest:?}", name(&self.id)),
-            ToAgent::Drifted if self.user.drifted.is_none() => {
+            ToAgent::Drifted if self.user.drifted.is_none() && !self.user.misreplayed => {
                 let what = format!("{} has a sound state, but can't replay the next step", name(&self.id));
                 self.world.check(broken(Promise::Joiner, what));
             }
@@ -118,6 +115,9 @@ impl Process for Simulated<'_> {
         let Self { id, user, world } = self;
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
         world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
+        if std::mem::take(&mut user.misreplayed) {
+            world.count("wrong replays loaded anew");
+        }
         user.state = State::parse(&snapshot.image);
         world.check(world.oracle.holds(*id, snapshot.step, &user.state));
         let time = world.about(ms(5));
@@ -137,6 +137,16 @@ impl Process for Simulated<'_> {
             user.drifted = Some(step);
             user.wrong_applies += 1;
         }
+        let is_checkable = user.checkable.contains(&attempt);
+        user.checkable.retain(|other| *other != attempt);
+        if replayed && is_checkable && user.faulty_replays > 0 && !user.misreplayed && world.now <= world.scenario.storm
+        {
+            trace!(world, Story, "{} replays step {step} wrongly", name(id));
+            user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
+            user.misreplayed = true;
+            user.faulty_replays -= 1;
+            user.wrong_applies += 1;
+        }
         let shards = rounds.iter().map(shards_of).sum();
         let application = Application { attempt, step, epoch, shards, tensors: &tensors, update };
         let judged = world.oracle.applies(world.now, &application, &world.shelves);
@@ -151,8 +161,8 @@ impl Process for Simulated<'_> {
         Ok(())
     }
 
-    fn hash_window(&mut self, step: Step) -> Result<u64, Error> {
-        Ok(self.window(step))
+    fn hash_state(&mut self) -> Result<u64, Error> {
+        Ok(self.user.state.hash(0..self.world.scenario.words))
     }
 
     fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
@@ -171,13 +181,14 @@ impl Process for Simulated<'_> {
         Ok(())
     }
 
-    fn start_audit(&mut self, attempt: &LocalAttempt<Bytes>) -> Result<(), Error> {
-        let (AttemptStart { step, duty, .. }, words) = (attempt.start(), self.world.scenario.words);
-        self.user.hashes = Hashes {
-            state_bytes: words * self.world.scenario.word_bytes,
-            window: self.window(*step),
-            duty: self.user.state.hash(duty.blocks(words)),
-        };
+    fn start_audit(&mut self, task: AuditTask) -> Result<(), Error> {
+        let Scenario { words, word_bytes, reports_hashes, .. } = self.world.scenario;
+        let plan = Plan::new(task.step, task.duty, words);
+        let hashes = plan.hashes(words * word_bytes, |blocks| self.user.state.hash(blocks));
+        self.user.hashes = hashes;
+        if let Some(attempt) = task.result_of.filter(|_| reports_hashes) {
+            self.send_after(SOCKET_DELAY, ToAgent::Hashed { attempt, hashes });
+        }
         Ok(())
     }
 

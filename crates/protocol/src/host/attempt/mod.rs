@@ -215,7 +215,7 @@ impl Attempt {
             return;
         }
         seat.last = last;
-        self.audit.add(WorkerId { host: cx.id(), serial: seat.serial }, seat.duty, hashes);
+        self.audit.add(WorkerId { host: cx.id(), serial: seat.serial }, hashes);
         if self.seats.iter().all(|seat| seat.posture == Posture::Closed) {
             self.urgent = true;
             self.closed = self.tally.is_uniform();
@@ -247,12 +247,12 @@ impl Attempt {
         }
     }
 
-    pub fn handle_seal(&mut self, cx: &mut Context, to_disk: bool, to_store: bool) {
+    pub fn handle_seal(&mut self, cx: &mut Context, to_disk: bool, to_store: bool, state_hash: u64) {
         if !self.closed || !self.tally.is_all_in_rounds() || self.seal.is_some() || self.announced.is_some() {
             return;
         }
         let rounds = self.rounds.iter().map(|running| running.plan.clone()).collect();
-        let seal = cx.record.seal(rounds, self.audit.window(), cx.has_store && !cx.runs_ahead_of_store());
+        let seal = cx.record.seal(rounds, state_hash, cx.has_store && !cx.runs_ahead_of_store());
         cx.hello.sealed = Some((self.id, self.step));
         self.save(cx, seal.seal_key(), Source::Bytes(encode(&seal)), (to_disk, to_store));
         self.seal = Some(Arc::new(seal));

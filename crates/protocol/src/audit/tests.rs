@@ -1,0 +1,155 @@
+//! What the leader concludes from the members' hashes.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::record::ResultHash;
+use crate::saved::{Manifest, part_hash};
+use crate::{HostId, Serial};
+
+/// A state, with one word for each block.
+type State = Vec<u64>;
+
+fn hash(state: &State, blocks: Range<u64>) -> u64 {
+    blocks.map(|block| part_hash(block, &state[block as usize].to_le_bytes())).fold(0, u64::wrapping_add)
+}
+
+fn whole(state: &State) -> u64 {
+    hash(state, 0..state.len() as u64)
+}
+
+fn with_flipped(block: usize, mut state: State) -> State {
+    state[block] ^= 1;
+    state
+}
+
+fn worker(serial: usize) -> WorkerId {
+    WorkerId { host: HostId::default(), serial: serial as Serial }
+}
+
+/// A job after step 10, whose last `newcomers` members have just joined.
+fn job(members: usize, newcomers: usize) -> Record {
+    let crew = (0..members).map(|serial| Member { serial: serial as Serial, pid: 0, batch: 1 }).collect();
+    let crews = vec![Crew { host: HostInfo::default(), members: crew }];
+    Record {
+        membership: Arc::new(Membership { crews, ..Membership::default() }),
+        newcomers: (members - newcomers..members).map(worker).collect(),
+        committed: Step(10),
+        ..Record::default()
+    }
+}
+
+/// The hashes of the first members, one for each state.
+fn audit(record: &Record, states: &[State]) -> Audit {
+    let mut audit = Audit::default();
+    for (serial, (duty, state)) in Duty::of_all(record).zip(states).enumerate() {
+        let plan = Plan::new(record.committed.next(), duty, state.len() as u64);
+        audit.add(worker(serial), plan.hashes(state.len() as u64, |blocks| hash(state, blocks)));
+    }
+    audit
+}
+
+/// Runs the attempt again with whole hashes if it must, as the leader does.
+fn judge(record: &Record, states: &[State]) -> Finding {
+    match audit(record, states).judge(record) {
+        Finding::Disputed => {
+            let again = Record { cause: Some(Cause::Audit), ..record.clone() };
+            audit(&again, states).judge(&again)
+        }
+        finding => finding,
+    }
+}
+
+#[test]
+fn the_shares_add_up_to_the_hash_of_the_whole_state_with_two_votes_for_every_block() {
+    for (members, blocks) in (1..=12).chain([513]).flat_map(|members| [1, 3, 48, 1000].map(|blocks| (members, blocks)))
+    {
+        let state: State = (0..blocks).collect();
+        for newcomers in [0, 1, members] {
+            let record = job(members, newcomers);
+            let audit = audit(&record, &vec![state.clone(); members]);
+            assert_eq!(audit.judge(&record), Finding::Agreed(whole(&state)));
+            assert!(audit.consensus().unwrap().votes >= members.min(2) as u32);
+        }
+    }
+}
+
+#[test]
+fn one_drifted_member_never_changes_the_saved_hash_and_is_found_within_one_rotation() {
+    let sound: State = (0..1000).collect();
+    for members in 3..=9 {
+        for culprit in 0..members {
+            let mut states = vec![sound.clone(); members];
+            states[culprit][777] ^= 1;
+            let findings = (0..members as u64 / 2)
+                .map(|step| judge(&Record { committed: Step(step), ..job(members, 0) }, &states))
+                .filter(|finding| *finding != Finding::Agreed(whole(&sound)));
+            assert_eq!(findings.collect::<Vec<_>>(), [Finding::Drifted(vec![worker(culprit)])]);
+        }
+    }
+}
+
+#[test]
+fn two_that_drift_alike_and_have_the_same_share_are_found_by_the_window() {
+    let sound: State = (0..1000).collect();
+    let mut states = vec![sound.clone(); 6];
+    (states[1], states[4]) = (with_flipped(777, sound.clone()), with_flipped(777, sound));
+    let mut findings = (0..WINDOWS).map(|step| judge(&Record { committed: Step(step), ..job(6, 0) }, &states));
+    assert!(findings.any(|finding| finding == Finding::Drifted(vec![worker(1), worker(4)])));
+}
+
+#[test]
+fn who_is_believed() {
+    let (a, b): (State, State) = ((0..1000).collect(), with_flipped(777, (0..1000).collect()));
+    let drifted = |serials: &[usize]| Finding::Drifted(serials.iter().copied().map(worker).collect());
+    // The states, how many are newcomers', the saved state, and the finding.
+    let rows = [
+        (vec![&a, &a, &b], 0, None, drifted(&[2])),
+        (vec![&a, &b, &b], 2, None, drifted(&[1, 2])),
+        (vec![&a, &b], 0, None, drifted(&[0, 1])),
+        (vec![&a, &b], 0, Some(&a), drifted(&[1])),
+        (vec![&a, &b, &b], 0, Some(&a), drifted(&[1, 2])),
+        (vec![&b, &b], 2, Some(&a), drifted(&[0, 1])),
+        (vec![&a, &a], 2, Some(&a), Finding::Agreed(whole(&a))),
+    ];
+    for (states, newcomers, saved, expected) in rows {
+        let mut record = job(states.len(), newcomers);
+        record.result_hash = saved.map(|state| ResultHash { attempt: record.last_committed, hash: whole(state) });
+        let mut finding = judge(&record, &states.into_iter().cloned().collect::<Vec<_>>());
+        if let Finding::Drifted(workers) = &mut finding {
+            workers.sort();
+        }
+        assert_eq!(finding, expected);
+    }
+}
+
+#[test]
+fn a_snapshot_of_the_newest_step_overrules_its_saved_hash() {
+    let mut record = job(1, 1);
+    record.result_hash = Some(ResultHash { attempt: record.last_committed, hash: 0 });
+    record.snapshot = Some(Arc::new(Manifest { step: record.committed, ..Manifest::default() }));
+    assert_eq!(judge(&record, &[vec![5]]), Finding::Agreed(whole(&vec![5])));
+}
+
+#[test]
+fn a_hash_is_saved_ahead_of_a_commit_only_with_two_votes_or_from_the_only_veteran() {
+    let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
+    let confirmed = |record: &Record, states: &[&State]| {
+        audit(record, &states.iter().copied().cloned().collect::<Vec<_>>()).confirmed(record)
+    };
+    assert_eq!(confirmed(&job(1, 0), &[&a]), Some(whole(&a)));
+    assert_eq!(confirmed(&job(2, 0), &[&a]), None);
+    assert_eq!(confirmed(&job(2, 0), &[&a, &a]), Some(whole(&a)));
+    assert_eq!(confirmed(&job(2, 0), &[&a, &b]), None);
+    assert_eq!(confirmed(&job(4, 0), &[&a, &a, &a]), None);
+    assert_eq!(confirmed(&job(4, 0), &[&a, &a, &a, &a]), Some(whole(&a)));
+    // Its members were removed for a tie, and only one's hash had arrived.
+    assert_eq!(audit(&job(2, 0), &[b]).confirmed(&job(0, 0)), None);
+}
+
+#[test]
+fn in_a_large_job_with_a_small_state_a_member_hashes_two_blocks() {
+    let blocks = (12 << 20) / BLOCK_BYTES;
+    assert!(Duty::of_all(&job(512, 0)).all(|duty| Plan::new(Step(9), duty, blocks).blocks() == 2));
+}

@@ -1,0 +1,177 @@
+//! When a worker's state is compared with a saved hash, when its own hashes go to the leader, and when it has drifted
+//! too often to go on. See journal/state-hash.md.
+
+use std::time::Duration;
+
+use super::Context;
+use crate::audit::{Audit, Hashes};
+use crate::clock::ms;
+use crate::message::ToLeader;
+use crate::record::Record;
+use crate::{AttemptId, Serial, Step, Term, Time, WorkerId};
+
+/// A worker whose state is found wrong this often is given up. One flipped bit is bad luck; three are a cause.
+const MOST_DRIFTS: u32 = 3;
+/// How much a worker that follows the members may hash for each millisecond of the job's time. It is about a fifth of
+/// what one core can, so that the worker still catches up.
+const CHECKED_BYTES_PER_MS: u64 = 1 << 20;
+/// How long a result's hashes wait for the next commit, which would save them anyway.
+const REPORT_DELAY: Duration = ms(500);
+
+/// What the host knows about one worker's state.
+#[derive(Clone, Debug, Default)]
+pub struct StateChecks {
+    /// The last step at which the present replay was compared with a saved hash.
+    compared: Option<Step>,
+    reported: Option<Reported>,
+    drifts: u32,
+}
+
+/// The worker's hashes of a committed attempt's result.
+#[derive(Clone, Debug)]
+struct Reported {
+    attempt: AttemptId,
+    hashes: Hashes,
+    at: Time,
+    /// The term of the leader that has them.
+    sent: Option<Term>,
+}
+
+impl StateChecks {
+    /// Whether the worker is to hash its state as it replays `step`.
+    ///
+    /// | case | hash |
+    /// | --- | --- |
+    /// | a newer step follows | no: its hash covers this one |
+    /// | the first time that this replay reaches the newest step | yes |
+    /// | no member has the state to compare with | yes |
+    /// | otherwise, so while it follows the members | as often as it can afford |
+    pub fn replays(&mut self, record: &Record, step: Step) -> bool {
+        let state_bytes = record.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        let is_affordable = |last: Step| {
+            let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(record.typical_ms.into());
+            record.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
+        };
+        let has_veterans = record.membership.len() > record.newcomers.len();
+        let is_due = step == record.committed && (!has_veterans || self.compared.is_none_or(is_affordable));
+        if is_due {
+            self.compared = Some(step);
+        }
+        is_due
+    }
+
+    /// Whether the worker is to hash the result of `step`, which it took part in, before it gives the receipt.
+    pub fn commits(&mut self, record: &Record, step: Step) -> bool {
+        self.compared = None;
+        follows_snapshot(record, step)
+    }
+
+    pub fn handle_loaded(&mut self) {
+        self.compared = None;
+    }
+
+    pub fn handle_hashed(&mut self, now: Time, attempt: AttemptId, hashes: Hashes) {
+        self.reported = Some(Reported { attempt, hashes, at: now, sent: None });
+    }
+
+    pub fn handle_drifted(&mut self) {
+        self.drifts += 1;
+    }
+
+    /// Why the worker must stop, if it must.
+    pub fn verdict(&self) -> Option<String> {
+        (self.drifts >= MOST_DRIFTS).then(|| {
+            format!(
+                "this worker's state has drifted from the job's {MOST_DRIFTS} times, although it was loaded anew each \
+                 time\nhint: `apply` must give the same bits on every worker, and with the settings that the logged \
+                 steps were taken with; nothing else may change the state"
+            )
+        })
+    }
+}
+
+/// A replay of such a step alone has no earlier result to test `apply` on, so its own hash can't wait.
+pub fn follows_snapshot(record: &Record, step: Step) -> bool {
+    record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.next() == step)
+}
+
+/// Sends the leader the workers' hashes of the newest result, if they are due.
+pub fn report<'a>(cx: &mut Context, workers: impl Iterator<Item = (Serial, &'a mut StateChecks)>) {
+    let record = &cx.record;
+    if cx.leader.is_none() || record.hash_after(record.committed).is_some() {
+        return;
+    }
+    let is_unsent =
+        |reported: &&mut Reported| reported.attempt == record.last_committed && reported.sent != Some(record.term);
+    let unsent: Vec<_> =
+        workers.filter_map(|(serial, checks)| Some((serial, checks.reported.as_mut().filter(is_unsent)?))).collect();
+    let is_late = unsent.iter().any(|(_, reported)| cx.since(reported.at) >= REPORT_DELAY);
+    if unsent.is_empty() || !(is_late || follows_snapshot(record, record.committed)) {
+        return;
+    }
+    let mut audit = Audit::default();
+    for (serial, reported) in unsent {
+        audit.add(WorkerId { host: cx.id(), serial }, reported.hashes);
+        reported.sent = Some(record.term);
+    }
+    cx.send(ToLeader::Hashed { attempt: record.last_committed, audit });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::membership::{Crew, HostInfo, Member, Membership};
+    use crate::saved::Manifest;
+
+    /// A job with a snapshot of step 0, whose steps take 100 ms.
+    fn job(state_bytes: u64, members: u32) -> Record {
+        let members = (0..members).map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+        let crews = vec![Crew { host: HostInfo::default(), members }];
+        Record {
+            snapshot: Some(Arc::new(Manifest { bytes: state_bytes, ..Manifest::default() })),
+            membership: Arc::new(Membership { crews, ..Membership::default() }),
+            typical_ms: 100,
+            ..Record::default()
+        }
+    }
+
+    /// The steps at which a worker hashes, if it replays up to step 50 and then follows the job to step 56.
+    fn hashed(checks: &mut StateChecks, mut record: Record) -> Vec<u64> {
+        let is_hashed = |step: &u64| {
+            record.committed = Step(50.max(*step));
+            checks.replays(&record, Step(*step))
+        };
+        (1..=56).filter(is_hashed).collect()
+    }
+
+    #[test]
+    fn a_replay_is_compared_at_the_newest_step_and_then_as_often_as_it_can_afford() {
+        assert_eq!(hashed(&mut StateChecks::default(), job(12 << 20, 1)), [50, 51, 52, 53, 54, 55, 56]);
+        assert_eq!(hashed(&mut StateChecks::default(), job(300 << 20, 1)), [50, 53, 56]);
+        assert_eq!(hashed(&mut StateChecks::default(), job(16 << 30, 0)), [50, 51, 52, 53, 54, 55, 56]);
+    }
+
+    #[test]
+    fn every_new_replay_is_compared_however_large_the_state() {
+        let (mut checks, record) = (StateChecks::default(), job(16 << 30, 1));
+        assert_eq!(hashed(&mut checks, record.clone()), [50]);
+        checks.handle_loaded();
+        assert_eq!(hashed(&mut checks, record.clone()), [50]);
+        checks.commits(&record, Step(2));
+        assert_eq!(hashed(&mut checks, record), [50]);
+    }
+
+    #[test]
+    fn the_third_drift_is_the_last_whatever_was_committed_in_between() {
+        let mut checks = StateChecks::default();
+        for step in 1..=3 {
+            assert_eq!(checks.verdict(), None);
+            checks.handle_loaded();
+            checks.commits(&job(1, 1), Step(step));
+            checks.handle_drifted();
+        }
+        assert!(checks.verdict().is_some());
+    }
+}

@@ -1,0 +1,108 @@
+"""A replay that gives another state than the job had is refused, and replicas that keep drifting fail the run."""
+
+import os
+import time
+
+import numpy as np
+import pytest
+
+import instep
+from harness import first_to, flagged, local_rank, log
+
+
+def train(until=None, samples=None, crash_after=None, idle_s=0, wrong_from=None):
+    """The state is nearly all frozen. From step `wrong_from`, `apply` has another learning rate."""
+    state = {"frozen": np.zeros(16 << 20, np.uint8), "w": np.zeros(1)}
+
+    def apply(update):
+        state["w"] += update["g"] * (1 if wrong_from is None or update.step < wrong_from else 2)
+
+    try:
+        with instep.join(state, apply, batch=1, samples=samples) as job:
+            for step in job.steps(until):
+                log("offered", step=step.number, w=state["w"].item())
+                if idle_s and step.number - 1 == crash_after:
+                    time.sleep(idle_s)
+                    os._exit(0)
+                step.submit("g", 1.0)
+                if step.commit() and not idle_s and step.number == crash_after:
+                    os._exit(0)
+            log("ended", step=job.applied, w=state["w"].item())
+    except instep.StateMismatch as error:
+        log("refused", message=str(error))
+
+
+def run(cluster, workers=1, **args):
+    return cluster.host(train, workers, args, dir=cluster.dir / "job", min_workers=workers).wait()
+
+
+def assert_refused_and_then_resumed(cluster, workers, last, **wrong):
+    """The worker catches its error and exits with 0, and the run must fail all the same."""
+    assert run(cluster, workers, **wrong) == 1
+    assert len(cluster.events("refused")) == workers and "has drifted" in cluster.events("refused")[0].message
+    assert run(cluster, workers, until=last + 2) == 0
+    assert cluster.events("ended")[-1].step == last + 2
+    assert all(event.w == event.step - 1 for event in cluster.events("offered"))
+    assert all(event.w == event.step for event in cluster.events("ended"))
+
+
+@pytest.mark.parametrize("workers", [1, 2, 5])
+def test_a_replay_with_another_rate_is_refused_before_any_step_is_offered(cluster, workers):
+    run(cluster, workers, crash_after=5)
+    assert_refused_and_then_resumed(cluster, workers, 5, until=7, wrong_from=1)
+
+
+@pytest.mark.parametrize("workers", [1, 2, 5])
+@pytest.mark.parametrize("snapshot", [0, 3])
+def test_the_only_step_after_a_snapshot_is_checked_if_the_workers_die_with_its_receipt(cluster, workers, snapshot):
+    if snapshot:
+        assert run(cluster, workers, until=snapshot) == 0
+    run(cluster, workers, crash_after=snapshot + 1)
+    assert_refused_and_then_resumed(cluster, workers, snapshot + 1, until=9, wrong_from=1)
+
+
+def test_the_last_step_is_checked_if_the_job_stood_still_after_it(cluster):
+    run(cluster, crash_after=3, idle_s=2)
+    assert_refused_and_then_resumed(cluster, 1, 3, until=9, wrong_from=3)
+
+
+def test_a_loop_that_ends_inside_the_log_does_not_end_with_a_wrong_state(cluster):
+    run(cluster, crash_after=5)
+    assert_refused_and_then_resumed(cluster, 1, 5, until=2, wrong_from=1)
+
+
+def test_a_job_with_no_samples_left_does_not_end_with_a_wrong_state(cluster):
+    run(cluster, samples=5, crash_after=5)
+    assert run(cluster, samples=5, wrong_from=1) == 1
+    assert run(cluster, samples=5) == 0
+    assert [(event.step, event.w) for event in cluster.events("ended")] == [(5, 5)]
+
+
+def drift_always(drifters):
+    """Some workers go wrong in every step that they take part in. Their replays are right, so they come back."""
+    log("started")
+    state = {"w": np.zeros(1)}
+
+    def apply(update):
+        state["w"] += 1 if update.replayed or local_rank() >= drifters else 2 + local_rank()
+
+    try:
+        with instep.join(state, apply, batch=1) as job:
+            for step in job.steps():
+                if flagged("failed") and local_rank() >= drifters:
+                    break
+                step.commit()
+    except instep.StateMismatch as error:
+        log("refused", rank=local_rank(), message=str(error))
+        first_to("failed")
+        raise
+
+
+@pytest.mark.parametrize(("workers", "drifters"), [(2, 2), (3, 3), (3, 1)])
+def test_replicas_that_drift_again_and_again_fail_the_run_and_are_not_restarted(cluster, workers, drifters):
+    host = cluster.host(drift_always, workers, {"drifters": drifters}, restarts=100)
+    assert host.wait() == 1
+    assert sorted(event.rank for event in cluster.events("refused")) == list(range(drifters))
+    assert all("has drifted from the job's 3 times" in event.message for event in cluster.events("refused"))
+    assert len(cluster.events("started")) == workers
+    assert "again and again" in host.output()
