@@ -182,7 +182,6 @@ impl Worker {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
             Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
-            // Seed 152645 spoils three applies of one worker, which is rightly given up.
             Error::Incompatible(_) if self.user.wrong_applies >= 3 => world.count("workers given up for drifting"),
             Error::Incompatible(_) if world.operator.has_accepted_a_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
