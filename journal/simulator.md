@@ -3,14 +3,14 @@
 ## The problem
 Recovery has more orders of events than tests with real processes can visit, and the machines in `crates/protocol`
 had never run. `crates/sim` runs the real coordinator, host and exchange on a virtual clock, with modelled shells,
-workers, disks, ledger, store and links. A seed fixes the cluster, the subset of 28 kinds of fault, and every delay.
+workers, disks, ledger, store and links. A seed fixes the cluster, the subset of 40 kinds of fault, and every delay.
 
 ```
 cargo run --profile sim -p instep-sim -- --seeds 100000      # on all cores
 cargo run --profile sim -p instep-sim -- --trace 29          # one seed's story; --messages for everything
 ```
-100,000 seeds were 5.7 million steps, 1.0 billion events and 987,000 virtual seconds, and took 130 s on ten threads of a
-busy machine: 13 ms a run.
+100,000 seeds are 5.1 million steps, 1.5 billion events, 2.3 million faults and 1.4 million virtual seconds. That takes
+about three minutes on 14 threads.
 
 ## Choices
 - **The oracle hears only workers,** and looks at the disks for "saved". Gradients are fresh random numbers, so a
@@ -22,7 +22,89 @@ busy machine: 13 ms a run.
 - **Each run has some kinds of fault,** not all. Half the runs also bring faults on just after a save or an append.
 - **A state is a few words that claim to be large,** which gives snapshots of several slices at no cost.
 
-## Can it fail?
+## What the first simulator lacked
+It passed hundreds of thousands of seeds while real processes showed confirmed steps being redone. Its faults had been
+chosen around the first design's assumptions, and whatever that design could not survive was not injected.
+
+| it had | it has now |
+| --- | --- |
+| one witness that no fault could touch after a ledger rollback | no shield. The oracle decides afterwards whether a fork was avoidable |
+| a store that was only ever slow | one that loses, damages or rolls back objects and records, and fails requests before, after or long before taking them |
+| one job, one ledger, one store | a stray run on the store, a rival coordinator on an empty or copied ledger, another job's disk and store, a wrong or missing `--store`, a host without the share, and `instep store` |
+| disks that were full or slow to write | also disks whose reads hang |
+| faults of at most 12 s | up to 3 minutes in one run of 40. While only one machine is at fault, the others must go on |
+| a bound on the record alone | 512 KiB on every append and on the messages that can grow, and states of up to 15 GiB. Gradients stay small |
+| an operator who ended the run by accepting a loss | faults that begin again at that moment, and an operator who accepts a loss too early or interrupts a command |
+| late ledger calls of at most 1.5 s | copies of the last calls that arrive seconds after a restore, and a restore to where a paused leader left off |
+
+## When the oracle excuses
+A fork is excused only if, at a takeover that one history builds on and the other doesn't, three things held
+(`oracle/records.rs`). A fault had taken the missed record from the authority, or it was in another ledger. Nothing
+that the leader had read or heard had it. And the leader had heard as many hosts as it must go on with when its
+authority is sound. The run then ends, so what the job does about an excused fork is judged only if it says so first.
+
+| excuse | in 100,000 seeds |
+| --- | --- |
+| the store was rolled back, and no witness was there | 71 |
+| the ledger was rolled back to before any host, and none was there | 12 |
+| the ledger was rolled back, and a whole quorum was stale | 3 |
+| two live ledgers and a partition | 5 |
+| `init` was repeated under another `--store` | 4 |
+| a second job was created in an emptied store | 24 |
+| an operator accepted a loss for the other job, which an empty ledger had adopted | 64 |
+
+A wait for an operator needs a reason that `waits.rs` finds on the disks, in the stores and in the ledger, and status must
+name the command. An accepted loss must keep every step that the store and the undisturbed machines could rebuild.
+
+## What the new faults found
+No wrong sum. `tests/seeds.rs` pins a seed for most of these; those marked * have none that still shows them.
+
+Steps lost or at risk:
+| fault | what happened | the fix |
+| --- | --- | --- |
+| a changed store, and a second or restored ledger | A closing record raised the generation although it was never committed, and outranked later receipts | records name their last accepted loss, and only that outranks |
+| a changed store | A step was agreed as the move began, so the closing record named a step in the old place | take the snapshot again |
+| a store that is given up | An agreed step was committed in the new store, which lacked the snapshot | carry no step over |
+| a restored ledger | A repeated `init` began a new generation of a job whose hosts had answered and left | any record that was seen shows that there is a job |
+| a second ledger | `recover` gave up steps that present hosts were committing under the other leader | every host that is there must promise first |
+| a leader paused across a restore | It accepted a loss on answers from before the pause | ask again, with a higher term |
+| an interrupted `recover` | The next one reused its findings | they belong to one command |
+| damaged records | The scrub deleted a fence that it could not place. One term made two fences | delete only what is known to be plain; raise the term |
+| damaged records, then a loss | Epoch numbers repeated | skip to the next million |
+| a loss; a 15 GiB state | A wrong replay entered an attempt unchecked | reload after a loss; hash on admission |
+| another job's disk | An empty ledger adopted that job while a host of ours was connected | count connected hosts |
+
+Jobs that stood still, or said the wrong thing:
+| fault | what happened | the fix |
+| --- | --- | --- |
+| a changed store | Members died during the move. Learners read the new, empty store, and status reported a loss | call the move off |
+| a changed store | The move stopped at its closing record if the leader stepped down just then * | any leader finishes a running command |
+| an emptied store | A fence that kept failing shut out the operator's command | go back to gathering |
+| a long disk fault | The only member host could not save, and no learner was admitted | admit one that can |
+| lost machines | Salvage waited 15 s for dead members, and counted a copy that learners never asked for | skip the silent; ask every host |
+| a restored ledger | A starting leader missed that its claim was gone *, kept a stale answer *, or read an answer to an earlier claim as a fork * | read the claim again; ask again; match the whole ballot |
+| two losses in a row | A worker without its initial state was offered as the founder *, and members without the state were kept | restart the one, disband the others |
+
+Wrong guesses: one stuck run looked like a lease that lapsed between fetches, and was a worker that the simulator had
+sent aside for longer than it accounted for. Fences were first judged by what the leader had heard when they landed, which
+can be seconds after it decided.
+
+Each of these was broken on purpose, and 1,000 seeds were run:
+| broken | seeds that failed |
+| --- | --- |
+| the scrub deletes objects that are still needed | 257 |
+| epoch numbers are taken from the ledger alone | 152 |
+| a host's writes count without the probe | 17 |
+| salvage gives up everything for one missing shard | 1 |
+| another job's host is not turned away | 1 |
+| the quorum rule is skipped; or only its clause for a ledger that is behind | 0; 0 |
+
+So the simulator is a weak test of the quorum rule, whose forks need several faults in one order. `crates/model` covers it.
+
+## The first design
+The rest of this page, up to "Open", is about the recovery that commit records replaced, and its simulator.
+
+### Can it fail?
 Each of these was broken on purpose, and 500 seeds were run.
 | broken | seeds that failed | the first of them |
 | --- | --- | --- |
@@ -33,7 +115,7 @@ Each of these was broken on purpose, and 500 seeds were run.
 | the audit always agrees | 10 | promise 3 |
 | reports of an old attempt count | 9 | progress |
 
-## Bugs
+### Bugs
 Seeds are those of the commit before each fix; any change to the machines or the simulator reshuffles them. So the rare
 cold starts have scripts in `crates/protocol/tests/cold_start.rs`, the gap has one in `supply.rs`, and the rest rely on
 the sweep. No wrong sum was found. Every lost step needed a ledger that had gone back.
@@ -72,7 +154,7 @@ The simulator's own mistakes: a pause that was extended reordered held events; u
 that progress was demanded in the middle of faults; refusals and epochs were forgiven at the moment that a ledger went
 back, though news of them was still on its way; and a snapshot that only the ledger knew of made the log look spare.
 
-## Limits of the faults
+### Limits of the faults
 Some histories can't be told from innocent ones, so they are not injected (`nemesis/losses.rs`):
 - Without a store, a ledger goes back only while one machine with the newest seal can answer.
 - A run with an old ledger and an old disk loses no last copy of the newest step. Such a job can go back in silence.
@@ -99,7 +181,7 @@ though no step was given up and the log had lost a piece. Hosts now keep states 
 The test for that, with real processes, failed once in eight for another reason: if the newest step was half written, the
 flag went back to what the disks could rebuild, step 0, past members that had step 20. Now it gives up that step alone.
 
-## A second reading of the corrections
+### A second reading of the corrections
 Someone who had written none of them asked of each whether it excused more than the promises do.
 
 | correction | verdict | now |
@@ -123,7 +205,7 @@ A run also fails after 5,000,000 events, since all other limits are in virtual t
 `cargo run --profile sim -p instep-sim -- --seeds 100000 --threads 7` then gave 0 failures in 182 s: 5.6 million steps,
 1.07 billion events, and three runs above a tenth of the bound. 2,030 appends were refused for naming another history.
 
-## A third reading
+### A third reading
 After a leader whose ledger went back began to wait for every last member, and after the exchange was retuned, an
 independent review asked the same of the tests that had changed with them.
 
@@ -148,7 +230,5 @@ Seeds 100,000 to 400,000 then failed four times, each after the ledger had gone 
 | 394904 | `--accept-data-loss` was spent on members that a host's record named, but that had exited | it holds until the next commit, and the leader surveys again if they all go |
 
 ## Open
-- A call that takes more than 2 s to reach a ledger that has meanwhile gone back can still pass for a live leader. Only a
-  sign of life that answers the standby's own question would rule that out.
 - Not modelled: detours between hosts, passing shards on to listeners, workers that run a second loop, a joiner with another model, several
-  agents on one machine, and fleets above seven hosts.
+  agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.

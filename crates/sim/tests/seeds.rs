@@ -58,3 +58,34 @@ fn a_seed_gives_the_same_run_every_time() {
         assert_eq!(run(seed, Verbosity::Silent).ok(), run(seed, Verbosity::Silent).ok(), "seed {seed}");
     }
 }
+
+/// Each failed without its fix when it was pinned. A change to the machines or the simulator may give it another run.
+#[test]
+fn seeds_that_found_rare_bugs_pass() {
+    let seeds = [
+        (1_267, "salvage waited for dead members"),
+        (1_419, "a step was agreed as a store move began"),
+        (2_383, "the members died during a store move"),
+        (2_458, "no member's host could save a step"),
+        (2_471, "the store kept refusing the fence"),
+        (2_491, "a damaged fence was deleted"),
+        (2_581, "the new store of a move lost its folders"),
+        (3_827, "`init` was repeated after the hosts had left"),
+        (4_268, "a loss was accepted while the hosts followed another leader"),
+        (11_600, "an agreed step was carried into a store without the snapshot"),
+        (28_137, "an epoch's number was used again after a loss"),
+        (28_681, "a learner was admitted with an unchecked replay"),
+        (30_045, "a loss took away the hash that was to check a replay"),
+        (84_192, "a leader woke and accepted a loss on old answers"),
+        (92_621, "a closing record that was never committed outranked later steps"),
+        (97_854, "another job was adopted while a host of ours was connected"),
+        (149_962, "members had followed the history that was given up"),
+        (2_009_126, "the only copy of a piece was not on a replica host"),
+        (2_033_576, "a learner was admitted before the last step was committed"),
+        (2_036_800, "`recover` reused the findings of an earlier command"),
+        (2_055_506, "one term made two fences"),
+    ];
+    for (seed, story) in seeds {
+        run(seed, Verbosity::Silent).unwrap_or_else(|failure| panic!("{story}: {failure}"));
+    }
+}
