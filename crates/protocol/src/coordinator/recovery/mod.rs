@@ -240,8 +240,9 @@ impl Recovery {
         if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {
             return None;
         }
-        // Another leader may have come and gone, so what the hosts said before is void.
-        if let Some(since) = self.last_out_of_touch {
+        // Another leader may have come and gone. A loss skips the quorum, so it must not rest on answers from before.
+        let accepts_loss = cx.decisions.current().is_some_and(|decision| decision.accept_data_loss);
+        if let Some(since) = self.last_out_of_touch.filter(|_| accepts_loss) {
             if cx.since(since) >= JUDGE_EVERY {
                 (self.last_out_of_touch, self.salvage) = (None, None);
                 self.answers.clear();
