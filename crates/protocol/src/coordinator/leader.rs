@@ -94,7 +94,7 @@ impl Leader {
     /// Messages on the host's old link may have been lost, in either direction.
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
         self.published = None;
-        self.durability.segments.handle_reconnected(host);
+        self.durability.handle_reconnected(cx, host);
         if self.snapshots.involves(host) {
             self.snapshots.give_up(cx, format!("{} connected again", cx.fleet.name(host)));
         }

@@ -141,6 +141,12 @@ impl Durability {
         self.outcome.as_ref().is_some_and(|(id, _)| *id == decision)
     }
 
+    /// The host may have missed any order so far, or the leader its answer.
+    pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
+        self.segments.handle_reconnected(host);
+        store_checks::handle_reconnected(cx, host);
+    }
+
     pub fn handle_out_of_touch(&mut self, cx: &Context, gap: Duration) {
         self.records.handle_out_of_touch(cx, gap);
     }

@@ -34,6 +34,13 @@ pub fn start_due(cx: &mut Context, fence: Option<RecordId>) {
     }
 }
 
+/// A host that was not following this leader has ignored the request for a check.
+pub fn handle_reconnected(cx: &mut Context, host: HostId) {
+    if let Some(peer) = cx.fleet.get_mut(host).filter(|peer| matches!(peer.store, StoreAccess::Checking { .. })) {
+        peer.store = StoreAccess::Unchecked;
+    }
+}
+
 pub fn handle_checked(cx: &mut Context, host: HostId, probe: ObjectName, error: Option<String>) {
     let Some(url) = cx.data_store.clone() else { return };
     match error {

@@ -106,3 +106,14 @@ fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
     store_move.advance(&mut cx, &mut Snapshots::default(), true);
     assert!(cx.restart.is_some());
 }
+
+#[test]
+fn a_host_that_is_welcomed_again_is_asked_again_to_check_the_store() {
+    let (mut cx, mut durability) = job();
+    cx.data_store = Some("s3://store".into());
+    store_checks::start_due(&mut cx, None);
+    cx.out.clear();
+    durability.handle_reconnected(&mut cx, host(1).id);
+    store_checks::start_due(&mut cx, None);
+    assert!(matches!(cx.out.make_contiguous(), [Action::Send(to, ToHost::CheckStore { .. })] if *to == [host(1).id]));
+}
