@@ -24,6 +24,8 @@ const LOOK_AGAIN: Duration = ms(2);
 const STALLED: Duration = ms(1_000);
 /// How many members are asked for a step that is not saved.
 const ASKED_MEMBERS: usize = 3;
+/// After this many requests in vain, hosts outside the membership are asked too.
+const MISSES_AT_MEMBERS: u32 = 8;
 /// After this many failed fetches, hosts that are not a piece's replica hosts are asked too.
 const ASK_EVERYONE_AFTER: u32 = 2;
 
@@ -149,11 +151,11 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what: Wanted::Step(step), pieces, peers });
     }
 
-    /// A few of the members' hosts. If there is no other, a few of those that the leader has named.
+    /// A few of the members' hosts. If there is no other, or they don't help, also those that the leader has named.
     fn likely_holders(&mut self, cx: &Context) -> Vec<HostInfo> {
         let is_other = |host: &&HostInfo| host.id != cx.id();
         let mut hosts: Vec<_> = cx.record.membership.crews.iter().map(|crew| &crew.host).filter(is_other).collect();
-        if hosts.is_empty() {
+        if hosts.is_empty() || self.misses >= MISSES_AT_MEMBERS {
             hosts.extend(self.directory.iter().filter(is_other));
         }
         self.turn += 1;
@@ -288,7 +290,13 @@ impl Supply {
         match what {
             Wanted::Step(commit) if was_unsaved => {
                 self.steps.remove(&commit.step);
-                self.misses += u32::from(self.is_overdue(cx, commit));
+                if self.is_overdue(cx, commit) {
+                    self.misses += 1;
+                    // The hosts that have the step may have left the membership. The answer names all hosts.
+                    if self.misses.is_multiple_of(MISSES_AT_MEMBERS) {
+                        cx.send(ToLeader::Missing { what: missing, tries: 0 });
+                    }
+                }
                 self.look_again_at = cx.now + (LOOK_AGAIN * self.misses.clamp(1, 100)).min(PASSING);
                 return;
             }
@@ -363,6 +371,18 @@ mod tests {
             supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err("it".into()));
             cx.now += PASSING;
         }
+    }
+
+    #[test]
+    fn the_leader_is_asked_for_other_hosts_when_no_member_has_an_unsaved_step() {
+        let mut cx = Context { leader: Some(0), ..context(&Arc::default(), 0..0, 0) };
+        let (step, mut supply) = (Arc::new(AgreedStep { step: Step(1), ..AgreedStep::default() }), Supply::default());
+        for _ in 0..MISSES_AT_MEMBERS {
+            cx.now += PASSING;
+            supply.need_step(&mut cx, step.clone());
+            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err("it".into()));
+        }
+        assert!(matches!(cx.out.back(), Some(Action::Send(_, ToLeader::Missing { tries: 0, .. }))));
     }
 
     #[test]
