@@ -12,19 +12,22 @@ use crate::{AttemptId, Step};
 pub fn newest_state<'a>(states: impl Iterator<Item = &'a Record>, commit: &CommitRecord) -> Option<&'a Record> {
     let continues = |state: &&Record| {
         let shared = state.commit.lineage.shared_with(&commit.lineage);
-        state.job == Some(commit.job) && state.agreed >= commit.step && shared.includes(Some(state.agreed))
+        // A deposed leader may have agreed more than its successor kept. Its earlier steps still count.
+        let first_agreed = state.agreed.min(commit.step.next());
+        state.job == Some(commit.job) && state.agreed >= commit.step && shared.includes(Some(first_agreed))
     };
     states.filter(continues).max_by_key(|state| state.attempt.index)
 }
 
-/// The agreed steps of `state` after `commit`, up to the first whose results no host holds.
+/// The agreed steps of `state` after `commit`, up to the first that was given up or that no host holds.
 pub fn savable_steps(
     state: &Record,
     commit: &CommitRecord,
     is_held: impl Fn(AttemptId) -> bool,
 ) -> Vec<Arc<AgreedStep>> {
     let steps = (commit.step.0..state.agreed.0).map_while(|before| state.step(Step(before + 1)));
-    steps.take_while(|step| is_held(step.attempt)).cloned().collect()
+    let shared = state.commit.lineage.shared_with(&commit.lineage);
+    steps.take_while(|step| shared.includes(Some(step.step)) && is_held(step.attempt)).cloned().collect()
 }
 
 /// Builds the state to go on with. `ledger` has the operator's settings, and `known` is the [`newest_state`].

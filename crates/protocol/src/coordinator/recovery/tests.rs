@@ -6,6 +6,7 @@ use super::*;
 use crate::Step;
 use crate::commit::CommitRecord;
 use crate::coordinator::{Config, Coordinator};
+use crate::lineage::Fence;
 use crate::local::Finish;
 use crate::membership::{Crew, HostInfo, Member, Membership};
 use crate::message::Hello;
@@ -56,4 +57,15 @@ fn a_leader_that_gives_steps_up_keeps_the_job_stopped() {
     (cx.now, cx.record.stopped) = (ms(10_000), true);
     let state = recovery.advance(&mut cx).unwrap();
     assert_eq!((state.agreed, state.stopped), (Step(0), true));
+}
+
+#[test]
+fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_kept() {
+    let mut state = recovery(false).0.record;
+    state.pending.push_back(Arc::new(AgreedStep { step: Step(2), ..AgreedStep::default() }));
+    state.agreed = Step(2);
+    let mut fence = (*state.commit).clone();
+    fence.lineage.push(Fence { sequence: 1, kept: Some(Step(1)), ..Fence::default() });
+    let known = resume::newest_state([&state].into_iter(), &fence).unwrap();
+    assert_eq!(resume::savable_steps(known, &fence, |_| true), [state.pending[0].clone()]);
 }
