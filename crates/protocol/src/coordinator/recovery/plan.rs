@@ -454,7 +454,7 @@ impl Recovery {
 
     /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but
     /// would make the workers that have applied them reload.
-    fn check_hosts_had_time(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+    pub(super) fn check_hosts_had_time(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let known = self.known_state(cx, commit);
         let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
         let crews = known.map_or(&[][..], |known| &known.membership.crews);
@@ -463,6 +463,8 @@ impl Recovery {
         if is_early || self.is_any_answer_due(cx) {
             return wait("the hosts, to say what they hold");
         }
+        // Hosts that are no longer members, or not yet, may hold steps too.
+        let are_all_back = are_all_back && commit.quorums.witnesses.iter().all(|disk| is_back(*disk));
         let is_held = |attempt| !self.holders(attempt).is_empty();
         let unheld = known.filter(|known| {
             let kept = resume::savable_steps(known, commit, is_held).len() as u64;

@@ -69,3 +69,15 @@ fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_k
     let known = resume::newest_state([&state].into_iter(), &fence).unwrap();
     assert_eq!(resume::savable_steps(known, &fence, |_| true), [state.pending[0].clone()]);
 }
+
+#[test]
+fn it_waits_for_a_witness_although_the_members_are_back() {
+    let (mut cx, mut recovery) = recovery(false);
+    Arc::make_mut(&mut cx.record.membership).crews[0].host = host(2);
+    let mut commit = (*cx.record.commit).clone();
+    commit.quorums.witnesses = [1, 2].into();
+    cx.now = ms(3_000);
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_err());
+    recovery.answers.insert(host(1).id, Inventory::default());
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
+}
