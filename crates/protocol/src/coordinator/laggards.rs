@@ -13,8 +13,9 @@ const LEAST_MEMBERS: usize = 16;
 /// A member lags if it is still at work this many tenths of most members' time into the step, and this long after them.
 const LAG_TENTHS: u32 = 13;
 pub const LEAST_LAG: Duration = ms(100);
-/// It must do so in this many steps running, and have cost this much time in them. Once is enough for a known one.
-const HABIT: (u32, Duration) = (2, ms(1_000));
+/// It must do so in this many steps running, and have cost this much time in them. The worst step doesn't count, since it
+/// may be a hiccup. Once is enough for a known one.
+const HABIT: (u32, Duration) = (2, ms(900));
 /// The job must then be this many times as quick without the laggards.
 const GAIN: f64 = 1.2;
 
@@ -31,8 +32,15 @@ pub struct Runner {
 pub struct Laggards {
     /// How far into the attempt each member was last known to be at work while most waited.
     at_work: BTreeMap<WorkerId, Duration>,
-    /// For how many steps running each has lagged, and by how much in all.
-    habits: BTreeMap<WorkerId, (u32, Duration)>,
+    habits: BTreeMap<WorkerId, Habit>,
+}
+
+/// For how many steps running a member has lagged, by how much in all, and by how much at worst.
+#[derive(Clone, Copy, Debug, Default)]
+struct Habit {
+    steps: u32,
+    cost: Duration,
+    worst: Duration,
 }
 
 impl Laggards {
@@ -50,14 +58,15 @@ impl Laggards {
         let (at_work, habits) = (std::mem::take(&mut self.at_work), std::mem::take(&mut self.habits));
         let lagging = at_work.iter().filter(|(_, until)| **until >= (most * LAG_TENTHS / 10).max(most + LEAST_LAG));
         for (worker, until) in lagging {
-            let (steps, cost) = habits.get(worker).copied().unwrap_or_default();
-            self.habits.insert(*worker, (steps + 1, cost + (*until - most)));
+            let (Habit { steps, cost, worst }, lag) = (habits.get(worker).copied().unwrap_or_default(), *until - most);
+            self.habits.insert(*worker, Habit { steps: steps + 1, cost: cost + lag, worst: worst.max(lag) });
         }
         let has_habit = |runner: &&Runner| {
-            self.habits.get(&runner.worker).is_some_and(|(steps, _)| runner.known || *steps >= HABIT.0)
+            self.habits.get(&runner.worker).is_some_and(|habit| runner.known || habit.steps >= HABIT.0)
         };
         let (slow, rest): (Vec<&Runner>, Vec<&Runner>) = members.iter().partition(has_habit);
-        let is_dear = slow.iter().any(|runner| runner.known || self.habits[&runner.worker].1 >= HABIT.1);
+        let is_costly = |habit: Habit| habit.cost - habit.worst >= HABIT.1;
+        let is_dear = slow.iter().any(|runner| runner.known || is_costly(self.habits[&runner.worker]));
         // Programs give rank 0 extra work, which would pass to the next rank 0.
         let is_a_role = matches!(slow[..], [only] if only.worker == members[0].worker);
         if !is_dear || is_a_role || members.len() < LEAST_MEMBERS || slow.len() > members.len() / 4 {
@@ -104,6 +113,12 @@ mod tests {
     fn nobody_goes_for_lateness_that_moves_around_or_that_is_not_theirs_alone() {
         assert_eq!(run(32, |step| vec![(1 + step % 31, 1_900)]), None);
         assert_eq!(run(32, |step| vec![(1, 600), (2 + step % 30, 580)]), None);
+    }
+
+    #[test]
+    fn one_long_step_beside_a_slightly_late_one_is_no_habit() {
+        let times = [450, 1_900];
+        assert_eq!(run(32, |step| times.get(step as usize - 1).map(|time| (4, *time)).into_iter().collect()), None);
     }
 
     #[test]

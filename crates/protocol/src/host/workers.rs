@@ -272,6 +272,8 @@ impl Host {
 
     /// A new leader has kept only the `shared` steps of those that we knew of.
     pub(super) fn give_up_steps(&mut self, shared: Shared) {
+        let is_given_up = |attempt: &&mut Attempt| shared != Shared::Unknown && !shared.includes(Some(attempt.step));
+        self.attempt.iter_mut().filter(is_given_up).for_each(Attempt::forget_vote);
         let cx = &mut self.cx;
         for (&serial, worker) in &mut self.workers {
             if let Some(Awaited { step, .. }) = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))) {
@@ -317,7 +319,11 @@ impl Host {
     /// Tells the members of an attempt that is over what became of it.
     pub(super) fn give_verdicts(&mut self, over: &Attempt) {
         let Self { cx, workers, supply, attempt: next, .. } = self;
-        let verdict = cx.record.verdict(cx.id(), over.id, over.step);
+        let verdict = match cx.record.verdict(cx.id(), over.id, over.step) {
+            // No step is agreed without this host's vote, whatever the ledger has forgotten.
+            Verdict::Forgotten if over.results().is_none() => Verdict::Void,
+            verdict => verdict,
+        };
         let mismatch = match &cx.record.cause {
             Some(Cause::Mismatch(mismatch)) if (mismatch.step, mismatch.epoch) == (over.step, over.epoch) => {
                 Some(mismatch.clone())

@@ -288,6 +288,11 @@ impl Attempt {
         self.voted.as_ref()
     }
 
+    /// A later leader has kept only earlier steps, so the attempt is void even if it was agreed.
+    pub fn forget_vote(&mut self) {
+        self.voted = None;
+    }
+
     fn is_exchanged(&self) -> bool {
         self.rounds.iter().all(|running| running.unfinished == 0)
     }
