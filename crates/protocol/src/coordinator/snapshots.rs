@@ -32,6 +32,9 @@ const MOST_LOG_DESCRIPTION: usize = 4 << 20;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
 
+/// The workers that a snapshot is taken from, by host.
+type Sources = Vec<(HostInfo, Vec<Serial>)>;
+
 #[derive(Clone, Debug)]
 struct Taking {
     manifest: Manifest,
@@ -106,7 +109,7 @@ impl Protection {
 }
 
 /// The members that a snapshot is taken from, by host: veterans on hosts that can save, or else the next best.
-fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
+fn sources(cx: &Context) -> Sources {
     let record = &cx.record;
     let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
         let is_able = |peer: &Peer| peer.can_write(cx.sink()) && (even_shunned || cx.now >= peer.shunned_until);
@@ -118,6 +121,19 @@ fn sources(cx: &Context) -> Vec<(HostInfo, Vec<Serial>)> {
     };
     let choices = [(true, false), (false, false), (false, true)].into_iter();
     choices.map(|(veterans, shunned)| choose(veterans, shunned)).find(|hosts| !hosts.is_empty()).unwrap_or_default()
+}
+
+/// The newest pending step whose commit workers outside the membership wait for, and those workers by host. When the
+/// last members have left, the commit may be waiting for a snapshot that only they can save.
+fn flushing_sources(cx: &Context) -> Option<(Step, Sources)> {
+    let able = || cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
+    let steps = able().flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
+    let newest = steps.filter(|step| *step > cx.record.commit.step && *step <= cx.record.agreed).max()?;
+    let hosts = able().map(|(peer, roster)| {
+        let workers = roster.flushing.iter().filter(|(_, step)| *step == newest).map(|(serial, _)| *serial);
+        (peer.info().clone(), Vec::from_iter(workers))
+    });
+    Some((newest, hosts.filter(|(_, workers)| !workers.is_empty()).collect()))
 }
 
 /// Whether a member's host is about to be able to write to the store, and would take a share of the work.
@@ -203,7 +219,12 @@ impl Snapshots {
         if self.is_taking() || cx.since(self.ended) < BREATHER * self.failures.min(10) || is_checking_stores(cx) {
             return;
         }
-        self.order(cx, sources(cx));
+        let members = sources(cx);
+        if !members.is_empty() {
+            self.order(cx, members, cx.record.agreed);
+        } else if let Some((step, flushing)) = flushing_sources(cx) {
+            self.order(cx, flushing, step);
+        }
     }
 
     /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
@@ -224,11 +245,11 @@ impl Snapshots {
         let founders = able.filter_map(|(peer, roster)| Some((peer, roster.founder?)));
         if let Some((peer, (serial, bytes))) = founders.min_by_key(|(peer, _)| (peer.shunned_until, peer.connected)) {
             self.state_bytes = bytes;
-            self.order(cx, vec![(peer.info().clone(), vec![serial])]);
+            self.order(cx, vec![(peer.info().clone(), vec![serial])], cx.record.agreed);
         }
     }
 
-    fn order(&mut self, cx: &mut Context, sources: Vec<(HostInfo, Vec<Serial>)>) {
+    fn order(&mut self, cx: &mut Context, sources: Sources, step: Step) {
         if sources.is_empty() {
             return;
         }
@@ -249,7 +270,7 @@ impl Snapshots {
         // The snapshot of a move belongs to the generation that it begins.
         let owner = cx.record.commit.owner();
         let owner = if cx.is_moving { Owner { generation: owner.generation.next(), ..owner } } else { owner };
-        let (step, hash_twice) = (cx.record.agreed, ring.len() == 1);
+        let hash_twice = ring.len() == 1;
         for (host, from) in sources {
             if let Some(slices) = writers.get(&host.id).cloned() {
                 let order = Order { owner, snapshot: id, step, count, slices, from, hash_twice, required };
@@ -257,7 +278,11 @@ impl Snapshots {
             }
         }
         let record = &cx.record;
-        let (attempt, cursor, pace) = (record.last_agreed, record.cursor.clone(), record.pace);
+        let (attempt, cursor) = match record.step(step).filter(|_| step < record.agreed) {
+            Some(earlier) => (earlier.attempt, earlier.cursor.clone()),
+            None => (record.last_agreed, record.cursor.clone()),
+        };
+        let pace = record.pace;
         let manifest = Manifest { owner, id, step, attempt, cursor, pace, replicas, ..Manifest::default() };
         // A step's wait, and 20 MB/s, doubled after each failure so that a slow disk gets there in the end.
         let allowed = ms(5_000) + ms(record.typical_ms.into()) * 2 + ms(self.state_bytes / 20_000);

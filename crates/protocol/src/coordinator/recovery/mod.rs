@@ -293,3 +293,6 @@ impl Recovery {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

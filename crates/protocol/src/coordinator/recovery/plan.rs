@@ -40,6 +40,8 @@ const ANSWER: Duration = ms(250);
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
 /// After an accepted loss, epoch numbers go on from the next multiple of this.
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
+/// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
+const REDIAL: Duration = ms(3_500);
 const IF_GONE: &str = "If they are gone for good, run `instep recover`";
 
 pub enum Plan {
@@ -466,11 +468,33 @@ impl Recovery {
             let kept = resume::savable_steps(known, commit, is_held).len() as u64;
             commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !are_all_back
         });
-        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP;
+        let may_be_redialling = !cx.config.embedded && cx.now < REDIAL && !are_all_back;
+        if may_be_redialling && self.may_miss_agreed_steps(known, commit) {
+            return wait("the last members' hosts, to say which steps they hold");
+        }
+        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
         match unheld.filter(|_| is_patient) {
             Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
             None => Ok(()),
         }
+    }
+
+    /// Whether workers may have applied steps that the ledger has lost, and that no host has told of yet.
+    ///
+    /// | the newest known state | yes, if the last known step was advanced and |
+    /// | --- | --- |
+    /// | is older than `commit` | one of its witnesses has not answered |
+    /// | has members, and is not finished | none of their hosts, which vote on every step, has answered |
+    fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
+        let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
+        let is_unheard = match known {
+            None => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
+            Some(Record { membership, finished, .. }) => {
+                let is_any_here = membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
+                !membership.is_empty() && !finished && !is_any_here
+            }
+        };
+        is_unheard && last.is_none_or(|step| step.finishes.advance)
     }
 
     /// Whether the host's history is that of `commit` up to `step`.
@@ -571,6 +595,11 @@ impl Recovery {
         {
             resume::disband(&mut state);
         }
+        // Giving steps up removes the members too, and must not undo an operator's stop.
+        let is_same_run = |known: &Record| {
+            self.is_trusted || known.membership.crews.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
+        };
+        state.stopped |= known.is_some_and(|known| known.stopped && is_same_run(known));
         // Attempts are ordered by their indices, so each term has a range of its own.
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
