@@ -5,6 +5,7 @@ import copy
 import pytest
 
 from verification import campaign, check, disasters, impatience, record, rewind
+from verification.fleet import Kind
 
 
 @pytest.mark.alone
@@ -60,7 +61,7 @@ def test_a_leader_that_has_accepted_one_loss_waits_again_at_the_next(tmp_path):
 @pytest.fixture(scope="module")
 def honest(tmp_path_factory):
     """The record of a job with no faults, long enough to have a mismatch in it."""
-    fleet = campaign.Fleet(tmp_path_factory.mktemp("honest"), etcd=False, store=False, global_batch=False)
+    fleet = campaign.Fleet(tmp_path_factory.mktemp("honest"), Kind())
     try:
         fleet.create_job()
         assert campaign.wait_until(lambda: max(fleet.receipts(), default=0) > 150, 120)
@@ -75,7 +76,7 @@ def honest(tmp_path_factory):
 @pytest.mark.alone
 def test_the_checker_finds_a_job_that_really_lost_its_steps(tmp_path):
     """With no store, the loss of every disk is beyond the promises: a second `init` starts again from nothing."""
-    fleet = campaign.Fleet(tmp_path, etcd=False, store=False, global_batch=False)
+    fleet = campaign.Fleet(tmp_path, Kind())
 
     def first_steps():
         events, _ = record.read(tmp_path / "record")

@@ -16,13 +16,10 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from . import check, record
-from .fleet import HOSTS, Fleet, send, wait_until
+from .fleet import HOSTS, Fleet, Hang, Kind, send, wait_until
 
 HANG_S = 60
-
-
-class Hang(Exception):
-    pass
+ADVANCE_DELAY_MS = 40  # a store slow enough that a fault finds several steps applied and not yet saved
 
 
 class Burst:
@@ -99,6 +96,10 @@ class Burst:
         self.ledger_lost = True
         return True
 
+    def store_outage(self, hangs):
+        """It lasts until the end of the burst."""
+        return self.fleet.store and self.fleet.store.take_down(hangs)
+
     def restart(self):
         """Starts what is down, so that the next fault hits its recovery."""
         for machine in self.fleet.machines:
@@ -107,6 +108,8 @@ class Burst:
 
     def mend(self):
         send(self.paused, SIGCONT)
+        if self.fleet.store:
+            self.fleet.store.start()
         self.restart()
         if self.distrusted:
             self.distrusted.start(trust_etcd=False)
@@ -142,6 +145,8 @@ class Burst:
             "blackout": (3, do(self.kill, fleet.machines, len(fleet.machines))),
             "the ledger comes back empty": (1, do(self.lose_ledger, False)),
             "the ledger comes back old": (2, do(self.lose_ledger, True)),
+            "the store is down": (4, do(self.store_outage, False)),
+            "the store hangs": (3, do(self.store_outage, True)),
         }
 
     def back_up_ledger(self, count):
@@ -172,7 +177,7 @@ class Burst:
 
 def recover(fleet: Fleet, hosts: int) -> float:
     """Waits for `hosts` hosts to get receipts for steps that began after now."""
-    began, before = time.monotonic(), max([*fleet.receipts(), fleet.newest])
+    began, before = time.monotonic(), max([*fleet.receipts(), *fleet.newest_steps("apply"), fleet.newest])
     if not wait_until(lambda: sum(step > before + 2 for step in fleet.receipts()) >= hosts, HANG_S):
         raise Hang(f"fewer than {hosts} hosts got past step {before} in {HANG_S} s: {json.dumps(fleet.status())}")
     fleet.newest = before + 2
@@ -180,8 +185,8 @@ def recover(fleet: Fleet, hosts: int) -> float:
 
 
 def run_job(folder: Path, seed: int, faults: int) -> dict:
-    """The seed's low bits choose the kind of job."""
-    fleet = Fleet(folder, etcd=bool(seed & 1), store=bool(seed & 2), global_batch=seed % 3 == 0)
+    kind = Kind.of(seed)
+    fleet = Fleet(folder, kind, delay_ms=ADVANCE_DELAY_MS * kind.advance)
     return run_bursts(fleet, Burst, seed, faults)
 
 
@@ -200,8 +205,7 @@ def run_bursts(fleet: Fleet, burst: type[Burst], seed: int, faults: int) -> dict
     except Hang as error:
         hang = str(error)
     finally:
-        for machine in fleet.machines:
-            machine.kill()
+        fleet.end()
     verdict = check.check(*record.read(folder / "record"))
     problems = [f"promise {promise}: {what}" for promise, what in verdict.violations] + ([hang] if hang else [])
     return {"faults": done, "counts": verdict.counts, "slowest_recovery_s": round(slowest, 1), "problems": problems}
@@ -210,15 +214,17 @@ def run_bursts(fleet: Fleet, burst: type[Burst], seed: int, faults: int) -> dict
 def main(run_job=run_job, description=__doc__, jobs=8, faults=150):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
-    parser.add_argument("--jobs", type=int, default=jobs, help="run side by side")
+    parser.add_argument("--jobs", type=int, default=jobs)
+    parser.add_argument("--parallel", type=int, default=4, help="how many jobs run side by side")
     parser.add_argument("--faults", type=int, default=faults, help="for each job")
-    parser.add_argument("--seed", type=int, default=0, help="of the first job")
+    parser.add_argument("--seed", type=int, default=0, help="of the first job; `Kind.of` turns it into settings")
     args = parser.parse_args()
     seeds = range(args.seed, args.seed + args.jobs)
-    with ProcessPoolExecutor(args.jobs) as pool:
+    with ProcessPoolExecutor(args.parallel) as pool:
         runs = [pool.submit(run_job, args.out.absolute() / f"seed{seed}", seed, args.faults) for seed in seeds]
     results = [run.result() for run in runs]
     for seed, result in zip(seeds, results, strict=True):
+        (args.out / f"seed{seed}/result.json").write_text(json.dumps(result))
         for problem in result["problems"][:5]:
             print(f"seed {seed}: {problem[:1500]}")
     total = {key: sum((result[key] for result in results), Counter()) for key in ("faults", "counts")}

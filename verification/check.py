@@ -4,6 +4,7 @@ It trains the model again by itself, from what the workers say they sent, and co
 that any worker was given with its own.
 """
 
+import copy
 import gc
 import json
 import sys
@@ -14,6 +15,7 @@ from pathlib import Path
 import numpy as np
 
 from . import model, record
+from .history import History, Outcome
 from .worker import ATTEMPT_BITS
 
 
@@ -22,18 +24,21 @@ class Verdict:
     violations: list[tuple[int, str]] = field(default_factory=list)
     """(promise, what happened). Promise 0 is a worker that failed with an error."""
     counts: Counter = field(default_factory=Counter)
+    reloads: list[dict] = field(default_factory=list)
+    """The first event of each worker that went back to an earlier step."""
 
 
 class Checker:
     def __init__(self, events, notes):
         self.notes, self.verdict = notes, Verdict()
         self.tries = {}  # (worker, step, attempt) -> its "try" event, with what followed under each event's kind
-        self.tries_of, self.applies_of = defaultdict(list), defaultdict(list)  # by step
+        self.tries_of = defaultdict(list)  # by step
         self.epochs = {}  # epoch -> the note that lists its members
-        self.used = bytearray()  # a 1 for each committed sample
-        self.slot_of = {}
-        self.state = None
+        self.slot_of, self.statuses = {}, []
+        # Both are those of the branch that is being trained.
+        self.state, self.used = None, bytearray()  # a 1 for each sample that was summed
         self.sort(events)
+        self.history = History(events, self.expect)
 
     def expect(self, holds, promise, what):
         if not holds:
@@ -41,8 +46,8 @@ class Checker:
         return holds
 
     def sort(self, events):
-        """Files each event under its try, and checks what one worker's own order can show."""
-        current, applied, names = {}, defaultdict(int), set()
+        """Files each event under its try."""
+        current, applied, names = {}, {}, set()
         for event in events:
             kind, worker = event["is"], event["by"]
             self.verdict.counts[kind] += 1
@@ -53,42 +58,62 @@ class Checker:
                 names.add(event["name"])
             elif kind == "error":
                 self.expect(False, 0, f"worker {worker} failed: {event['error']}")
+            elif kind == "status":
+                self.statuses.append(event)
             elif kind == "try":
-                self.expect(event["step"] > applied[worker], 2, f"worker {worker} was offered {event['step']} again")
                 current[worker] = self.tries[worker, event["step"], event["attempt"]] = event
                 self.tries_of[event["step"]].append(event)
             elif kind == "apply":
-                # Before `join` returns, a worker has no name yet.
-                self.expect(not worker or event["step"] > applied[worker], 2, f"applied twice: {event}")
-                applied[worker] = event["step"]
-                self.applies_of[event["step"]].append(event)
-            else:
+                if not event["replayed"]:
+                    sent = applied[worker, event["step"], event["epoch"]] = current[worker]
+                    own = worker << ATTEMPT_BITS | sent["attempt"]
+                    is_own = sent["step"] == event["step"] and own in self.notes[event["roll"]]
+                    self.expect(is_own, 1, f"it applied a result without its own try: {event}")
+            elif kind == "receipt":
+                applied.get((worker, event["step"], event["epoch"]), current[worker])[kind] = event
+            elif kind not in ("flush", "aside"):
                 if kind == "membership":
                     tied = current[worker].get(kind, event)["epoch"]
                     self.expect(tied == event["epoch"], 5, f"a try tied to epoch {tied} was shown another: {event}")
                 current[worker][kind] = event
-            if kind == "receipt":
-                self.expect(event["step"] == applied[worker] == current[worker]["step"], 2, f"not applied: {event}")
             if "members" in event:
                 first = self.epochs.setdefault(event["epoch"], event["members"])
                 self.expect(first == event["members"], 5, f"epoch {event['epoch']} has two lists of members")
                 self.expect(self.notes[event["members"]][event["rank"]] == worker, 5, f"another's rank: {event}")
 
     def run(self) -> Verdict:
-        last, epoch = max(self.applies_of, default=0), 0
-        for step in range(1, last + 1):
-            if not self.expect(self.applies_of[step], 2, f"step {step} was skipped") or not self.committed(step):
-                break  # nothing after it can be worked out
-            self.expect(self.applies_of[step][0]["epoch"] >= epoch, 5, f"the epoch went back at step {step}")
-            epoch = self.applies_of[step][0]["epoch"]
-        else:
-            self.offers(last + 1)
-            self.expect(max(self.tries_of, default=0) <= last + 1, 2, f"steps after {last} were skipped")
+        history, counts = self.history, self.verdict.counts
+        self.train()
+        for sent in self.tries.values():
+            if sent["step"] > 1:
+                is_known = (sent["step"] - 1, sent["chain"]) in history.by_state
+            else:
+                is_known = not history.roots or any(root.onto == sent["chain"] for root in history.roots)
+            self.expect(is_known, 3, f"offered a step with a state that no step gave: {sent}")
+        for event in self.statuses:
+            history.check_status(event)
         for step, tries in self.tries_of.items():
             self.early_results(step, tries)
             self.mismatches(step, tries)
-        self.verdict.counts.update(steps=last, epochs=len(self.epochs), samples=self.used.count(1))
+        counts.update(steps=len(history.branch), epochs=len(self.epochs), reloads=len(history.reloads))
+        counts["applied and given up"] = len(history.outcomes) - len(history.branch)
+        self.verdict.reloads = history.reloads
         return self.verdict
+
+    def train(self):
+        """Trains every branch, since a step that is later given up must be exact too."""
+        pending = [(root, model.new_state(root.onto, self.shape[1]), bytearray()) for root in self.history.roots]
+        for _, self.state, _ in pending:
+            self.offers(1)
+        while pending:
+            outcome, self.state, self.used = pending.pop()
+            if not self.agreed(outcome):
+                continue  # nothing after it can be worked out
+            self.offers(outcome.step + 1)
+            for index, child in enumerate(outcome.children):
+                self.expect(child.epoch >= outcome.epoch, 5, f"the epoch went back at step {child.step}")
+                start = (self.state, self.used)
+                pending.append((child, *(copy.deepcopy(start) if index else start)))
 
     def contributors(self, step, epoch, roll, early=False):
         """The tries that a result's roll call names, if they are one from each member of the epoch."""
@@ -109,35 +134,27 @@ class Checker:
                 self.expect(right, 5, f"step {step}: a try tied to epoch {tied} was summed in {epoch}")
         return tries
 
-    def committed(self, step) -> bool:
-        applies = self.applies_of[step]
-        first = applies[0]
-        outcomes = {(event["epoch"], event["roll"]) for event in applies}
-        if not self.expect(len(outcomes) == 1, 2, f"step {step} was committed more than once: {outcomes}"):
+    def agreed(self, outcome: Outcome) -> bool:
+        step, applies = outcome.step, outcome.applies
+        if not (tries := self.contributors(step, outcome.epoch, outcome.roll)):
             return False
-        if not (tries := self.contributors(step, first["epoch"], first["roll"])):
-            return False
-        if step == 1:
-            self.state = model.new_state(tries[0]["chain"], self.shape[1])
-        self.offers(step)
+        outcome.began = max(sent["at"] for sent in tries)
         for sent in tries:
-            self.expect("mistake" not in sent, 4, f"step {step} was committed with a mistake: {sent}")
-            self.expect("refused" not in sent and "mismatch" not in sent, 2, f"refused, yet committed: {sent}")
+            self.expect(sent["chain"] == outcome.onto, 3, f"summed, though computed on another state: {sent}")
+            self.expect("mistake" not in sent and "mismatch" not in sent, 4, f"summed despite a mistake: {sent}")
+            self.expect(not (outcome.saved and "refused" in sent), 2, f"refused, yet committed: {sent}")
             if "result" in sent:
-                self.expect(sent["result"]["roll"] == first["roll"], 5, f"saw another attempt's result: {sent}")
+                self.expect(sent["result"]["roll"] == outcome.roll, 5, f"saw another attempt's result: {sent}")
 
         lanes = lanes_of(tries)
         weights = np.array([sum(end - start for start, end in sent["samples"]) for sent in tries])
         results = {"roll call": self.roll_call(tries, lanes)}
         for group in model.groups(step, *self.shape):
             results |= group.result(lanes, weights)
-        # This holds for a worker with no name too, and for one that has loaded a snapshot in between.
-        astray = [event for event in applies if event["onto"] != self.state["chain"]]
-        self.expect(not astray, 2, f"step {step} was applied to another state than that before it: {astray[:1]}")
         digest = model.apply(self.state, step, results)
         wrong = [event for event in applies if event["digest"] != digest]
         self.expect(not wrong, 1, f"step {step}: {len(wrong)} of {len(applies)} got a wrong result: {wrong[:1]}")
-        self.receipts(step, first["epoch"], tries)
+        self.receipts(outcome, tries)
         self.verdict.counts["replayed"] += sum(event["replayed"] for event in applies)
         return not wrong
 
@@ -148,26 +165,24 @@ class Checker:
         return result
 
     def offers(self, step):
-        """Whoever is offered a step must have the state after the one before, in every byte."""
+        """Whoever is offered a step on this state must have it in every byte."""
         whole = None
-        for sent in self.tries_of.get(step, []) if self.state else []:
-            same = sent["chain"] == self.state["chain"]
-            if sent["whole"] is not None:
+        for sent in self.tries_of.get(step, []):
+            if sent["chain"] == self.state["chain"] and sent["whole"] is not None:
                 whole = whole or model.whole_digest(self.state)
-                same &= sent["whole"] == whole
+                self.expect(sent["whole"] == whole, 3, f"offered step {step} with a wrong state: {sent}")
                 self.verdict.counts["whole states"] += 1
-            self.expect(same, 3, f"offered step {step} with a wrong state: {sent}")
 
-    def receipts(self, step, epoch, tries):
+    def receipts(self, outcome: Outcome, tries):
+        step = outcome.step
         for start, end in (run for sent in tries for run in sent["samples"]):
             self.used.extend(bytes(max(0, end - len(self.used))))
             self.expect(not any(self.used[start:end]), 2, f"step {step}: samples {start}..{end} were used before")
             self.used[start:end] = b"\1" * (end - start)
         summed, cursors = {id(sent) for sent in tries}, set()
         for sent in self.tries_of[step]:
-            if receipt := sent.get("receipt"):
+            if (receipt := sent.get("receipt")) and receipt["epoch"] == outcome.epoch:
                 self.expect(id(sent) in summed, 1, f"a receipt for a try that wasn't summed: {sent}")
-                self.expect(receipt["epoch"] == epoch, 5, f"a receipt with another epoch than its result: {sent}")
                 self.expect(receipt["samples"] == sent["samples"], 2, f"a receipt for other samples: {sent}")
                 cursors.add(tuple(receipt["cursor"]))
         for fresh, owed in cursors:

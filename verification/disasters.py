@@ -13,8 +13,8 @@ from collections import Counter
 from pathlib import Path
 
 from . import campaign, check, record, rewind
-from .campaign import HANG_S, Hang, recover
-from .fleet import HOSTS, Fleet, wait_until
+from .campaign import HANG_S, recover
+from .fleet import HOSTS, Fleet, Hang, Kind, wait_until
 
 WATCH_S = 7  # longer than a leader waits for hosts that it can do without, even one that may give steps up
 STORE_DELAY_MS = 100
@@ -74,10 +74,11 @@ class Job:
         return max((event["step"] for event in self.history if event["is"] == "apply"), default=0)
 
     def last_steps(self, hosts) -> range:
-        """From the last step that these hosts' workers applied in this life to the last that they tried."""
+        """From the last step that these hosts' workers knew to be saved in this life to the last that they tried."""
         events = [event for host in hosts for event in record.read(self.fleet.folder / "record" / host.name)[0]]
-        applied, tried = (max(event["step"] for event in events if event["is"] == kind) for kind in ("apply", "try"))
-        return range(applied, max(applied, tried) + 1)
+        kinds = ("receipt" if self.fleet.kind.advance else "apply", "try")
+        saved, tried = (max(event["step"] for event in events if event["is"] == kind) for kind in kinds)
+        return range(saved, max(saved, tried) + 1)
 
     def waits(self, why):
         time.sleep(WATCH_S)
@@ -103,7 +104,8 @@ class Job:
         if not self.fleet.store:
             return self.hide_the_last_members()
         ledger = self.chance.choice(["runs on", "restarts", "is lost"])
-        if self.chance.random() < 0.3:
+        # With `advance` an object may hold several steps, so its name doesn't say which are lost with it.
+        if self.chance.random() < 0.3 and not self.fleet.kind.advance:
             return self.lose_the_last_steps(ledger)
         before = self.chance.choice(["nothing", "a host lost", "a new leader", "the store down", "a long outage"])
         return self.lose_every_host(before, ledger)
@@ -118,7 +120,7 @@ class Job:
 
     def lose_every_host(self, before: str, ledger: str) -> str:
         """The store has every committed step, so the job must go on by itself, and the checker allows no step back."""
-        fleet, store, away = self.fleet, self.fleet.folder / "store", self.fleet.folder / "away"
+        fleet = self.fleet
         time.sleep(self.chance.uniform(0, 2))
         if before == "a host lost":
             self.kill([self.chance.choice(fleet.hosts)])
@@ -126,14 +128,13 @@ class Job:
             self.kill(fleet.controls)
             self.start(fleet.controls)
         elif before != "nothing":
-            store.rename(away)
+            fleet.store.take_down(hangs=False)
         if before == "a long outage":
             self.await_status(lambda status: "the store" in (status.get("waiting_for") or ""), "the store's outage")
         time.sleep(self.chance.uniform(0, 0.5))
         said = self.await_status(lambda status: status.get("leading") and not status["recovering"], "a leader")
         self.lose_disks(ledger)
-        if away.exists():
-            away.rename(store)
+        fleet.store.start()
 
         self.start(fleet.machines)
         self.whole()
@@ -146,7 +147,7 @@ class Job:
         fleet, said = self.fleet, self.kill_hosts_between_snapshots()
         self.lose_disks(ledger)
         kept = self.chance.randrange(said["snapshot"], self.applied())
-        for path in (fleet.folder / "store/data").iterdir():
+        for path in fleet.store.objects("data"):
             if (step := re.search(r"-s(\d+)-", path.name)) and int(step[1]) > kept:
                 path.unlink(missing_ok=True)
 
@@ -204,11 +205,9 @@ class Job:
         )
 
 
-def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster) -> dict:
-    fleet = Fleet(
-        folder, etcd=bool(seed & 1), store=bool(seed & 2), global_batch=seed % 3 == 0, delay_ms=STORE_DELAY_MS
-    )
-    job, done = Job(fleet, random.Random(seed)), Counter()
+def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster, make_job=Job) -> dict:
+    fleet = Fleet(folder, Kind.of(seed), delay_ms=STORE_DELAY_MS)
+    job, done = make_job(fleet, random.Random(seed)), Counter()
     try:
         fleet.create_job()
         job.whole()
@@ -218,7 +217,7 @@ def run_job(folder: Path, seed: int, faults: int, disaster=Job.any_disaster) -> 
     except Hang as error:
         job.problems.append(str(error))
     finally:
-        job.kill(fleet.machines)
+        fleet.end()
     job.end_life()
     return {"faults": done, "counts": job.verdict.counts + job.counts, "problems": job.problems}
 

@@ -9,13 +9,20 @@ import socket
 import subprocess
 import sys
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 from .etcd import Member
+from .record import Recorder
+from .store import Store
 
 HOSTS, WORKERS = 6, 2
 INSTEP = shutil.which("instep", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
 ROOT = Path(__file__).parent.parent
+
+
+class Hang(Exception):
+    """The job, or an operator's command, did not do in time what the documents say that it does."""
 
 
 def send(pids, number):
@@ -30,10 +37,10 @@ class Machine:
         self.disk, self.backup = folder / "disk", folder / "backup"
         self.disk.mkdir(parents=True)
         self.log = (folder / "log").open("a")
-        self.processes = []
+        self.processes, self.environment = [], {}
 
     def start(self, trust_etcd=True):
-        environment = {**os.environ, "PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
+        environment = {**os.environ, **self.environment, "PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
         command = [INSTEP, self.command[0], "--dir", self.disk / "instep", *self.command[1:]]
         self.processes = [subprocess.Popen(map(str, command), stdout=self.log, stderr=self.log, env=environment)]
         if self.etcd:
@@ -73,15 +80,35 @@ class Machine:
         self.disk.mkdir(exist_ok=True)
 
 
+@dataclass(frozen=True)
+class Kind:
+    """The settings of a job."""
+
+    etcd: bool = False
+    store: str | None = None
+    """"file" or "s3"."""
+    advance: bool = False
+    global_batch: bool = False
+
+    @classmethod
+    def of(cls, seed: int) -> "Kind":
+        """Sixteen seeds in a row give every combination of ledger, store and loop."""
+        store = ("s3" if seed & 4 else "file") if seed & 2 else None
+        return cls(etcd=bool(seed & 1), store=store, advance=bool(seed & 8), global_batch=seed % 3 == 0)
+
+
 class Fleet:
     """Six hosts, and either three control machines on etcd or one with its own ledger."""
 
-    def __init__(self, folder: Path, *, etcd: bool, store: bool, global_batch: bool, workers=WORKERS, delay_ms=0):
-        """`delay_ms` slows every request to the store."""
-        self.folder, self.store, self.size = folder, store, HOSTS * workers
+    def __init__(self, folder: Path, kind: Kind, *, workers=WORKERS, delay_ms=0, rival_of: "Fleet | None" = None):
+        """`delay_ms` slows every request to a store in a directory. A rival shares a fleet's store and record."""
+        self.folder, self.kind, self.size = folder, kind, HOSTS * workers
+        self.record = rival_of.record if rival_of else folder / "record"
         self.newest = 0  # the last step that is known to have a receipt
         # A loopback address of its own, on which nobody else takes its ports while a machine is down.
         ip = "127." + ".".join(str(1 + byte % 250) for byte in os.urandom(3))
+        self.store = rival_of.store if rival_of else kind.store and Store(folder, kind.store, f"{ip}:7900", delay_ms)
+        etcd = kind.etcd
         count = 3 if etcd else 1
         ports = [port for port in range(7000, 7500, 10) if _free(ip, port)][:count]
         self.addresses = [f"{ip}:{port}" for port in ports]
@@ -92,51 +119,76 @@ class Fleet:
         flags = ["--min-workers", 2 * workers + 1]
         flags += ["--etcd", ",".join(members[0].url(i) for i in range(count))] if etcd else []
         # Every control machine is killed before a ledger is lost, so there is no leader on another one to wait for.
-        flags += ["--store", f"file://{folder}/store?delay_ms={delay_ms}", "--takeover-wait", 2] if store else []
+        flags += ["--store", self.store.url, "--takeover-wait", 2] if self.store else []
         self.controls = [
             Machine(folder / f"control{i}", ["coordinator", "--listen", address, *flags], members[i] if etcd else None)
             for i, address in enumerate(self.addresses)
         ]
         run = ["run", "--join", ",".join(self.addresses), "--workers", workers, "--restarts", 10_000]
         train = [sys.executable, "-m", "verification.worker", "--slots", self.size, "--aside", 0.001]
-        train += ["--tensors", 40, "--bytes", 200_000, "--compute-ms", 30, *(["--global-batch", 50] * global_batch)]
+        train += ["--tensors", 40, "--bytes", 200_000, "--compute-ms", 30]
+        train += ["--global-batch", 50] * kind.global_batch + ["--advance"] * kind.advance
         self.hosts = []
         for i in range(HOSTS):
-            own = ["--first-slot", i * workers, "--record", folder / f"record/host{i}"]
+            own = ["--first-slot", i * workers, "--record", self.record / f"host{i}"]
             self.hosts.append(Machine(folder / f"host{i}", [*run, "--name", f"host{i}", "--", *train, *own]))
         self.machines = self.controls + self.hosts
+        for machine in self.machines if self.store else []:
+            machine.environment = self.store.environment
 
     def create_job(self):
         """Starts the control machines, creates the job, and starts the hosts. Restarts don't come here."""
+        if self.store:
+            self.store.start()
         for machine in self.controls:
             machine.start()
         self.operate("init")
         for machine in self.hosts:
             machine.start()
 
+    def end(self):
+        for machine in self.machines:
+            machine.freeze()
+        for machine in self.machines:
+            machine.kill()
+        if self.store:
+            self.store.end()
+
+    def attempt(self, *arguments: str) -> subprocess.CompletedProcess:
+        command = [INSTEP, *arguments, "--join", ",".join(self.addresses), "--timeout", "60"]
+        return subprocess.run(command, capture_output=True, text=True)
+
     def operate(self, *arguments: str) -> str:
         """Runs an operator's command, which must succeed, and returns what it prints."""
-        command = [INSTEP, *arguments, "--join", ",".join(self.addresses), "--timeout", "60"]
-        answer = subprocess.run(command, capture_output=True, text=True)
+        answer = self.attempt(*arguments)
         if answer.returncode:
-            raise RuntimeError(f"`instep {arguments[0]}` failed: {answer.stderr}")
+            raise Hang(f"`instep {arguments[0]}` failed: {answer.stderr}")
         return answer.stdout
 
     def status(self) -> dict:
+        """What it calls committed goes into the record, since that binds the job too."""
         command = [INSTEP, "status", "--json", "--join", ",".join(self.addresses)]
         try:
-            return json.loads(subprocess.run(command, capture_output=True, timeout=5).stdout)
+            status = json.loads(subprocess.run(command, capture_output=True, timeout=5).stdout)
         except (ValueError, subprocess.TimeoutExpired):
             return {}
+        if status.get("committed"):
+            recorder = Recorder(self.record / "operator")
+            recorder.write("status", committed=status["committed"])
+            os.close(recorder.file)
+        return status
 
     def receipts(self) -> list[int]:
         """The newest step that each host's workers have a receipt for, by their own record."""
+        return self.newest_steps("receipt")
+
+    def newest_steps(self, kind: str) -> list[int]:
         newest = []
-        for file in self.folder.glob("record/*/events.jsonl"):
+        for file in self.record.glob("host*/events.jsonl"):
             with file.open("rb") as events:
                 events.seek(max(0, file.stat().st_size - 8192))
-                lines = [line for line in events.read().split(b"\n")[1:-1] if b'"receipt"' in line]
-            newest += [json.loads(line)["step"] for line in lines[-1:]]
+                lines = [line for line in events.read().split(b"\n")[1:-1] if f'"is":"{kind}"'.encode() in line]
+            newest += [json.loads(line)["step"] for line in lines[-1:] if line.endswith(b"}")]
         return newest
 
 

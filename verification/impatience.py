@@ -13,7 +13,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from . import campaign
-from .fleet import Fleet, send, wait_until
+from .fleet import Fleet, Kind, send, wait_until
 
 WORKERS = 4
 USUAL_PATIENCE_MS = 300
@@ -63,8 +63,7 @@ class Burst(campaign.Burst):
 
 
 def run_job(folder: Path, seed: int, faults: int) -> dict:
-    kind = {"etcd": bool(seed & 1), "store": bool(seed & 2), "global_batch": seed % 3 == 0}
-    result = campaign.run_bursts(Fleet(folder, workers=WORKERS, **kind), Burst, seed, faults)
+    result = campaign.run_bursts(Fleet(folder, Kind.of(seed), workers=WORKERS), Burst, seed, faults)
     # These judge nothing. They show whether the faults reached the rules that they are aimed at.
     logs = "".join(log.read_text() for log in folder.glob("control*/log"))
     silences = re.findall(r"host\d was silent for (\d+) ms", logs)

@@ -114,8 +114,13 @@ def apply(state: dict, step: int, results) -> str:
     state["moments"][: len(words)] += words
     state["weights"] += state["moments"]
     state["schedule"]["rate"] = (state["schedule"]["rate"] * 31 + step) % 1_000_003
-    state["chain"] = f"{draw(state['chain'], step, digest):010x}"
+    state["chain"] = next_chain(state["chain"], step, digest)
     return digest
+
+
+def next_chain(chain: str, step: int, digest: str) -> str:
+    """The name of a state, which depends on every step that led to it."""
+    return f"{draw(chain, step, digest):010x}"
 
 
 def whole_digest(state: dict) -> int:

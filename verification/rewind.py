@@ -23,7 +23,9 @@ def up_to(events, last: int) -> list[dict]:
     for event in events:
         if event["is"] in ("try", "apply"):
             reached[event["by"]] = event["step"]
-        if event["is"] in ("join", "error") or reached[event["by"]] <= last:
+        if event["is"] == "status":
+            kept += [event] if event["committed"] <= last else []
+        elif event["is"] in ("join", "error") or reached[event["by"]] <= last:
             kept.append(event)
     return kept
 
@@ -46,6 +48,8 @@ def sequel(before, after) -> list[dict]:
             replays[worker].append(event)
         elif event["is"] == "try":
             settled.add(worker)
+        elif event["is"] == "status":
+            continue  # until the loss is accepted, it speaks of the old history
         history.append(event)
     return history
 

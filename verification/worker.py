@@ -9,6 +9,7 @@ import functools
 import os
 import random
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -20,6 +21,7 @@ from .record import Recorder
 
 ATTEMPT_BITS = 16
 LAG_S = 0.5
+FLUSH_CHANCE = 0.005
 MISTAKES = ["shape", "dtype", "op", "missing", "extra", "twice"]
 
 
@@ -46,6 +48,8 @@ class Trainer:
         self.slot = args.first_slot + int(os.environ.get("LOCAL_RANK", 0))
         self.state = model.new_state(os.urandom(5).hex(), args.bytes)
         self.joining = True
+        self.in_commit = False
+        self.last_receipt = None
         self.began = time.monotonic()
 
     def roll(self, result):
@@ -65,6 +69,7 @@ class Trainer:
             step=update.step,
             epoch=update.epoch,
             replayed=update.replayed,
+            in_commit=self.in_commit,
             onto=onto,
             digest=digest,
             **self.roll(update["roll call"]),
@@ -73,33 +78,37 @@ class Trainer:
     def run(self):
         args = self.args
         batch = {"global_batch": args.global_batch} if args.global_batch else {"batch": 8}
-        with instep.join(self.state, self.apply, **batch) as job:
+        callbacks = {"on_commit": self.receipt} if args.advance else {}
+        with instep.join(self.state, self.apply, **batch, **callbacks) as job:
             self.record.worker = tag(job.worker)
-            self.record.write(
-                "join", name=job.worker, tensors=args.tensors, bytes=args.bytes, slots=args.slots, slot=self.slot
-            )
-            number = attempt = 0
+            shape = {"tensors": args.tensors, "bytes": args.bytes, "slots": args.slots}
+            self.record.write("join", name=job.worker, slot=self.slot, advances=args.advance, **shape)
+            number, attempts = 0, Counter()
             for step in job.steps():
                 self.joining |= step.number != number + 1
-                number, attempt = step.number, attempt + 1 if step.number == number else 0
+                number = step.number
+                attempts[number] += 1
                 try:
-                    self.step(step, attempt)
+                    self.step(job, step, attempts[number] - 1)
                 except instep.Refused:
                     self.refused(step.refusal)
                 except instep.MismatchError as error:
                     self.mismatch(error, raised=True)
                     if job.worker not in error.workers:
                         raise
+                if args.advance and random.random() < FLUSH_CHANCE:
+                    self.record.write("flush", saved=job.flush(), committed=job.committed)
                 if random.random() < args.aside:
                     with job.aside():
+                        self.record.write("aside")
                         time.sleep(random.random())
 
-    def step(self, step, attempt):
+    def step(self, job, step, attempt):
         number, chain, samples = step.number, self.state["chain"], runs(step.samples)
         whole = model.whole_digest(self.state) if self.joining or number % 32 == 1 else None
-        self.record.write(
-            "try", step=number, attempt=attempt, samples=samples, chain=chain, whole=whole, joining=self.joining
-        )
+        state = {"chain": chain, "whole": whole, "joining": self.joining}
+        state |= {"committed": job.committed} if self.args.advance else {}
+        self.record.write("try", step=number, attempt=attempt, samples=samples, **state)
         if self.joining:
             self.began, self.joining = time.monotonic(), False
         lanes = model.lanes_of(self.record.worker, number, attempt, samples, chain)
@@ -130,21 +139,36 @@ class Trainer:
                     self.record.write("result", **self.roll(handle.wait()))
                 self.look(step)
 
-        if receipt := step.commit():
-            self.record.write(
-                "receipt",
-                step=receipt.step,
-                epoch=receipt.epoch,
-                rank=receipt.rank,
-                members=self.members(receipt.members),
-                samples=runs(receipt.samples),
-                cursor=[
-                    receipt.cursor.next,
-                    self.record.note([n for r in receipt.cursor.owed for n in (r.start, r.stop)]),
-                ],
-            )
-        else:
+        # One `commit` makes every member wait for the saving, so the two calls are mixed in one stretch of four.
+        advances = self.args.advance and (number // 16 % 4 or random.random() < 0.7)
+        if not (step.advance() if advances else self.commit(step)):
             self.refused(step.refusal)
+
+    def commit(self, step):
+        self.in_commit = True
+        try:
+            receipt = step.commit()
+        finally:
+            self.in_commit = False
+        if receipt and self.args.advance:
+            assert receipt == self.last_receipt, f"`commit` gave {receipt}, and `on_commit` {self.last_receipt}"
+        elif receipt:
+            self.receipt(receipt)
+        assert not receipt or receipt.step == step.number, f"`commit` of step {step.number} gave {receipt}"
+        return receipt
+
+    def receipt(self, receipt):
+        self.last_receipt = receipt
+        owed = self.record.note([end for owed in receipt.cursor.owed for end in (owed.start, owed.stop)])
+        self.record.write(
+            "receipt",
+            step=receipt.step,
+            epoch=receipt.epoch,
+            rank=receipt.rank,
+            members=self.members(receipt.members),
+            samples=runs(receipt.samples),
+            cursor=[receipt.cursor.next, owed],
+        )
 
     def refused(self, reason):
         if isinstance(reason, instep.MismatchError):
@@ -195,6 +219,7 @@ def main():
     parser.add_argument("--bytes", type=int, default=4 << 20)
     parser.add_argument("--compute-ms", type=float, default=300)
     parser.add_argument("--global-batch", type=int)
+    parser.add_argument("--advance", action="store_true", help="end most steps with `advance`, not `commit`")
     parser.add_argument("--aside", type=float, default=0, help="the chance of stepping aside after a step")
     trainer = Trainer(parser.parse_args())
     try:
