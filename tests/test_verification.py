@@ -178,6 +178,22 @@ def an_epoch_has_other_members(events, notes):
     receipt["members"] = "other"
 
 
+def status_is_ahead(events, notes):
+    events.append({"is": "status", "by": 0, "at": first(events, "try", step=90)["at"], "committed": 100})
+
+
+def a_worker_does_not_reload(events, notes):
+    """Its try is summed, though it was computed on another state than the others'."""
+    receipt = first(events, "receipt", step=100)
+    sent = [event for event in events[: events.index(receipt)] if (event["is"], event["by"]) == ("try", receipt["by"])]
+    sent[-1]["chain"] = first(events, "try", step=99)["chain"]
+
+
+def a_worker_applies_a_step_that_it_was_not_in(events, notes):
+    first(events, "apply", step=100, replayed=False)["roll"] = "nobody"
+    notes["nobody"] = []
+
+
 @pytest.mark.parametrize(
     ("promise", "forge"),
     [
@@ -185,6 +201,9 @@ def an_epoch_has_other_members(events, notes):
         (1, everyone_gets_a_sum_of_something_else),
         (1, a_member_is_left_out),
         (1, wait_gives_other_bits),
+        (1, a_worker_applies_a_step_that_it_was_not_in),
+        (2, status_is_ahead),
+        (3, a_worker_does_not_reload),
         (2, a_step_is_committed_again),
         (2, a_step_is_applied_twice),
         (2, a_step_is_skipped),

@@ -31,7 +31,7 @@ class Burst:
         # Without a store, it takes the job at its word.
         self.spare_disks = HOSTS if fleet.store else 2 * ("loss of 2 disk" in status.get("survives", ""))
         self.paused, self.leaving, self.distrusted = [], [], None
-        self.ledger_lost = False
+        self.ledger_lost = self.disk_lost = False
 
     def pick(self, machines):
         machines = [machine for machine in machines if machine.processes and machine not in self.leaving]
@@ -76,6 +76,7 @@ class Burst:
         if count > self.spare_disks or not (victims := self.kill(self.fleet.hosts, count)):
             return False
         self.spare_disks -= 0 if self.fleet.store else count
+        self.disk_lost = True
         for host in victims:
             host.lose_disk(old)
         return True
@@ -88,8 +89,10 @@ class Burst:
         return self.distrusted
 
     def lose_ledger(self, old):
-        if self.distrusted:
+        """Without a store only the hosts know what the ledger held, so every one of them must keep its disk."""
+        if self.distrusted or (self.disk_lost and not self.fleet.store):
             return False
+        self.spare_disks *= bool(self.fleet.store)
         self.kill(self.fleet.controls, len(self.fleet.controls))
         for control in self.fleet.controls:
             control.lose_disk(old)
@@ -159,9 +162,7 @@ class Burst:
         menu, done, length = self.menu(), [], self.chance.randint(1, 6)
         while len(done) < length:
             (name,) = self.chance.choices(list(menu), [weight for weight, _ in menu.values()])
-            # Without a store only the hosts know what a lost ledger held, so they must be there to say it.
-            alone = "the ledger" in name and not self.fleet.store
-            if (alone and done) or not menu[name][1]():
+            if not menu[name][1]():
                 self.restart()
                 continue
             done.append(name)
@@ -169,8 +170,6 @@ class Burst:
             if self.chance.random() < 0.5:
                 self.restart()
             time.sleep(self.chance.choice([0, 0.02, 0.1, 0.3, 0.8]) * self.chance.uniform(0.5, 1.5))
-            if alone:
-                break
         self.mend()
         return done
 

@@ -104,8 +104,7 @@ class Job:
         if not self.fleet.store:
             return self.hide_the_last_members()
         ledger = self.chance.choice(["runs on", "restarts", "is lost"])
-        # With `advance` an object may hold several steps, so its name doesn't say which are lost with it.
-        if self.chance.random() < 0.3 and not self.fleet.kind.advance:
+        if self.chance.random() < 0.3:
             return self.lose_the_last_steps(ledger)
         before = self.chance.choice(["nothing", "a host lost", "a new leader", "the store down", "a long outage"])
         return self.lose_every_host(before, ledger)
@@ -146,15 +145,23 @@ class Job:
         """Every host is lost, and the store loses the end of the log. The job must wait for an operator."""
         fleet, said = self.fleet, self.kill_hosts_between_snapshots()
         self.lose_disks(ledger)
+        objects = fleet.store.objects("data")
+        steps = {path: int(step[1]) for path in objects if (step := re.search(r"-s(\d+)-", path.name))}
         kept = self.chance.randrange(said["snapshot"], self.applied())
-        for path in fleet.store.objects("data"):
-            if (step := re.search(r"-s(\d+)-", path.name)) and int(step[1]) > kept:
-                path.unlink(missing_ok=True)
+        allowed = [kept]
+        if fleet.kind.advance:
+            # An object may hold several steps and is named for one, so the names only bound what is lost.
+            names = sorted({step for step in steps.values() if said["snapshot"] < step <= said["committed"]})
+            kept = self.chance.choice(names) - 1
+            allowed = range(max([said["snapshot"], *(step for step in names if step <= kept)]), kept + 1)
+        for path in (path for path, step in steps.items() if step > kept):
+            path.unlink(missing_ok=True)
 
         self.start(fleet.machines)
         self.await_status(lambda status: status.get("data_lost"), "a loss")
         forecast = fleet.operate("recover")
-        self.expect(f"would go on after step {kept}." in forecast, f"{kept} steps are whole, but it says: {forecast}")
+        kept = int(found[1]) if (found := re.search(r"would go on after step (\d+)\.", forecast)) else None
+        self.expect(kept in allowed, f"the last whole step is in {allowed}, but it says: {forecast}")
         self.waits("committed steps were lost")
         self.kept = kept
         self.accept()
