@@ -100,7 +100,9 @@ impl Coordinator {
 }
 
 pub fn store_trouble(trouble: &str) -> String {
-    format!("{trouble}. If it is gone for good, run `instep store --accept-data-loss` with another URL or --none")
+    format!(
+        "{trouble}. If it is gone for good, run `instep store --accept-data-loss` with its URL, another URL or --none"
+    )
 }
 
 /// Why no further step may be committed on top of the last.

@@ -10,7 +10,7 @@ use super::{Action, Context, Host};
 use crate::audit::SavedHash;
 use crate::clock::ms;
 use crate::lineage::Shared;
-use crate::local::{Crews, Introduction, ToAgent, ToWorker};
+use crate::local::{Crews, Ending, Introduction, ToAgent, ToWorker};
 use crate::membership::Member;
 use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
 use crate::piece::Buffer;
@@ -30,6 +30,8 @@ pub struct Worker {
     /// The last step in its state once it has handled all that was sent, and the last that it is known to have.
     sent: Option<Step>,
     reached: Step,
+    /// It has had a state of the job's, so its own initial one is gone.
+    has_lost_initial_state: bool,
     /// It is in its loop.
     present: bool,
     healing: bool,
@@ -84,6 +86,7 @@ impl Worker {
     }
 
     pub fn forget_state(&mut self) {
+        self.has_lost_initial_state |= self.sent.is_some();
         (self.sent, self.candidate) = (None, false);
     }
 
@@ -121,7 +124,8 @@ impl Worker {
         let hash_now = if took_part {
             self.checks.commits(&cx.record, step)
         } else {
-            self.checks.replays(&cx.record, step, cx.released())
+            let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            self.checks.replays(&cx.record, step, cx.released(), is_member)
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
@@ -132,9 +136,9 @@ impl Worker {
         }
     }
 
-    fn end(&mut self, cx: &mut Context, serial: Serial, rest: Rest) {
+    fn end(&mut self, cx: &mut Context, serial: Serial, ending: Ending) {
         if !std::mem::replace(&mut self.ended, true) {
-            cx.tell(serial, ToWorker::End { rest, unless_bound: false });
+            cx.tell(serial, ToWorker::End { ending, unless_bound: false });
         }
     }
 }
@@ -276,7 +280,7 @@ impl Host {
                 worker.ended &= worker.going;
             }
             // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
-            let changed = worker.sent.is_some() || worker.healing;
+            let changed = worker.sent.is_some() || worker.has_lost_initial_state;
             if changed && cx.record.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
                 let why = "the job has gone back to its very beginning, so this worker must be started again";
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
@@ -377,7 +381,7 @@ impl Host {
         if let Some(Awaited { step, is_last, .. }) = worker.awaited.take_if(is_due) {
             worker.apply(cx, serial, &step);
             if worker.going && is_last {
-                worker.end(cx, serial, Rest::Noticed);
+                worker.end(cx, serial, Ending::Preempted);
             }
         }
         let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member);
@@ -439,11 +443,13 @@ impl Host {
                 cx.tell(serial, ToWorker::Released);
             }
         } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {
-            worker.end(cx, serial, Rest::Noticed);
-        } else if current && (cx.record.stopped || cx.record.cursor.is_exhausted(worker.introduction.pace)) {
-            worker.end(cx, serial, Rest::Ended);
+            worker.end(cx, serial, Ending::Preempted);
+        } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {
+            worker.end(cx, serial, Ending::Finished);
+        } else if current && cx.record.stopped {
+            worker.end(cx, serial, Ending::Stopped);
         } else if current && std::mem::take(&mut worker.missed_finish) && cx.record.finished {
-            cx.tell(serial, ToWorker::End { rest: Rest::Ended, unless_bound: true });
+            cx.tell(serial, ToWorker::End { ending: Ending::Finished, unless_bound: true });
         }
     }
 
