@@ -5,6 +5,7 @@ operator gives commands at the wrong time. No attack reaches a limit of docs/pro
 lost. Each job goes through the attacks that apply to it in a random order.
 """
 
+import contextlib
 import dataclasses
 import re
 import shutil
@@ -18,6 +19,7 @@ from .campaign import recover
 from .fleet import HOSTS, Fleet, send, wait_until
 
 WATCH_S = 4
+WINDOW_S = 10  # docs/promises.md: steps wait once the oldest that is not committed was agreed this long ago
 
 
 class Job(disasters.Job):
@@ -30,7 +32,7 @@ class Job(disasters.Job):
             self.attacks = [self.lose_one, self.give_needless_commands, self.roll_back_to_stale_hosts]
             if self.fleet.store:
                 self.attacks += [self.damage_store, self.roll_back_store, self.start_rival, self.change_store]
-                self.attacks += [self.outlive_unsaved_steps] * self.fleet.kind.advance
+                self.attacks += [self.outlive_unsaved_steps, self.fill_window] * self.fleet.kind.advance
             else:
                 self.attacks += [self.roll_back_to_stale_hosts, self.lose_disks_in_blackout, self.roll_back_under_hosts]
             self.chance.shuffle(self.attacks)
@@ -61,12 +63,15 @@ class Job(disasters.Job):
         claim = "every host" if self.fleet.store else "loss of 2 disk"
         self.await_status(lambda status: claim in status.get("survives", ""), claim)
 
+    def await_snapshot(self):
+        step = max(self.fleet.receipts())
+        self.await_status(lambda status: (status.get("snapshot") or 0) >= step, "a new snapshot")
+
     def resume_from_store_alone(self):
         """Once a snapshot has replaced all that was harmed, the store must be enough again."""
         fleet = self.fleet
         self.whole()
-        harmed = max(fleet.receipts())
-        self.await_status(lambda status: (status.get("snapshot") or 0) >= harmed, "a new snapshot")
+        self.await_snapshot()
         self.await_protection()
         self.kill(fleet.machines)
         for machine in fleet.machines:
@@ -82,13 +87,17 @@ class Job(disasters.Job):
         return name
 
     def lose_one(self) -> str:
-        """Losing a worker, a host or the leader must not make a survivor reload."""
+        """Losing a worker, a host, the leader or the ledger must not make a survivor reload."""
         fleet, began = self.fleet, time.time()
-        for victim in self.chance.sample(["worker", "host", "leader"], 3):
+        for victim in self.chance.sample(["worker", "host", "leader", "ledger"], 4):
             host = self.chance.choice(fleet.hosts)
             leader = self.await_status(lambda status: status.get("leading"), "a leader")["leader"]
             if victim == "worker":
                 send(host.workers()[:1], SIGKILL)
+            elif victim == "ledger":
+                self.kill(fleet.controls)
+                for control in fleet.controls:
+                    control.lose_disk(old=False)
             else:
                 self.kill([host if victim == "host" else fleet.controls[fleet.addresses.index(leader)]])
             self.start(fleet.machines)
@@ -96,7 +105,7 @@ class Job(disasters.Job):
         events, notes = record.read(fleet.record)
         reloads = [event for event in check.check(events, notes).reloads if event["at"] > began]
         self.expect(not reloads, f"one loss made a survivor reload: {reloads[:1]}")
-        return "a worker, a host and the leader are lost in turn"
+        return "a worker, a host, the leader and the ledger are lost in turn"
 
     def give_needless_commands(self) -> str:
         fleet = self.fleet
@@ -183,6 +192,8 @@ class Job(disasters.Job):
 
     def damage_store(self) -> str:
         store, part = self.fleet.store, self.chance.choice(["data", "records"])
+        # The store has the only copy of a snapshot that is older than the hosts' disks, and nothing could repair that.
+        self.await_snapshot()
         also = self.disturb()
         objects = store.objects(part)
         store.damage(objects[-2:] + self.chance.sample(objects[:-2], len(objects[:-2]) // 3), self.chance)
@@ -231,14 +242,41 @@ class Job(disasters.Job):
         self.start(fleet.machines)
         return "the store is changed, and all else is lost"
 
+    @contextlib.contextmanager
+    def store_outage(self):
+        """Workers only call `advance` meanwhile, so they go on applying steps."""
+        flag = self.fleet.record / "never-wait"
+        flag.touch()
+        self.whole()
+        self.fleet.store.take_down(hangs=False)
+        yield
+        flag.unlink()
+
+    def fill_window(self) -> str:
+        with self.store_outage():
+            began = time.time()
+            time.sleep(WINDOW_S + WATCH_S)
+            self.await_status(lambda status: "store" in (status.get("waiting_for") or ""), "the store's outage")
+            events = sorted(record.read(self.fleet.record)[0], key=lambda event: event["at"])
+        self.fleet.store.start()
+        earlier = max(event["step"] for event in events if event["is"] == "try" and event["at"] < began + 0.05)
+        applied = {}  # when each step that was begun in the outage was first applied
+        for event in (event for event in events if event["at"] > began and event.get("step", 0) > earlier):
+            self.expect(event["is"] != "receipt", f"a receipt while the store was down: {event}")
+            if event["is"] == "apply":
+                applied.setdefault(event["step"], event["at"])
+        # The last step may be slow to finish, but the one before it was applied while the window had room.
+        times = list(applied.values())[:-1] or [0]
+        self.expect(times[-1] - times[0] < WINDOW_S + 1, f"unsaved steps went on for {times[-1] - times[0]:.1f} s")
+        self.counts["applied in an outage"] += len(applied)
+        return "the store is down for longer than the window"
+
     def outlive_unsaved_steps(self) -> str:
         """Steps are applied while the store is down. A paused host keeps them, and the job goes on without them."""
         fleet = self.fleet
         sleeper, *rest = self.chance.sample(fleet.hosts, HOSTS)
-        # In the first 16 steps of every 64, some workers call `commit`, and nothing is applied unsaved.
-        wait_until(lambda: 16 <= max(fleet.newest_steps("apply")) % 64 < 48, campaign.HANG_S)
-        fleet.store.take_down(hangs=False)
-        time.sleep(self.chance.uniform(0.5, 1.5))
+        with self.store_outage():
+            time.sleep(self.chance.uniform(0.5, 1.5))
         self.signal([sleeper], SIGSTOP)
         self.kill(fleet.controls + rest)
         for machine in rest + fleet.controls * (self.chance.random() < 0.5):
@@ -255,4 +293,4 @@ def run_job(folder: Path, seed: int, faults: int, attack=Job.next_attack) -> dic
 
 
 if __name__ == "__main__":
-    sys.exit(campaign.main(run_job, __doc__, jobs=8, faults=8))
+    sys.exit(campaign.main(run_job, __doc__, jobs=8, faults=9))

@@ -96,6 +96,8 @@ class Trainer:
                     self.mismatch(error, raised=True)
                     if job.worker not in error.workers:
                         raise
+                if self.never_waits():
+                    continue
                 if args.advance and random.random() < FLUSH_CHANCE:
                     self.record.write("flush", saved=job.flush(), committed=job.committed)
                 if random.random() < args.aside:
@@ -140,7 +142,7 @@ class Trainer:
                 self.look(step)
 
         # One `commit` makes every member wait for the saving, so the two calls are mixed in one stretch of four.
-        advances = self.args.advance and (number // 16 % 4 or random.random() < 0.7)
+        advances = self.args.advance and (number // 16 % 4 or random.random() < 0.7 or self.never_waits())
         if not (step.advance() if advances else self.commit(step)):
             self.refused(step.refusal)
 
@@ -180,6 +182,10 @@ class Trainer:
     def mismatch(self, error, raised):
         about = {"step": error.step, "epoch": error.epoch, "tensor": error.tensor, "kind": error.kind}
         self.record.write("mismatch", ranks=sorted(error.ranks), raised=raised, **about)
+
+    def never_waits(self) -> bool:
+        """While this file exists, no worker makes a call that waits for steps to be saved."""
+        return (self.args.record.parent / "never-wait").exists()
 
     def lag(self) -> float:
         """A file named for its slot makes a worker slow in every step, until the time at which the file is dated."""
