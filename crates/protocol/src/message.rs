@@ -218,6 +218,8 @@ pub struct Heartbeat {
     /// The oldest state that a learner is catching up from.
     pub lease: Option<Step>,
     pub disk_failing: bool,
+    /// The host has the results of this step, and of all uncommitted ones before it.
+    pub holds: Option<AttemptId>,
 }
 
 /// Why a worker takes no part in steps.
@@ -249,6 +251,8 @@ pub struct Roster {
     pub listening: bool,
     /// If the job has no state yet: a worker that could give it one, and the size of that state.
     pub founder: Option<(Serial, u64)>,
+    /// Workers that are no members and wait for the commit of their state, each with the last step in it.
+    pub flushing: Vec<(Serial, Step)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

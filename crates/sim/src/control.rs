@@ -82,7 +82,7 @@ impl Control {
             claimed: world.now,
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),
-            read: None,
+            read: Vec::new(),
             newest_attempt: 0,
             remembered: None,
             accepted: None,
@@ -109,8 +109,9 @@ impl Control {
                     && self.machine.record().recovering
                 {
                     let read = &mut world.knowledge[self.pid].read;
-                    *read =
-                        read.take().filter(|old| old.job == record.job && old.id > record.id).or(Some(record.clone()));
+                    if read.last().is_none_or(|last| last.id != record.id) {
+                        read.push(record.clone());
+                    }
                 }
                 self.machine.handle_store(now, id, answer);
             }
@@ -190,6 +191,12 @@ impl Control {
         }
     }
 
+    fn judge_steps_kept(&self, world: &mut World, record: &CommitRecord) {
+        if is_fence(record) && !world.oracle.records.has_begun(record.ballot()) {
+            world.check(world.judge_steps_kept(self.pid, self.seat, self.machine.record(), record));
+        }
+    }
+
     fn perform(&mut self, world: &mut World, action: Action) {
         let (control, seat) = (self.pid, self.seat);
         let call = |world: &mut World, request| {
@@ -219,9 +226,12 @@ impl Control {
                 self.links.remove(&host).into_iter().for_each(|link| world.send_down(link, None))
             }
             Action::Append { position, after, item } => {
+                if let Item::Checkpoint(state) = &item {
+                    self.judge_steps_kept(world, &state.commit);
+                }
                 if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                     world.knowledge[control].heard.clear();
-                    world.knowledge[control].read = None;
+                    world.knowledge[control].read.clear();
                     world.knowledge[control].claimed = world.now;
                 }
                 if matches!(&item, Item::Checkpoint(state) if is_fence(&state.commit)) {
@@ -234,6 +244,9 @@ impl Control {
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::Store { id, url, request } => {
                 trace!(world, Messages, "store <- c{seat}: {id} {request:?}");
+                if let StoreRequest::CreateRecord { record, .. } = &request {
+                    self.judge_steps_kept(world, record);
+                }
                 if matches!(&request, StoreRequest::CreateRecord { record, .. } if is_fence(record)) {
                     world.knowledge[control].note_fence();
                 }

@@ -14,6 +14,7 @@ use crate::ledger::LedgerId;
 use crate::oracle::demand;
 use crate::storage::StoreId;
 use crate::waits::Wait;
+use crate::window::OldestPending;
 use crate::worker::name;
 use crate::world::{Event, World, ms, trace};
 
@@ -50,6 +51,7 @@ pub struct Progress {
     /// The operator's `stop` has reached the ledger.
     is_stopped: bool,
     inspections: u64,
+    pub oldest_pending: Option<OldestPending>,
 }
 
 impl Progress {
@@ -66,7 +68,7 @@ impl Cluster {
         self.world.repeat_decision();
         self.nemesis.note_aside(self.world.aside_until);
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
-        let judged = judged.and_then(|()| self.check_recovery());
+        let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_recovery());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
     }
@@ -158,6 +160,7 @@ impl Cluster {
         if now < calm {
             return Ok(());
         }
+        self.restaff();
         let job = self.world.ledgers[LedgerId::FLEET.0].state.job;
         if job.is_some() && job == self.world.job {
             self.clear_hosts(|disk| disk.job().is_some_and(|other| Some(other) != job));
@@ -177,7 +180,9 @@ impl Cluster {
             let (running, is_store_whole) = (self.world.operator.running(), self.is_store_whole());
             demand!(now < calm + GATHER_WITHIN || running.is_none(), Progress, "{running:?} never ends");
             demand!(now < calm + GATHER_WITHIN || is_store_whole, Saved, "the store is never repaired");
-            if running.is_none() && is_store_whole {
+            let waiting = self.waiting_worker(calm);
+            demand!(now < calm + GATHER_WITHIN || waiting.is_none(), Progress, "{}", waiting.unwrap_or_default());
+            if running.is_none() && is_store_whole && waiting.is_none() {
                 self.stop_or_leave_it();
                 return Ok(());
             }
@@ -217,6 +222,16 @@ impl Cluster {
         );
         demand!(now < calm + GATHER_WITHIN || ends, Progress, "never steady with all {staff} workers");
         Ok(())
+    }
+
+    /// An accepted loss may take a job back from its end. The operator then restarts hosts whose workers had finished.
+    fn restaff(&mut self) {
+        for machine in self.world.fleet().filter(|_| !self.world.is_over()).collect::<Vec<_>>() {
+            let agent = self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref());
+            if agent.is_some_and(|agent| agent.has_retired_worker) {
+                self.restart_machine(machine);
+            }
+        }
     }
 
     /// The command is repeated until it is in the ledger, as the real client does.

@@ -96,7 +96,14 @@ impl Worker {
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
-        self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step) && !self.stops_before(step)
+        let is_on_its_way = self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step);
+        (is_on_its_way || self.flushing_at() == Some(step)) && !self.stops_before(step)
+    }
+
+    /// The last step in its state, if it waits for the commit of that. It applies nothing more meanwhile.
+    pub fn flushing_at(&self) -> Option<Step> {
+        let is_sound = self.sent.is_some() && !self.checks.is_deferred();
+        (self.is_flushing && is_sound && self.reached > self.confirmed).then_some(self.reached)
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -108,10 +115,12 @@ impl Worker {
         matches!(self.rest, Some(Rest::Ended | Rest::Noticed))
     }
 
-    /// Tells the worker of commits, if they concern a step up to `step`. One that is given no steps hears nothing more.
+    /// Tells the worker which of the steps up to `step` are committed. It never hears of a step that it is not given,
+    /// since it would not be told if an operator gave that up, and would take the next attempt at it for committed.
     fn confirm(&mut self, cx: &mut Context, serial: Serial, step: Step) {
-        if self.confirmed < step.min(cx.committed.step) {
-            self.confirmed = cx.committed.step;
+        let step = step.min(cx.committed.step);
+        if self.confirmed < step {
+            self.confirmed = step;
             self.is_flushing &= self.given > Some(self.confirmed);
             cx.tell(serial, ToWorker::Committed(self.confirmed));
         }
@@ -286,7 +295,7 @@ impl Host {
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
             }
             // The step whose hash was to check the replay may be among those given up.
-            let is_unchecked = worker.checks.is_deferred() && worker.sent == cx.record.commit.state();
+            let is_unchecked = worker.checks.is_deferred() && worker.sent == Some(cx.record.agreed);
             if !shared.includes(worker.sent) || is_unchecked {
                 worker.forget_state();
             }
@@ -407,6 +416,10 @@ impl Host {
                 None => break,
             }
         }
+        if worker.sent == Some(released) && !member {
+            // It may not be given the later steps yet, but its host may be the only one that can save them.
+            supply.fetch_unsaved(cx, released);
+        }
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
         let behind = released.0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
@@ -483,7 +496,10 @@ impl Host {
                 && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
         };
         let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
+        let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
+        let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.flushing_at()?))).collect();
         Roster {
+            flushing,
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),
@@ -494,5 +510,19 @@ impl Host {
             listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),
             founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::CommitRecord;
+
+    #[test]
+    fn a_worker_hears_of_no_commit_beyond_the_step_that_it_is_given() {
+        let committed = Arc::new(CommitRecord { step: Step(17), ..CommitRecord::default() });
+        let mut cx = Context { committed, ..Context::default() };
+        Worker::default().apply(&mut cx, 1, &AgreedStep { step: Step(4), ..AgreedStep::default() });
+        assert_eq!(cx.out.front(), Some(&Action::Tell(1, ToWorker::Committed(Step(4)))));
     }
 }

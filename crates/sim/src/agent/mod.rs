@@ -1,6 +1,7 @@
 //! An agent process: the host's real machine in a model of its shell. This file has its links and its workers.
 
 mod exchange;
+mod passing;
 mod pieces;
 
 use std::collections::BTreeMap;
@@ -13,15 +14,17 @@ use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, Location};
+use instep_protocol::saved::AgreedStep;
 use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
 use self::exchange::{Chunk, Exchanging};
+use self::passing::PassedShard;
 use self::pieces::{Held, Unsynced};
 use crate::control::Packet;
 use crate::nemesis::Fault;
 use crate::net::Connection;
 use crate::oracle::{HostKnowledge, broken};
-use crate::storage::StoreId;
+use crate::storage::{Piece, StoreId};
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, worker};
 
@@ -41,6 +44,9 @@ pub enum Input {
         failed: bool,
     },
     Chunk(Chunk),
+    Passed(PassedShard),
+    /// That host asks for a step that is not saved yet.
+    Asked(HostId, Arc<AgreedStep>),
     PeerTrouble(AttemptId, HostId),
     Written(u64),
     Fetched(Wanted, Vec<Location>, Vec<HostInfo>),
@@ -54,7 +60,7 @@ impl Input {
         match self {
             Self::Tick => 0,
             Self::Attached(..) | Self::Said(..) | Self::Gone { .. } | Self::Notice => 1,
-            Self::Chunk(_) | Self::PeerTrouble(..) => 2,
+            Self::Chunk(_) | Self::Passed(_) | Self::Asked(..) | Self::PeerTrouble(..) => 2,
             Self::Written(_) | Self::Fetched(..) | Self::Listed(_) => 3,
             Self::Link(connection, _) => 4 + connection,
         }
@@ -89,6 +95,8 @@ pub struct Agent {
     starting: u32,
     noticed: bool,
     pub exited: bool,
+    /// A worker was not replaced, since the job was over.
+    pub has_retired_worker: bool,
     /// A coordinator has told it to go, for this reason.
     pub turned_away: Option<String>,
     store: Option<StoreId>,
@@ -102,6 +110,8 @@ pub struct Agent {
     /// Chunks of attempts that this host has yet to hear of.
     early: Vec<Chunk>,
     buffers: BTreeMap<Buffer, Held>,
+    /// The shards of rounds that are not whole yet.
+    passed: BTreeMap<Buffer, BTreeMap<u32, Piece>>,
     keep: Keep,
     unsynced: BTreeMap<u64, Unsynced>,
     writes: u64,
@@ -135,6 +145,7 @@ impl Agent {
             starting,
             noticed: false,
             exited: false,
+            has_retired_worker: false,
             turned_away: None,
             store: None,
             had_unknown_data,
@@ -143,6 +154,7 @@ impl Agent {
             exchanging: None,
             early: Vec::new(),
             buffers: BTreeMap::new(),
+            passed: BTreeMap::new(),
             keep: Keep::default(),
             unsynced: BTreeMap::new(),
             writes: 0,
@@ -170,6 +182,8 @@ impl Agent {
             }
             Input::Gone { serial, failed } => self.bury(world, serial, failed),
             Input::Chunk(chunk) => self.receive_chunk(world, chunk),
+            Input::Asked(asker, step) => self.serve_from_memory(world, asker, &step),
+            Input::Passed(shard) => self.receive_passed(shard),
             Input::PeerTrouble(attempt, peer) => self.host.handle_peer_trouble(attempt, peer),
             Input::Written(write) => self.finish_write(world, write),
             Input::Fetched(what, locations, peers) => self.finish_fetch(world, &what, &locations, &peers),
@@ -315,6 +329,7 @@ impl Agent {
             self.host.handle_starting(self.starting);
             world.within(ms(400), Event::Launch(self.pid));
         }
+        self.has_retired_worker |= !failed && world.is_over();
         self.host.handle_gone(serial);
         if self.starting == 0 && self.workers.values().all(|worker| worker.gone) {
             self.host.handle_departing();
@@ -345,11 +360,17 @@ impl Agent {
             Action::SaveRecord(record) => self.save_record(world, record),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {
+                if let Wanted::Step(step) = &what
+                    && pieces.iter().any(|piece| !piece.is_saved())
+                {
+                    self.ask_members(world, step, &peers);
+                }
                 let delay = world.about(4 * world.scenario.latency);
                 world.after(delay, Event::Agent(self.pid, Input::Fetched(what, pieces, peers)));
             }
             Action::Keep(keep) => {
                 self.buffers.retain(|buffer, _| keep.covers(*buffer));
+                self.passed.retain(|buffer, _| keep.covers(*buffer));
                 self.keep = keep;
             }
             Action::Trim { before } => self.trim(world, before),

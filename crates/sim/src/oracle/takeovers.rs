@@ -15,7 +15,7 @@ use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fen
 use crate::world::{Pid, World, ms, trace};
 
 /// How long a machine must have been left alone to count as reachable. A link may take 2.6 s to come back.
-const SETTLED: Time = ms(3_000);
+pub const SETTLED: Time = ms(3_000);
 
 /// What a host knew when it answered an inquiry.
 #[derive(Clone, Default)]
@@ -39,8 +39,8 @@ pub struct LeaderKnowledge {
     pub heard: BTreeMap<DiskId, HostKnowledge>,
     /// Those answers as they were when it made its last fence, which may land much later.
     pub heard_at_fence: BTreeMap<DiskId, HostKnowledge>,
-    /// The newest record that it has read from a store since.
-    pub read: Option<Arc<CommitRecord>>,
+    /// The records that it has read from a store since.
+    pub read: Vec<Arc<CommitRecord>>,
     /// The highest index of an attempt that it has heard of, from its ledger or from a host.
     pub newest_attempt: u64,
     /// The newest record that it has had since it last led.
@@ -143,6 +143,8 @@ impl World {
             self.count("jobs created");
             if is_stray {
                 self.oracle.fork = Some("excused: two jobs met in an emptied store");
+            } else if self.job.is_some_and(|job| job != record.job) && self.seats[self.stray_seat()].process.is_some() {
+                self.oracle.fork = Some("excused: a job was created elsewhere while a stray run had the first");
             } else if self.job.replace(record.job) != Some(record.job) {
                 self.job_created = self.now;
                 self.forget_old_job(StoreId::of(record));
@@ -182,7 +184,10 @@ impl World {
         let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
         let newest = on_disks.chain([&known]).max_by_key(|record| record.id)?;
         let store = StoreId::of(newest).filter(|old| Some(*old) == store);
-        let stored = store.into_iter().flat_map(|store| self.storage.store(store).contents.pieces());
+        // The leader may have read the store before a restore brought a piece back.
+        let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
+            store.contents.pieces().filter(|key| store.restored.get(key).is_none_or(|at| *at < since))
+        });
         let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
         let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());
         rebuildable(newest, &pieces).min(applied)

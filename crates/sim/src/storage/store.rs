@@ -101,6 +101,8 @@ pub struct Store {
     pub was_emptied: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
+    /// Pieces that a restore has brought back, and when.
+    pub restored: BTreeMap<PieceKey, Time>,
 }
 
 /// A coordinator's request.
@@ -150,7 +152,7 @@ impl World {
     }
 
     pub fn call_store(&mut self, call: StoreCall) {
-        let delay = self.about(2 * self.scenario.latency);
+        let delay = self.about(2 * self.scenario.latency) + self.finishing.store_write_time();
         self.after(delay, Event::Store(Box::new(call)));
     }
 

@@ -20,9 +20,9 @@ use self::process::Simulated;
 pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
-use crate::oracle::broken;
+use crate::oracle::{Position, broken};
 use crate::scenario::pick;
-use crate::world::{Event, Pid, World, ms};
+use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
@@ -47,10 +47,18 @@ pub enum Whim {
     Aside(Duration),
 }
 
+/// A call of `flush` that has not returned.
+pub struct Flush {
+    pub since: Time,
+    /// The worker then steps aside for this long.
+    aside: Option<Duration>,
+}
+
 pub struct Worker {
     machine: worker::Worker<Bytes>,
     pub id: WorkerId,
     pub user: User,
+    pub flush: Option<Flush>,
     resting: bool,
     /// Whether it failed, once it has exited.
     pub exit: Option<bool>,
@@ -72,6 +80,8 @@ pub struct User {
     checkable: Vec<AttemptId>,
     /// A replay has gone wrong since the last load. Unlike a member's drift, that must be found before any attempt.
     misreplayed: bool,
+    /// It has told its host of a wrong state since its last attempt. The host may answer after it has sent another load.
+    has_reported_drift: bool,
     pub noticed: bool,
     pub whim: Option<Whim>,
     /// It is in the user's code, and handles no message.
@@ -90,6 +100,7 @@ struct UserStep {
     since: Time,
     attempt: AttemptId,
     script: VecDeque<Move>,
+    advances: bool,
     mistaken: bool,
     /// The script has looked at the attempt. The oracle gets this, and not the machine's opinion.
     tied: bool,
@@ -122,6 +133,7 @@ impl Worker {
             faulty_replays,
             checkable: Vec::new(),
             misreplayed: false,
+            has_reported_drift: false,
             noticed: false,
             whim: None,
             busy: false,
@@ -129,7 +141,7 @@ impl Worker {
             hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
         };
-        Self { machine: worker::Worker::default(), id, user, resting: false, exit: None }
+        Self { machine: worker::Worker::default(), id, user, flush: None, resting: false, exit: None }
     }
 
     pub fn agent(&self) -> Pid {
@@ -167,8 +179,10 @@ impl Worker {
             let polled = match self.machine.attempt() {
                 Some(_) => self.play(world),
                 None if self.resting => self.await_release(world),
+                None if self.flush.is_some() => self.poll_flush(world),
                 None => self.next_step(world),
             };
+            self.read_receipts(world);
             match polled {
                 Ok(Poll::Ready(())) => {}
                 Ok(Poll::Pending) => break,
@@ -177,12 +191,48 @@ impl Worker {
         }
     }
 
+    /// The user's `on_commit`, and a look at `committed()`.
+    fn read_receipts(&mut self, world: &mut World) {
+        while let Some(receipt) = self.machine.take_receipt() {
+            let position = Position { step: receipt.start.step, attempt: receipt.start.attempt };
+            trace!(world, Messages, "{} has its receipt for step {}", name(&self.id), position.step);
+            let judged = world.oracle.gets_receipt(world.now, self.id, position, &world.storage);
+            world.check(judged);
+        }
+        let judged = world.oracle.knows_committed(world.now, self.id, self.machine.committed(), &world.storage);
+        world.check(judged);
+    }
+
+    fn poll_flush(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        let polled = self.machine.poll_flush(&mut Simulated::new(self.id, &mut self.user, world))?;
+        let Poll::Ready(is_whole) = polled else { return Ok(Poll::Pending) };
+        world.count(if is_whole { "flushes" } else { "flushes that failed" });
+        self.read_receipts(world);
+        let judged = world.oracle.flushes(world.now, self.id, is_whole, &world.storage);
+        world.check(judged);
+        if let Some(time) = self.flush.take().and_then(|flush| flush.aside) {
+            let process = &mut Simulated::new(self.id, &mut self.user, world);
+            self.machine.rest(process, Rest::Aside)?;
+            process.world.aside_until = process.world.aside_until.max(process.world.now + time);
+            process.work(time);
+        }
+        Ok(Poll::Ready(()))
+    }
+
+    fn judge_end_of_loop(&mut self, world: &mut World, rest: Rest) {
+        self.read_receipts(world);
+        let judged = world.oracle.ends_loop(world.now, self.id, rest == Rest::Ended, &world.storage);
+        world.check(judged);
+        if rest == Rest::Ended && !world.is_over() && !world.operator.has_accepted_a_loss {
+            world.check(broken(Promise::Saved, format!("{} finishes, and the job is not over", name(&self.id))));
+        }
+    }
+
     /// An error that the user's loop doesn't catch.
     fn fail(&mut self, world: &mut World, error: Error) {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
             Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
-            // Seed 152645 spoils three applies of one worker, which is rightly given up.
             Error::Incompatible(_) if self.user.wrong_applies >= 3 => world.count("workers given up for drifting"),
             Error::Incompatible(_) if world.operator.has_accepted_a_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
@@ -200,6 +250,7 @@ impl Worker {
                     world
                         .check(broken(Promise::Joiner, format!("{} ends its loop with a wrong state", name(&self.id))));
                 }
+                self.judge_end_of_loop(world, rest);
                 self.resting = true;
                 world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough));
             }
@@ -242,7 +293,10 @@ impl Worker {
                 process.user.step.tied = true;
                 polled
             }
-            Move::Commit => machine.poll_commit(process).map(|polled| {
+            Move::Finish if process.user.step.advances => machine
+                .poll_advance(process)
+                .map(|polled| polled.map(|verdict| verdict.unwrap_or_else(|refusal| process.report_refusal(refusal)))),
+            Move::Finish => machine.poll_commit(process).map(|polled| {
                 polled.map(|verdict| verdict.map_or_else(|refusal| process.report_refusal(refusal), drop))
             }),
             Move::Abort => {
@@ -268,12 +322,14 @@ impl Worker {
         };
         if polled.is_pending() {
             process.user.step.script.push_front(next);
-        } else if machine.attempt().is_none()
-            && let Some(Whim::Aside(time)) = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_)))
-        {
-            machine.rest(process, Rest::Aside)?;
-            process.world.aside_until = process.world.aside_until.max(process.world.now + time);
-            process.work(time);
+        } else if machine.attempt().is_none() {
+            let aside = match process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_))) {
+                Some(Whim::Aside(time)) => Some(time),
+                _ => None,
+            };
+            if aside.is_some() || world.finishing.flushes_now() {
+                self.flush = Some(Flush { since: world.now, aside });
+            }
         }
         Ok(polled)
     }
