@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from verification import campaign, check, disasters, impatience, record, rewind
+from verification import campaign, check, disasters, impatience, record, rewind, rollbacks
 from verification.fleet import Kind
 
 
@@ -56,6 +56,13 @@ def test_a_leader_that_has_accepted_one_loss_waits_again_at_the_next(tmp_path):
     result = disasters.run_job(tmp_path, seed=2, faults=2, disaster=lambda job: job.lose_the_last_steps("runs on"))
     assert result["problems"] == []
     assert result["counts"]["waits"] == 2 and result["counts"]["steps given up"] >= 2
+
+
+@pytest.mark.alone
+def test_a_worker_that_wakes_up_with_steps_that_were_given_up_reloads(tmp_path):
+    result = rollbacks.run_job(tmp_path, seed=10, faults=1, attack=rollbacks.Job.outlive_unsaved_steps)
+    assert result["problems"] == []
+    assert result["counts"]["applied and given up"]
 
 
 @pytest.fixture(scope="module")
