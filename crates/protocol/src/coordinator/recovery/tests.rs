@@ -6,6 +6,7 @@ use super::*;
 use crate::Step;
 use crate::commit::CommitRecord;
 use crate::coordinator::{Config, Coordinator};
+use crate::lineage::Fence;
 use crate::local::Finish;
 use crate::membership::{Crew, HostInfo, Member, Membership};
 use crate::message::Hello;
@@ -56,4 +57,27 @@ fn a_leader_that_gives_steps_up_keeps_the_job_stopped() {
     (cx.now, cx.record.stopped) = (ms(10_000), true);
     let state = recovery.advance(&mut cx).unwrap();
     assert_eq!((state.agreed, state.stopped), (Step(0), true));
+}
+
+#[test]
+fn a_state_that_is_ahead_of_a_later_fence_still_gives_the_steps_that_the_fence_kept() {
+    let mut state = recovery(false).0.record;
+    state.pending.push_back(Arc::new(AgreedStep { step: Step(2), ..AgreedStep::default() }));
+    state.agreed = Step(2);
+    let mut fence = (*state.commit).clone();
+    fence.lineage.push(Fence { sequence: 1, kept: Some(Step(1)), ..Fence::default() });
+    let known = resume::newest_state([&state].into_iter(), &fence).unwrap();
+    assert_eq!(resume::savable_steps(known, &fence, |_| true), [state.pending[0].clone()]);
+}
+
+#[test]
+fn it_waits_for_a_witness_although_the_members_are_back() {
+    let (mut cx, mut recovery) = recovery(false);
+    Arc::make_mut(&mut cx.record.membership).crews[0].host = host(2);
+    let mut commit = (*cx.record.commit).clone();
+    commit.quorums.witnesses = [1, 2].into();
+    cx.now = ms(3_000);
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_err());
+    recovery.answers.insert(host(1).id, Inventory::default());
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
 }
