@@ -16,13 +16,10 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from . import check, record
-from .fleet import HOSTS, Fleet, send, wait_until
+from .fleet import HOSTS, Fleet, Hang, Kind, send, wait_until
 
 HANG_S = 60
-
-
-class Hang(Exception):
-    pass
+ADVANCE_DELAY_MS = 40  # a store slow enough that a fault finds several steps applied and not yet saved
 
 
 class Burst:
@@ -34,7 +31,7 @@ class Burst:
         # Without a store, it takes the job at its word.
         self.spare_disks = HOSTS if fleet.store else 2 * ("loss of 2 disk" in status.get("survives", ""))
         self.paused, self.leaving, self.distrusted = [], [], None
-        self.ledger_lost = False
+        self.ledger_lost = self.disk_lost = False
 
     def pick(self, machines):
         machines = [machine for machine in machines if machine.processes and machine not in self.leaving]
@@ -79,6 +76,7 @@ class Burst:
         if count > self.spare_disks or not (victims := self.kill(self.fleet.hosts, count)):
             return False
         self.spare_disks -= 0 if self.fleet.store else count
+        self.disk_lost = True
         for host in victims:
             host.lose_disk(old)
         return True
@@ -91,13 +89,19 @@ class Burst:
         return self.distrusted
 
     def lose_ledger(self, old):
-        if self.distrusted:
+        """Without a store only the hosts know what the ledger held, so every one of them must keep its disk."""
+        if self.distrusted or (self.disk_lost and not self.fleet.store):
             return False
+        self.spare_disks *= bool(self.fleet.store)
         self.kill(self.fleet.controls, len(self.fleet.controls))
         for control in self.fleet.controls:
             control.lose_disk(old)
         self.ledger_lost = True
         return True
+
+    def store_outage(self, hangs):
+        """It lasts until the end of the burst."""
+        return self.fleet.store and self.fleet.store.take_down(hangs)
 
     def restart(self):
         """Starts what is down, so that the next fault hits its recovery."""
@@ -107,6 +111,8 @@ class Burst:
 
     def mend(self):
         send(self.paused, SIGCONT)
+        if self.fleet.store:
+            self.fleet.store.start()
         self.restart()
         if self.distrusted:
             self.distrusted.start(trust_etcd=False)
@@ -142,6 +148,8 @@ class Burst:
             "blackout": (3, do(self.kill, fleet.machines, len(fleet.machines))),
             "the ledger comes back empty": (1, do(self.lose_ledger, False)),
             "the ledger comes back old": (2, do(self.lose_ledger, True)),
+            "the store is down": (4, do(self.store_outage, False)),
+            "the store hangs": (3, do(self.store_outage, True)),
         }
 
     def back_up_ledger(self, count):
@@ -154,9 +162,7 @@ class Burst:
         menu, done, length = self.menu(), [], self.chance.randint(1, 6)
         while len(done) < length:
             (name,) = self.chance.choices(list(menu), [weight for weight, _ in menu.values()])
-            # Without a store only the hosts know what a lost ledger held, so they must be there to say it.
-            alone = "the ledger" in name and not self.fleet.store
-            if (alone and done) or not menu[name][1]():
+            if not menu[name][1]():
                 self.restart()
                 continue
             done.append(name)
@@ -164,15 +170,13 @@ class Burst:
             if self.chance.random() < 0.5:
                 self.restart()
             time.sleep(self.chance.choice([0, 0.02, 0.1, 0.3, 0.8]) * self.chance.uniform(0.5, 1.5))
-            if alone:
-                break
         self.mend()
         return done
 
 
 def recover(fleet: Fleet, hosts: int) -> float:
     """Waits for `hosts` hosts to get receipts for steps that began after now."""
-    began, before = time.monotonic(), max([*fleet.receipts(), fleet.newest])
+    began, before = time.monotonic(), max([*fleet.receipts(), *fleet.newest_steps("apply"), fleet.newest])
     if not wait_until(lambda: sum(step > before + 2 for step in fleet.receipts()) >= hosts, HANG_S):
         raise Hang(f"fewer than {hosts} hosts got past step {before} in {HANG_S} s: {json.dumps(fleet.status())}")
     fleet.newest = before + 2
@@ -180,8 +184,8 @@ def recover(fleet: Fleet, hosts: int) -> float:
 
 
 def run_job(folder: Path, seed: int, faults: int) -> dict:
-    """The seed's low bits choose the kind of job."""
-    fleet = Fleet(folder, etcd=bool(seed & 1), store=bool(seed & 2), global_batch=seed % 3 == 0)
+    kind = Kind.of(seed)
+    fleet = Fleet(folder, kind, delay_ms=ADVANCE_DELAY_MS * kind.advance)
     return run_bursts(fleet, Burst, seed, faults)
 
 
@@ -200,8 +204,7 @@ def run_bursts(fleet: Fleet, burst: type[Burst], seed: int, faults: int) -> dict
     except Hang as error:
         hang = str(error)
     finally:
-        for machine in fleet.machines:
-            machine.kill()
+        fleet.end()
     verdict = check.check(*record.read(folder / "record"))
     problems = [f"promise {promise}: {what}" for promise, what in verdict.violations] + ([hang] if hang else [])
     return {"faults": done, "counts": verdict.counts, "slowest_recovery_s": round(slowest, 1), "problems": problems}
@@ -210,15 +213,17 @@ def run_bursts(fleet: Fleet, burst: type[Burst], seed: int, faults: int) -> dict
 def main(run_job=run_job, description=__doc__, jobs=8, faults=150):
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--out", type=Path, required=True, help="a new folder")
-    parser.add_argument("--jobs", type=int, default=jobs, help="run side by side")
+    parser.add_argument("--jobs", type=int, default=jobs)
+    parser.add_argument("--parallel", type=int, default=4, help="how many jobs run side by side")
     parser.add_argument("--faults", type=int, default=faults, help="for each job")
-    parser.add_argument("--seed", type=int, default=0, help="of the first job")
+    parser.add_argument("--seed", type=int, default=0, help="of the first job; `Kind.of` turns it into settings")
     args = parser.parse_args()
     seeds = range(args.seed, args.seed + args.jobs)
-    with ProcessPoolExecutor(args.jobs) as pool:
+    with ProcessPoolExecutor(args.parallel) as pool:
         runs = [pool.submit(run_job, args.out.absolute() / f"seed{seed}", seed, args.faults) for seed in seeds]
     results = [run.result() for run in runs]
     for seed, result in zip(seeds, results, strict=True):
+        (args.out / f"seed{seed}/result.json").write_text(json.dumps(result))
         for problem in result["problems"][:5]:
             print(f"seed {seed}: {problem[:1500]}")
     total = {key: sum((result[key] for result in results), Counter()) for key in ("faults", "counts")}
