@@ -4,7 +4,8 @@ import copy
 
 import pytest
 
-from verification import campaign, check, disasters, impatience, record, rewind
+from verification import campaign, check, disasters, impatience, record, rewind, rollbacks
+from verification.fleet import Kind
 
 
 @pytest.mark.alone
@@ -57,10 +58,17 @@ def test_a_leader_that_has_accepted_one_loss_waits_again_at_the_next(tmp_path):
     assert result["counts"]["waits"] == 2 and result["counts"]["steps given up"] >= 2
 
 
+@pytest.mark.alone
+def test_a_worker_that_wakes_up_with_steps_that_were_given_up_reloads(tmp_path):
+    result = rollbacks.run_job(tmp_path, seed=10, faults=1, attack=rollbacks.Job.outlive_unsaved_steps)
+    assert result["problems"] == []
+    assert result["counts"]["applied and given up"]
+
+
 @pytest.fixture(scope="module")
 def honest(tmp_path_factory):
     """The record of a job with no faults, long enough to have a mismatch in it."""
-    fleet = campaign.Fleet(tmp_path_factory.mktemp("honest"), etcd=False, store=False, global_batch=False)
+    fleet = campaign.Fleet(tmp_path_factory.mktemp("honest"), Kind())
     try:
         fleet.create_job()
         assert campaign.wait_until(lambda: max(fleet.receipts(), default=0) > 150, 120)
@@ -75,7 +83,7 @@ def honest(tmp_path_factory):
 @pytest.mark.alone
 def test_the_checker_finds_a_job_that_really_lost_its_steps(tmp_path):
     """With no store, the loss of every disk is beyond the promises: a second `init` starts again from nothing."""
-    fleet = campaign.Fleet(tmp_path, etcd=False, store=False, global_batch=False)
+    fleet = campaign.Fleet(tmp_path, Kind())
 
     def first_steps():
         events, _ = record.read(tmp_path / "record")
@@ -177,6 +185,22 @@ def an_epoch_has_other_members(events, notes):
     receipt["members"] = "other"
 
 
+def status_is_ahead(events, notes):
+    events.append({"is": "status", "by": 0, "at": first(events, "try", step=90)["at"], "committed": 100})
+
+
+def a_worker_does_not_reload(events, notes):
+    """Its try is summed, though it was computed on another state than the others'."""
+    receipt = first(events, "receipt", step=100)
+    sent = [event for event in events[: events.index(receipt)] if (event["is"], event["by"]) == ("try", receipt["by"])]
+    sent[-1]["chain"] = first(events, "try", step=99)["chain"]
+
+
+def a_worker_applies_a_step_that_it_was_not_in(events, notes):
+    first(events, "apply", step=100, replayed=False)["roll"] = "nobody"
+    notes["nobody"] = []
+
+
 @pytest.mark.parametrize(
     ("promise", "forge"),
     [
@@ -184,6 +208,9 @@ def an_epoch_has_other_members(events, notes):
         (1, everyone_gets_a_sum_of_something_else),
         (1, a_member_is_left_out),
         (1, wait_gives_other_bits),
+        (1, a_worker_applies_a_step_that_it_was_not_in),
+        (2, status_is_ahead),
+        (3, a_worker_does_not_reload),
         (2, a_step_is_committed_again),
         (2, a_step_is_applied_twice),
         (2, a_step_is_skipped),
