@@ -1,12 +1,15 @@
 """Hosts and control machines that come back with old, empty, torn or corrupt disks."""
 
+import os
 import random
 import shutil
+import signal
 import time
 
 import pytest
 
 from chronicle import kill, newest_receipt, restart, start, step_on, stop_and_check, train
+from harness.obstacles import frozen_thread
 from scenario import assert_waits_for, give_up_hosts
 
 DAMAGE = ["old", "empty", "torn", "corrupt"]
@@ -224,6 +227,23 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
         give_up_hosts(cluster, needed=1, last=2)
     step_on(cluster)
     stop_and_check(cluster, rescued)
+
+
+def test_a_step_that_only_a_dying_host_saved_does_not_hold_up_the_other_disk(cluster):
+    start(cluster, 2, 1, ARGS, patience=60)
+    first, second = cluster.hosts
+    cluster.wait_status(lambda status: status["copies"] == 2, "two copies")
+    with frozen_thread(first.pid, "instep-log"):
+        assert_waits_for(cluster, f"^the disk of {first.name}$")
+        # Both die, but the leader learns of the first a moment sooner.
+        for host, number in (second, signal.SIGSTOP), (first, signal.SIGKILL):
+            os.kill(host.pid, number)
+    time.sleep(0.2)
+    kill(first, second)
+    spoil(second, "empty")
+    first.start()
+    step_on(cluster)
+    stop_and_check(cluster, first)
 
 
 @pytest.mark.parametrize("damage", ["old", "empty"])

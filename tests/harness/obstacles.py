@@ -27,7 +27,11 @@ def frozen_thread(pid: int, name: str) -> Iterator[None]:
     try:
         yield
     finally:
-        ptrace(_PTRACE_DETACH)
+        try:
+            ptrace(_PTRACE_DETACH)
+        except ProcessLookupError:
+            # It was killed meanwhile, and its process ends only once the tracer has seen that.
+            os.waitpid(thread, _WAIT_FOR_THREADS)
 
 
 class Valve:

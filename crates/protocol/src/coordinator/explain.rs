@@ -143,7 +143,7 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if cx.since(leader.last_commit) < ms(500) {
         return None;
     }
-    if negotiation.is_voted() {
+    if negotiation.is_voted() && !Leader::is_short_of_hosts(cx) {
         let protection = Protection::of(cx);
         let reason = if protection.allows_commit(cx) {
             "the ledger, to take the step"

@@ -137,6 +137,15 @@ impl Leader {
         crews.flat_map(|crew| crew.workers()).any(|worker| !cx.record.newcomers.contains(&worker))
     }
 
+    /// Whether members have just been lost, so that the open step has fewer copies than it should. The hosts that have
+    /// those may be dead too, and the job would then wait for a step that nobody was given. So the step is not agreed,
+    /// and runs again once the lost members are removed.
+    pub fn is_short_of_hosts(cx: &Context) -> bool {
+        let (crews, copies) = (&cx.record.membership.crews, cx.config.copies as usize);
+        let heard = crews.iter().filter(|crew| cx.fleet.is_heard(cx.now, crew.host.id)).take(copies).count();
+        cx.config.store.is_none() && heard < copies.min(crews.len())
+    }
+
     /// Whether there is nothing that an operator could have to give up.
     pub fn has_all_it_needs(&self, cx: &Context) -> bool {
         Self::has_state(cx) && !self.durability.lacks_witnesses()
@@ -280,6 +289,9 @@ impl Leader {
                 self.durability.segments.advance(cx);
             }
             self.durability.segments.has_saved(step.step).then_some(())?;
+        }
+        if Self::is_short_of_hosts(cx) {
+            return None;
         }
         let protection = *self.protection.insert(Protection::of(cx));
         if !protection.allows_commit(cx) {
