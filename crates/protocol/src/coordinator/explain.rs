@@ -162,7 +162,7 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if cx.since(leader.last_commit) < ms(500) {
         return None;
     }
-    if negotiation.is_voted() {
+    if negotiation.is_voted() && !Leader::is_short_of_hosts(cx) {
         let is_safe = Protection::of(cx).allows_commit(cx);
         return Some(if is_safe { "the ledger, to take the step" } else { why_unprotected(cx) }.into());
     }
