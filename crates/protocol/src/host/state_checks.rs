@@ -25,6 +25,8 @@ pub struct StateChecks {
     compared: Option<Step>,
     /// The last step that was replayed has not been compared, since a newer one was to follow.
     is_deferred: bool,
+    /// It has replayed steps since it last loaded a snapshot or took part in a step.
+    has_replayed: bool,
     reported: Option<Reported>,
     drifts: u32,
 }
@@ -57,7 +59,7 @@ impl StateChecks {
         };
         let has_veterans = record.membership.len() > record.newcomers.len();
         let is_due = step == newest && (!has_veterans || is_member || self.compared.is_none_or(is_affordable));
-        self.is_deferred = step < newest;
+        (self.is_deferred, self.has_replayed) = (step < newest, true);
         if is_due {
             self.compared = Some(step);
         }
@@ -66,7 +68,7 @@ impl StateChecks {
 
     /// Whether the worker is to hash the result of `step`, which it took part in, before it gives the receipt.
     pub fn commits(&mut self, record: &Record, step: Step) -> bool {
-        self.compared = None;
+        (self.compared, self.has_replayed) = (None, false);
         follows_snapshot(record, step)
     }
 
@@ -74,9 +76,13 @@ impl StateChecks {
         self.is_deferred
     }
 
+    /// Whether a snapshot may be taken of its state after `step`. A worker may stop before the step that checks its replay.
+    pub fn is_checked_at(&self, step: Step) -> bool {
+        !self.has_replayed || self.compared == Some(step)
+    }
+
     pub fn handle_loaded(&mut self) {
-        self.is_deferred = false;
-        self.compared = None;
+        (self.compared, self.is_deferred, self.has_replayed) = (None, false, false);
     }
 
     pub fn handle_hashed(&mut self, now: Time, attempt: AttemptId, hashes: Hashes) {
@@ -159,6 +165,14 @@ mod tests {
         assert_eq!(hashed(&mut StateChecks::default(), job(12 << 20, 1)), [50, 51, 52, 53, 54, 55, 56]);
         assert_eq!(hashed(&mut StateChecks::default(), job(300 << 20, 1)), [50, 53, 56]);
         assert_eq!(hashed(&mut StateChecks::default(), job(16 << 30, 0)), [50, 51, 52, 53, 54, 55, 56]);
+    }
+
+    #[test]
+    fn a_replay_that_stops_before_the_step_that_checks_it_gives_no_snapshot() {
+        let mut checks = StateChecks::default();
+        assert!(checks.is_checked_at(Step(0)));
+        assert_eq!(hashed(&mut checks, job(16 << 30, 1)), [50]);
+        assert_eq!([49, 50, 56].map(|step| checks.is_checked_at(Step(step))), [false, true, false]);
     }
 
     #[test]

@@ -102,7 +102,7 @@ impl Worker {
 
     /// The last step in its state, if it waits for the commit of that. It applies nothing more meanwhile.
     pub fn flushing_at(&self) -> Option<Step> {
-        let is_sound = self.sent.is_some() && !self.checks.is_deferred();
+        let is_sound = self.sent.is_some() && self.checks.is_checked_at(self.reached);
         (self.is_flushing && is_sound && self.reached > self.confirmed).then_some(self.reached)
     }
 

@@ -123,6 +123,8 @@ impl Process for Simulated<'_> {
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
         let was_sound = user.drifted.is_none() && !user.misreplayed && !user.has_reported_drift;
         world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
+        // A drift that has yet to strike now strikes a replay, which must be found wrong before the worker takes part.
+        user.faulty_replays += u32::from(std::mem::take(&mut user.drifts));
         if std::mem::take(&mut user.misreplayed) {
             world.count("wrong replays loaded anew");
         }
