@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
+use instep_protocol::Term;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, TICK};
+use instep_protocol::lineage::Ballot;
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Command, Decision, DecisionKind, Hello};
+use instep_protocol::message::{Command, Decision, DecisionKind, Hello, Inventory, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item, Record};
 
 #[test]
 fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
     let (mut now, host) = (Duration::ZERO, HostInfo::default());
-    coordinator.handle_hello(now, Hello { host, job: None, has_unknown_data: false });
+    coordinator.handle_hello(now, Hello { host: host.clone(), job: None, has_unknown_data: false });
     coordinator.handle_page(now, Page::default());
     coordinator.handle_appended(now, true);
     let init = Decision { id: 1, kind: DecisionKind::Init, accept_data_loss: false };
@@ -24,15 +26,22 @@ fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
             match action {
                 Action::Append { item, .. } => items.push(item),
                 Action::Read { from } => read = Some(from),
+                // This promise makes the leader raise its term, so that its checkpoint looks like another's.
+                Action::Send(_, ToHost::Inquiry(inquiry)) => {
+                    let rival = Ballot { term: Term(5), nonce: 0 };
+                    let promised = if inquiry.ballot.term > rival.term { inquiry.ballot } else { rival };
+                    let inventory = Inventory { promised, asked: inquiry.ballot, ..Inventory::default() };
+                    coordinator.handle_message(now, host.id, ToLeader::Inventory(Box::new(inventory)));
+                }
                 _ => {}
             }
         }
-        // The first read is answered so late that the leader raises its term, so its checkpoint looks like another's.
-        if let Some(from) = read.take_if(|_| now >= Duration::from_millis(600) && items.len() == 1) {
+        if let Some(from) = read.take_if(|_| items.len() == 1) {
             coordinator.handle_page(now, Page { first: from, items: items[from as usize..].to_vec(), pulse: 0 });
         }
     }
-    assert!(matches!(items[..], [Item::Entry(_), Item::Checkpoint(_)]));
+    assert!(matches!(&items[..], [Item::Entry(_), Item::Checkpoint(own)] if own.term > coordinator.record().term));
+    assert!(read.is_some(), "no read is in flight, so the page would be ignored");
     coordinator.handle_page(now, Page { first: 0, items, pulse: 0 });
     coordinator.handle_appended(now, true);
     assert!(coordinator.is_leader());
