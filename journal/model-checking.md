@@ -47,7 +47,8 @@ Five things keep it small. The first three were not measured against their absen
 | a host lost | 2 | 151,063 | 167,102 |
 | the same under a global batch | 2 | 150,083 | 160,324 |
 | a host lost, and a timer overtakes saving | 1 | 141,466 | |
-| a timer gives up on a slow disk | 2 | 21,950 | |
+| a timer gives up on a slow disk, with one copy; keeps it, with two | 2 | 20,298; 7,650 | |
+| a timer overtakes saving, and a connection is lost; a write fails; all lose power | 1 | 542,270; 12,796; 37,880 | |
 | a live host removed for silence | 2 | 1,890,910 | 192,026 |
 | a connection loses its messages | 1 | 11,494 | 36,340 |
 | a part or a commit record fails to be written | 1 | 960 | 11,148 |
@@ -62,7 +63,8 @@ Counts move whenever the machines do. Larger searches need `--ignored`:
 | a removal, a blackout, and then the job finishes | 1 | 752,003 states |
 | a silence and a broken connection | 1 | 5,220,325 states |
 | a silence and a takeover | 1 | no verdict in 420 s; it had 15,592,024 states before commit records |
-| a host lost, and two timers overtake saving | 1 | 3,977,888 states; no rule is broken, but **the job can get stuck** |
+| a host lost, and two timers overtake saving | 1 | 1,559,520 states |
+| a takeover, and a timer overtakes saving | 1 | 16,516,561 states |
 
 With four such timers the search had no verdict in 200 s, and with two steps as well it outgrew 16 GB.
 
@@ -90,9 +92,9 @@ obeys any link. Two needed a pair of faults: a verdict by step instead of by att
 - **A timer decided where the job stood.** After a blackout the ledger came back with only the fence of `init`, which has no
   witnesses and so no quorum. The leader gave the hosts 250 ms to answer and then fenced at step 0, although both had said in
   their first message that they held the job. It now waits for every connected host that holds the job.
-- **A slow disk and then a lost host stop a job of two hosts.** The slow host is left out of the witnesses for 30 s. If the
-  other is lost meanwhile, no new set can overlap the last. The survivor has the state and every record, and still waits for
-  `instep recover`. This is not fixed, and the search that finds it fails.
+- **A slow disk and then a lost host stopped a job of two hosts.** The slow host was left out of the witnesses for 30 s. If the
+  other was lost meanwhile, no new set could overlap the last. The survivor had the state and every record, and still waited for
+  `instep recover`. A slow host is now left out only if `copies` witnesses remain.
 - **A refusal can no longer be forgotten.** With prepare records on the disks, a cold leader could commit an attempt that a
   worker had seen refused, and the oracle had to excuse that. Now only a commit record counts, and the excuse is gone.
 

@@ -56,9 +56,9 @@ pub enum Output {
 }
 
 impl Control {
-    pub fn new(process: Process) -> Self {
+    pub fn new(process: Process, copies: u32) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
-        let config = Config { address, copies: PAIR as u32, shared_ledger: true, seed, ..Config::default() };
+        let config = Config { address, copies, shared_ledger: true, seed, ..Config::default() };
         Self { machine: Coordinator::new(config), now: Time::ZERO, reading: None, inquiry: None, claim: None }
     }
 

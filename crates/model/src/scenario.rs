@@ -56,6 +56,8 @@ pub enum Flaw {
 pub struct Scenario {
     pub pace: Pace,
     pub steps: u64,
+    /// By default, one on each host.
+    pub copies: Option<u32>,
     pub faults: Faults,
     /// After a blackout the job must finish its steps. Otherwise the path ends with the new leader's fence.
     pub resumes: bool,

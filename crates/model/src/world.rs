@@ -111,7 +111,8 @@ impl World {
     }
 
     fn boot(stage: &Stage, boots: usize, sites: [Site; PAIR], ledger: Ledger, oracle: Keyed<Oracle>) -> Self {
-        let controls = std::array::from_fn(|link| Keyed::by_debug(Control::new(boots * PAIR + link)));
+        let copies = stage.scenario.copies.unwrap_or(PAIR as u32);
+        let controls = std::array::from_fn(|link| Keyed::by_debug(Control::new(boots * PAIR + link, copies)));
         let sites = sites.map(Keyed::by_debug);
         let (answers, crashed, wires, recovered, faults, sight) = Default::default();
         let mut world =

@@ -1,5 +1,7 @@
 //! Each scenario is searched to its end. Each flaw must be caught. `--nocapture` shows how many states there were.
 
+use std::collections::BTreeSet;
+
 use instep_model::{Faults, Flaw, Rule, Scenario, Sight};
 use instep_protocol::cursor::Pace;
 
@@ -25,11 +27,13 @@ fn steps(steps: u64, faults: Faults) -> Scenario {
     Scenario { steps, faults, ..Scenario::default() }
 }
 
-fn holds(scenario: Scenario, sights: &[Sight]) {
+/// Returns every sight that was reached.
+fn holds(scenario: Scenario, sights: &[Sight]) -> BTreeSet<Sight> {
     let checked = scenario.check(THREADS);
     println!("{}: {} states", std::thread::current().name().unwrap_or_default(), checked.states);
     assert!(checked.broken.is_empty() && checked.stuck.is_none(), "{checked:?}");
     assert!(sights.iter().all(|sight| checked.seen.contains(sight)), "only {:?} were reached", checked.seen);
+    checked.seen
 }
 
 fn breaks(flaw: Flaw, scenario: Scenario, rule: Rule) {
@@ -74,13 +78,40 @@ fn a_write_fails() {
 }
 
 #[test]
-fn a_leader_gives_up_on_a_slow_disk() {
-    holds(steps(2, Faults { stalls: 1, ..NONE }), &[Sight::WitnessDropped]);
+fn a_leader_gives_up_on_a_slow_disk_that_it_can_spare() {
+    holds(Scenario { copies: Some(1), ..steps(2, Faults { stalls: 1, ..NONE }) }, &[Sight::WitnessDropped]);
+}
+
+#[test]
+fn a_slow_disk_stays_a_witness_if_there_would_be_fewer_than_copies() {
+    let seen = holds(steps(2, Faults { stalls: 1, ..NONE }), &[]);
+    assert!(!seen.contains(&Sight::WitnessDropped));
 }
 
 #[test]
 fn a_host_is_lost_and_a_timer_overtakes_saving() {
     holds(steps(1, Faults { stalls: 1, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
+}
+
+#[test]
+fn a_connection_loses_its_messages_and_a_timer_overtakes_saving() {
+    holds(steps(1, Faults { reconnects: 1, stalls: 1, ..NONE }), &[]);
+}
+
+#[test]
+fn a_write_fails_and_a_timer_overtakes_saving() {
+    holds(steps(1, Faults { failed_writes: 1, stalls: 1, ..NONE }), &[Sight::WitnessDropped]);
+}
+
+#[test]
+fn all_lose_power_and_a_timer_overtakes_saving() {
+    holds(Scenario { resumes: true, ..steps(1, Faults { stalls: 1, ..BLACKOUT }) }, &[Sight::StepRecovered]);
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_standby_takes_over_and_a_timer_overtakes_saving() {
+    holds(steps(1, Faults { stalls: 1, ..TAKEOVER }), &[Sight::CommitFenced]);
 }
 
 #[test]
@@ -107,7 +138,7 @@ fn a_host_is_removed_around_a_takeover() {
 }
 
 #[test]
-#[ignore = "millions of states; it finds a wait that journal/model-checking.md describes"]
+#[ignore = "over a million states"]
 fn a_host_is_lost_and_many_timers_overtake_saving() {
     holds(steps(1, Faults { stalls: 2, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
 }
