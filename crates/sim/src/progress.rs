@@ -222,7 +222,10 @@ impl Cluster {
 
     /// An accepted loss may take a job back from its end. The operator then restarts hosts whose workers had finished.
     fn restaff(&mut self) {
-        for machine in self.world.fleet().filter(|_| !self.world.is_over()).collect::<Vec<_>>() {
+        if self.world.is_over() || !self.world.operator.has_accepted_a_loss {
+            return;
+        }
+        for machine in self.world.fleet() {
             let agent = self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref());
             if agent.is_some_and(|agent| agent.has_retired_worker) {
                 self.restart_machine(machine);

@@ -83,6 +83,13 @@ pub struct User {
     next_place: u64,
 }
 
+impl User {
+    /// Only then may its host give it up. A worker whose state is right again must be kept.
+    fn is_wrong_for_the_third_time(&self) -> bool {
+        self.wrong_applies >= 3 && (self.drifted.is_some() || self.misreplayed)
+    }
+}
+
 /// The step that the user's loop is in, or was in last.
 #[derive(Default)]
 struct UserStep {
@@ -182,8 +189,10 @@ impl Worker {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
             Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
-            Error::Incompatible(_) if self.user.wrong_applies >= 3 => world.count("workers given up for drifting"),
-            Error::Incompatible(_) if world.operator.has_accepted_a_loss => {}
+            Error::Incompatible(why) if why.contains("drifted") && self.user.is_wrong_for_the_third_time() => {
+                world.count("workers given up for drifting");
+            }
+            Error::Incompatible(why) if why.contains("very beginning") && world.operator.has_accepted_a_loss => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
         self.exit = Some(true);
