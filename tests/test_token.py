@@ -115,7 +115,7 @@ def test_a_stranger_at_a_lost_standbys_address_can_hijack_a_connection_only_with
         # The host dials that address by itself, and so do these. One that also knew the leader would hang up too soon.
         for _ in range(5):
             cluster.spawn("operator", [INSTEP, "status", "--join", lost_standby, *flags])
-            stranger.hijack(trap, leader, request)
+            wait_until(lambda: stranger.hijack(trap, leader, request), "a dialler that stays for its proof")
 
     if flags:
         cluster.finish(host)

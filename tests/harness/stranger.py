@@ -46,15 +46,26 @@ def first_request(server: socket.socket) -> bytes:
         return connection.recv(65536)
 
 
-def hijack(server: socket.socket, target: str, request: bytes) -> None:
-    """Passes the next dialler's greeting and proof on to `target`, and then sends `request` in the dialler's place."""
-    with server.accept()[0] as victim, connect(target) as relayed, contextlib.suppress(OSError):
-        victim.settimeout(1)
+def hijack(server: socket.socket, target: str, request: bytes) -> bool:
+    """Passes the next dialler's greeting and proof on to `target`, and then sends `request` in the dialler's place.
+
+    Returns false if the dialler hung up before it had sent a proof, so that there was no attack.
+    """
+    with server.accept()[0] as victim, connect(target) as relayed:
+        victim.settimeout(60)
+        try:
+            relayed.sendall(victim.recv(_GREETING_BYTES, socket.MSG_WAITALL))
+            victim.sendall(relayed.recv(_GREETING_BYTES, socket.MSG_WAITALL))
+            proof = victim.recv(_PROOF_BYTES, socket.MSG_WAITALL)
+        except ConnectionError:
+            return False
+        if len(proof) < _PROOF_BYTES:
+            return False
         relayed.settimeout(1)
-        relayed.sendall(victim.recv(_GREETING_BYTES))
-        victim.sendall(relayed.recv(_GREETING_BYTES))
-        relayed.sendall(victim.recv(_PROOF_BYTES))
-        with contextlib.suppress(TimeoutError):
-            relayed.recv(_PROOF_BYTES)
-        relayed.sendall(request)
-        relayed.recv(65536)
+        with contextlib.suppress(OSError):
+            relayed.sendall(proof)
+            with contextlib.suppress(TimeoutError):
+                relayed.recv(_PROOF_BYTES)
+            relayed.sendall(request)
+            relayed.recv(65536)
+        return True
