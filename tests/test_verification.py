@@ -40,9 +40,10 @@ def test_with_a_slow_store_that_was_down_the_loss_of_every_host_costs_no_step(tm
 
 
 @pytest.mark.alone
-def test_a_job_that_goes_back_unasked_is_caught(tmp_path):
+@pytest.mark.parametrize("ledger", ["restarts", "is lost"])
+def test_a_job_that_goes_back_unasked_is_caught(tmp_path, ledger):
     def without_telling_the_checker(job):
-        disaster = job.lose_the_last_steps("restarts")
+        disaster = job.lose_the_last_steps(ledger)
         job.kept = None
         return disaster
 

@@ -1,7 +1,7 @@
 """The campaign again, against a leader that is quick to let members go: `python -m verification.impatience --out D`.
 
 Jobs have 24 workers, since a small job keeps its laggards. Amid real losses, which make the leader brisk, machines
-blink for about as long as it waits, and workers turn slow. Half of the jobs have a store.
+blink for about as long as it waits, and workers turn slow. Half of the jobs have a slow store.
 """
 
 import functools
@@ -64,7 +64,7 @@ class Burst(campaign.Burst):
 
 def run_job(folder: Path, seed: int, faults: int) -> dict:
     kind = {"etcd": bool(seed & 1), "store": bool(seed & 2), "global_batch": seed % 3 == 0}
-    result = campaign.run_bursts(Fleet(folder, workers=WORKERS, **kind), Burst, seed, faults)
+    result = campaign.run_bursts(Fleet(folder, workers=WORKERS, delay_ms=100, **kind), Burst, seed, faults)
     # These judge nothing. They show whether the faults reached the rules that they are aimed at.
     logs = "".join(log.read_text() for log in folder.glob("control*/log"))
     silences = re.findall(r"host\d was silent for (\d+) ms", logs)

@@ -50,8 +50,10 @@ NO_COMPLAINT_OF_CHUNKS = [
 
 # `Committed` is sent once the ledger has the record.
 UNWITNESSED = [Edit(RECORDS, "self.awaited().is_some_and(Witnesses::is_empty)", "self.awaited().is_some()")]
+# A commit record names results that are still being written.
+EARLY_RECORD = [Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;")]
 # The leader waits neither for a step's results to be synced, nor for its commit record.
-EARLY_COMMIT = [Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;"), *UNWITNESSED]
+EARLY_COMMIT = EARLY_RECORD + UNWITNESSED
 # Hosts hand a step to their workers as soon as it is agreed.
 EARLY_RECEIPT = [
     Edit("protocol/src/host/workers.rs", "it.step.step <= cx.committed.step", "it.step.step <= cx.record.agreed")
@@ -133,6 +135,7 @@ BUGS = [
     Bug("old-chunk", OLD_CHUNK, "late-chunks"),
     Bug("old-chunk-bare", OLD_CHUNK + NO_COMPLAINT_OF_CHUNKS, "late-chunks"),
     Bug("commit-before-sync", EARLY_COMMIT, "blackouts"),
+    Bug("record-before-data", EARLY_RECORD, "blackouts", ("simulator",)),
     Bug("commit-before-witnesses", UNWITNESSED, "blackouts", ("simulator",)),
     Bug("receipt-when-agreed", EARLY_RECEIPT, "blackouts", ("simulator",)),
     Bug("no-sync", NO_SYNC, "blackouts", ("drill",)),
