@@ -24,6 +24,7 @@ needs_volumes = pytest.mark.skipif(not (ROOT and Path("/dev/loop-control").exist
 needs_firewall = pytest.mark.skipif(
     not (ROOT and "cgroup2" in Path("/proc/self/mounts").read_text()), reason="needs root and cgroup v2"
 )
+finishing_both_ways = pytest.mark.parametrize("finish", ["advance", "commit"])
 
 
 def fault(do, target, at_s, back_after_s=None, **more):
@@ -97,7 +98,8 @@ class Drill:
 EVERYONE = HOSTS * WORKERS_PER_HOST
 
 
-def test_faults_on_workers(tmp_path):
+@finishing_both_ways
+def test_faults_on_workers(tmp_path, finish):
     faults = [
         fault("kill", "worker", 0.5, 1),
         fault("vanish", "worker", 1.5, 1),
@@ -107,11 +109,12 @@ def test_faults_on_workers(tmp_path):
         fault("notice", "worker", 5.5, 1),
         fault("join", "worker", 6, 2, count=2),
     ]
-    members = Drill(tmp_path, 10, faults).passes().members()
+    members = Drill(tmp_path, 10, faults).passes("--set", f"step.finish={finish}").members()
     assert (max(members) > EVERYONE, members[-1]) == (True, EVERYONE)
 
 
-def test_faults_on_hosts(tmp_path):
+@finishing_both_ways
+def test_faults_on_hosts(tmp_path, finish):
     faults = [
         fault("kill", "host", 0.5, 1),
         fault("vanish", "host", 2, 1),
@@ -121,13 +124,14 @@ def test_faults_on_hosts(tmp_path):
         fault("old_disk", "host", 7.5, 0.5, age_s=4),
         fault("join", "host", 8, 2),
     ]
-    members = Drill(tmp_path, 12, faults).passes().members()
+    members = Drill(tmp_path, 12, faults).passes("--set", f"step.finish={finish}").members()
     assert members[-1] == EVERYONE
 
 
-def test_every_way_of_being_wrong(tmp_path):
+@finishing_both_ways
+def test_every_way_of_being_wrong(tmp_path, finish):
     faults = [fault("mismatch", "worker", 0.5 + 0.7 * index, how=how) for index, how in enumerate(WAYS)]
-    assert Drill(tmp_path, 7, faults).passes().report["checked"]["mismatches"] >= 1
+    assert Drill(tmp_path, 7, faults).passes("--set", f"step.finish={finish}").report["checked"]["mismatches"] >= 1
 
 
 @needs_firewall
@@ -169,7 +173,8 @@ def test_power_losses_and_a_full_disk(tmp_path):
 
 @needs_volumes
 @needs_firewall
-def test_faults_on_control_machines(tmp_path):
+@finishing_both_ways
+def test_faults_on_control_machines(tmp_path, finish):
     faults = [
         fault("kill", "leader", 0.5, 1),
         fault("vanish", "standby", 4, 1),
@@ -178,11 +183,12 @@ def test_faults_on_control_machines(tmp_path):
         fault("cut", "leader", 13, 2),
         fault("power_loss", "all", 17, 0.5),
     ]
-    drill = Drill(tmp_path, 23, faults, coordinators=3, store=True).passes()
+    drill = Drill(tmp_path, 23, faults, coordinators=3, store=True).passes("--set", f"step.finish={finish}")
     assert len({status["leader"] for status in drill.events("status")}) > 1
 
 
-def test_faults_held_for_their_moment(tmp_path):
+@finishing_both_ways
+def test_faults_held_for_their_moment(tmp_path, finish):
     faults = [
         fault("kill", "host", 0.5, 0.5, during="round"),
         fault("kill", "worker", 0.5, 0.5, during="catch_up"),
@@ -190,7 +196,7 @@ def test_faults_held_for_their_moment(tmp_path):
         fault("kill", "leader", 2.5, 0.5, during="snapshot"),
         fault("vanish", "host", 4, 0.5),
     ]
-    Drill(tmp_path, 8, faults).passes("--set", "model.bytes=2097152")
+    Drill(tmp_path, 8, faults).passes("--set", f"step.finish={finish}", "--set", "model.bytes=2097152")
 
 
 def test_a_trace_sizes_the_fleet(tmp_path):
