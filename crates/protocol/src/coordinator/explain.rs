@@ -126,6 +126,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         return None;
     }
     let Some(negotiation) = &leader.negotiation else {
+        // The job has not stopped while its last step is still being committed.
+        if !is_stalled && cx.committed.step < record.agreed {
+            return None;
+        }
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         let (members, least) = (record.membership.len(), record.limits.min_workers);
         if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
