@@ -72,6 +72,7 @@ Steps lost or at risk:
 | damaged records | The scrub deleted a fence that it could not place. One term made two fences | delete only what is known to be plain; raise the term |
 | damaged records, then a loss | Epoch numbers repeated | skip to the next million |
 | a loss; a 15 GiB state | A wrong replay entered an attempt unchecked | reload after a loss; hash on admission |
+| a notice, then the last member's death | **A wrong state was saved.** A learner stopped before the step that checks its replay, and the snapshot was taken from it * | only a checked state gives a snapshot |
 | another job's disk | An empty ledger adopted that job while a host of ours was connected | count connected hosts |
 
 Jobs that stood still, or said the wrong thing:
