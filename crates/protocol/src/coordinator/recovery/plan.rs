@@ -485,16 +485,17 @@ impl Recovery {
     ///
     /// | the newest known state | yes, if the last known step was advanced and |
     /// | --- | --- |
-    /// | is older than `commit` | one of its witnesses has not answered |
-    /// | has members, and is not finished | none of their hosts, which vote on every step, has answered |
+    /// | is of a finished job | never |
+    /// | has members | none of their hosts, which vote on every step, has answered |
+    /// | has none, or is older than `commit` | one of the witnesses has not answered |
     fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
         let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
         let is_unheard = match known {
-            None => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
-            Some(Record { membership, finished, .. }) => {
-                let is_any_here = membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
-                !membership.is_empty() && !finished && !is_any_here
+            Some(Record { finished: true, .. }) => false,
+            Some(Record { membership, .. }) if !membership.is_empty() => {
+                membership.crews.iter().all(|crew| !self.answers.contains_key(&crew.host.id))
             }
+            _ => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
         };
         is_unheard && last.is_none_or(|step| step.finishes.advance)
     }

@@ -81,3 +81,14 @@ fn it_waits_for_a_witness_although_the_members_are_back() {
     recovery.answers.insert(host(1).id, Inventory::default());
     assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
 }
+
+#[test]
+fn it_waits_for_a_witness_although_the_ledger_knows_of_no_member_and_no_step() {
+    let (mut cx, recovery) = recovery(false);
+    cx.record = Record { agreed: Step(0), pending: [].into(), membership: Arc::default(), ..cx.record };
+    Arc::make_mut(&mut cx.record.commit).quorums.witnesses = [1, 2].into();
+    for (now, waits) in [(3_000, true), (4_000, false)] {
+        cx.now = ms(now);
+        assert_eq!(recovery.check_hosts_had_time(&cx, &cx.record.commit).is_err(), waits);
+    }
+}
