@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::message::DecisionKind;
-use instep_protocol::piece::PieceKey;
+use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::status::Status;
 use rustc_hash::FxHashSet;
 
@@ -124,12 +124,14 @@ impl Cluster {
         trace!(world, Messages, "the newest in sight is {}", crate::ledger::describe_record(newest));
         let contents = store.map(|store| &world.storage.store(store).contents);
         let on_disks = machines().flat_map(|machine| world.storage.disks[machine].contents.pieces.keys().copied());
-        let pieces: FxHashSet<PieceKey> = on_disks.chain(contents.into_iter().flat_map(|it| it.pieces())).collect();
-        let was_destroyed = |key: PieceKey| {
+        let pieces: FxHashSet<PieceKey> =
+            on_disks.chain(contents.into_iter().flat_map(|it| it.named_pieces(newest))).collect();
+        let was_destroyed = |key: PieceKey, object: ObjectName| {
             let mut stores = world.storage.own_stores().map(|id| (id, world.storage.store(id)));
             // A store that an operator has given up counts as destroyed.
             let is_lost = |(id, it): (StoreId, &Store)| {
                 it.destroyed.contains(&key)
+                    || it.destroyed_copies.contains(&(object, key))
                     || (Some(id) != store
                         && world.operator.has_accepted_a_loss
                         && it.contents.pieces().any(|it| it == key))
@@ -138,7 +140,7 @@ impl Cluster {
         };
         let has_cause = absent.is_some()
             || is_forked
-            || newest.needed().any(|it| !pieces.contains(&it.key) && was_destroyed(it.key));
+            || newest.needed().any(|it| !pieces.contains(&it.key) && was_destroyed(it.key, it.object));
         if rebuildable(newest, &pieces) < newest.state() && has_cause {
             waits.push(Wait::DataLost);
         }

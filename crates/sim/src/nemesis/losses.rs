@@ -143,6 +143,8 @@ impl Cluster {
         self.world.oracle.records.loses(Authority::Store(id), |record| Some(record) > newest);
         store.was_emptied |= rest.records.is_empty();
         store.destroyed.extend(lost);
+        let copies: FxHashSet<_> = rest.copies().collect();
+        store.destroyed_copies.extend(store.contents.copies().filter(|copy| !copies.contains(copy)));
         let had: FxHashSet<PieceKey> = store.contents.pieces().collect();
         store.restored.extend(left.difference(&had).map(|key| (*key, self.world.now)));
         store.contents = rest;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
-use instep_protocol::piece::{ObjectName, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::{JobId, Time};
 use rustc_hash::FxHashSet;
 
@@ -68,6 +68,20 @@ impl StoreContents {
         self.objects.values().rev().flatten().filter(|stored| !stored.is_damaged).map(|stored| stored.key)
     }
 
+    /// The same, each with its object.
+    pub fn copies(&self) -> impl Iterator<Item = (ObjectName, PieceKey)> {
+        self.objects.iter().flat_map(|(name, object)| {
+            object.iter().filter(|stored| !stored.is_damaged).map(|stored| (*name, stored.key))
+        })
+    }
+
+    /// The pieces that are where a record says they are. A write that was repeated may have left others, which no
+    /// record names and the scrub may delete.
+    pub fn named_pieces(&self, record: &CommitRecord) -> impl Iterator<Item = PieceKey> {
+        let is_there = |it: &Location| self.read(it.object, it.offset).is_some_and(|stored| stored.key == it.key);
+        record.needed().filter(is_there).map(|location| location.key)
+    }
+
     /// The piece whose header starts at `offset`, if it is sound.
     pub fn read(&self, object: ObjectName, offset: u64) -> Option<&StoredPiece> {
         let mut start = 0;
@@ -101,6 +115,8 @@ pub struct Store {
     pub was_emptied: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
+    /// Copies that a fault has taken, whether or not another object has the same piece.
+    pub destroyed_copies: FxHashSet<(ObjectName, PieceKey)>,
     /// Pieces that a restore has brought back, and when.
     pub restored: BTreeMap<PieceKey, Time>,
 }
