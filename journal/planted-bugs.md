@@ -36,7 +36,7 @@ control itself failed two seeds. It passed all 1,000 on the later code that the 
 | `commit-before-sync` | the leader waits neither for a step's parts nor for its witnesses | 763, saved steps |
 | `record-before-data` | a commit record names results that are still being written | 96 of 300, on later code; saved steps |
 | `commit-before-witnesses` | `Committed` is sent once the ledger has the record | 534, saved steps |
-| `receipt-when-agreed` | hosts hand a step to their workers as soon as it is agreed | 998, saved steps |
+| `commit-when-agreed` | hosts hand a step to their workers as soon as it is agreed | 998, saved steps |
 | `needed-object-deleted` | the scrub deletes the newest snapshot's objects too | 298, saved steps |
 | `no-fencing` | as above | 103 |
 | `no-fencing-bare` | as above | 132 |

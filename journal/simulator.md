@@ -230,6 +230,51 @@ Seeds 100,000 to 400,000 then failed four times, each after the ledger had gone 
 | 246816 | an epoch's number was used again, and a worker kept the list of members that it had for that number | hosts send the list anew after every welcome |
 | 394904 | `--accept-data-loss` was spent on members that a host's record named, but that had exited | it holds until the next commit, and the leader surveys again if they all go |
 
+## Steps that are applied before they are saved
+With `advance`, "a worker has applied it" no longer means "it is committed", and the oracle had been built on that.
+
+**The runs.** In a quarter of the seeds every worker calls `commit`, in half every worker calls `advance`, and in the rest they
+mix, by worker or by step. Workers flush at random and before an aside. Where some advance, a store takes up to 150 ms
+more for a request and a disk up to 100 ms, with tails. Members pass shards on to listeners, and up to a quarter are dropped.
+All of this is drawn from a second generator (`finishing.rs`), so the seeds that only commit keep their clusters.
+
+**The oracle.** The steps that workers apply form a tree, and each worker's state is a path in it (`oracle/receipts.rs`). A step
+is judged as exact when it is first applied. It is judged as saved, by the old rules, when any worker first has it reported:
+by a receipt, `committed()`, `flush`, the end of its loop, a snapshot, or an `apply` under `commit`. Each member is then owed
+its receipt. `oracle/survivors.rs` judges each fence: it may not drop a step that a host holds, if that host has been neither
+paused nor cut off for 3 s. `window.rs` bounds the window, and the waits for receipts.
+
+Judging a step as saved when its record lands was the other option. It would have missed the first bug below, in which every
+record was right.
+
+| what happened | the fix |
+| --- | --- |
+| **A receipt for a step that was not saved.** A learner at step 4 had been told that step 17 was committed. An operator gave up steps 5 to 17, which it had not been given, so it wasn't told. It took the new step 5 for committed | a worker hears only of steps that it is given |
+| `committed()` could pass `applied` while the state was of a history that was given up (found by reading) | it stays at the last kept step until the reload |
+| The only members died silently. They were not removed, since no learner was ready, and none could be without their steps | a member that is silent for 3 s no longer counts as a holder |
+| In a mixed job, a step in `commit` waited for a snapshot, the snapshot for the steps before, and those shared its segment | a step that is not agreed is saved alone |
+| The last member left and waited for its commit, which waited for a snapshot from a member | workers that flush can save the snapshot |
+| A learner that missed one shard waited for its commit, and with quick steps never caught up. If no member's host could write, nobody could take over | learners fetch unsaved steps from other hosts' memory, and heartbeats say which steps a host can save |
+| **Healthy survivors reloaded** after a coordinator died silently and was restarted: one new host came before the others had redialled | a coordinator gives hosts 3.5 s from its start, if steps may be at stake |
+| They reloaded because the ledger had one step more than the newest fence kept, and so its whole state was ignored | the steps up to the fence's count |
+| Giving steps up undid an operator's `stop` | the job stays stopped |
+| A host that was welcomed again had ignored the check of its store, and saved nothing for 15 s | the check is repeated |
+| A move's closing record waited for an emptied store, and no later command could end that | one that accepts a loss can |
+
+The oracle was wrong twice about what an operator's `recover` can rebuild. It counted pieces that a restore brought back after
+the store was read, and copies in objects that no record names.
+
+On seeds 0 to 999, which pass as they are, these planted bugs fail:
+
+| bug | seeds | by |
+| --- | --- | --- |
+| `commit-when-agreed` | 485 | saved steps |
+| `receipt-when-agreed` | 751 | saved steps |
+| `receipt-by-step-number` | 2 | saved steps |
+| `held-step-given-up` | 69 | a step is given up although a host holds it |
+
+`receipt-by-step-number` needs a member that outlives its own given-up step, and only about one run in a hundred has a reload.
+
 ## Open
-- Not modelled: detours between hosts, passing shards on to listeners, workers that run a second loop, a joiner with another model, several
+- Not modelled: detours between hosts, workers that run a second loop, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.
