@@ -129,11 +129,11 @@ impl Admission {
     fn add_writer(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
         let membership = &cx.record.membership;
         let can_write = |host: &HostInfo| cx.fleet.get(host.id).is_some_and(|peer| peer.can_write(cx.sink()));
-        // Silent members are the failure detector's, and a learner lacks the steps that are not committed.
+        // Silent members are the failure detector's, and a learner may not apply a step that members wait for.
         let are_heard = membership.crews.iter().all(|crew| cx.fleet.is_heard(cx.now, crew.host.id));
         let is_stuck = cx.record.can_step()
             && are_heard
-            && cx.record.pending.is_empty()
+            && cx.record.pending.back().is_none_or(|last| last.finishes.advance)
             && !membership.crews.iter().any(|crew| can_write(&crew.host));
         self.unable_since = is_stuck.then(|| self.unable_since.unwrap_or(cx.now));
         if cx.since(self.unable_since?) < WRITER_WAIT {
