@@ -243,7 +243,8 @@ impl Host {
             ToAgent::Drifted => {
                 worker.heal();
                 (worker.opened, worker.awaited) = (None, None);
-                worker.ended &= worker.going;
+                // It has ignored any word that the job is over, and is told again.
+                worker.ended = false;
             }
             ToAgent::Rest(rest) => {
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
@@ -287,8 +288,7 @@ impl Host {
                 let kept = if let Shared::UpTo(kept) = shared { kept } else { None };
                 cx.tell(serial, ToWorker::GivenUp(kept));
                 (worker.given, worker.confirmed) = (kept, worker.confirmed.min(kept.unwrap_or_default()));
-                worker.is_flushing = false;
-                worker.ended &= worker.going;
+                (worker.is_flushing, worker.ended) = (false, false);
             }
             // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
             let changed = worker.sent.is_some() || worker.has_lost_initial_state;
