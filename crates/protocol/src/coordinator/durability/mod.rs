@@ -21,7 +21,7 @@ pub use self::segments::SegmentWriter;
 use self::store_move::StoreMove;
 use self::window::Window;
 use super::explain::{some_of, store_trouble, why_unprotected};
-use super::recovery::Start;
+use super::recovery::{REDIAL, Start};
 use super::snapshots::{Protection, Snapshots};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
@@ -253,6 +253,7 @@ impl Durability {
         if let Some((step, since)) = stranded.zip(self.stranded_since)
             && has_others
             && cx.since(since) >= STRANDED
+            && cx.now >= REDIAL
         {
             let why = format!("step {step} is not saved, and every host that had it is gone");
             cx.restart = Some(Restart { why, is_trusted: true });

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use self::history::Sightings;
 use self::plan::Plan;
+pub use self::plan::REDIAL;
 use self::salvage::Salvage;
 use super::store_calls::Answered;
 use super::store_scan::StoreScan;

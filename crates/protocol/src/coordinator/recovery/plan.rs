@@ -41,7 +41,7 @@ const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
 /// After an accepted loss, epoch numbers go on from the next multiple of this.
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
 /// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
-const REDIAL: Duration = ms(3_500);
+pub const REDIAL: Duration = ms(3_500);
 const IF_GONE: &str = "If they are gone for good, run `instep recover`";
 
 pub enum Plan {
