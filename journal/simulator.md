@@ -257,6 +257,8 @@ record was right.
 | A learner that missed one shard waited for its commit, and with quick steps never caught up. If no member's host could write, nobody could take over | learners fetch unsaved steps from other hosts' memory, and heartbeats say which steps a host can save |
 | **Healthy survivors reloaded** after a coordinator died silently and was restarted: one new host came before the others had redialled | a coordinator gives hosts 3.5 s from its start, if steps may be at stake |
 | They reloaded because the ledger had one step more than the newest fence kept, and so its whole state was ignored | the steps up to the fence's count |
+| With advanced steps pending, no learner was admitted to save the snapshot that they waited for | it is admitted |
+| An evicted worker ignored the job's finish while its state was wrong, and was never told to leave | it is told again |
 | Giving steps up undid an operator's `stop` | the job stays stopped |
 | A host that was welcomed again had ignored the check of its store, and saved nothing for 15 s | the check is repeated |
 | A move's closing record waited for an emptied store, and no later command could end that | one that accepts a loss can |

@@ -227,7 +227,12 @@ impl World {
         let record = &state.commit;
         let is_new = state.job.is_some() && record.id != before.id;
         // A closing record goes through the authority that it closes.
-        let had_store = if record.is_closing { &before.store } else { &record.store };
+        // It is repeated only in a ledger, when a witness is lost.
+        let had_store = match (record.is_closing, before.is_closing) {
+            (true, true) => &None,
+            (true, false) => &before.store,
+            (false, _) => &record.store,
+        };
         let is_copy = record.is_closing && matches!(item, Item::Checkpoint(_));
         if is_new && had_store.is_none() && !is_copy {
             self.ledgers[id.0].state = Record { job, commit: before.clone(), ..Record::default() };

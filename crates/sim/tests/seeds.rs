@@ -95,3 +95,19 @@ fn seeds_that_found_rare_bugs_pass() {
         run(seed, Verbosity::Silent).unwrap_or_else(|failure| panic!("{story}: {failure}"));
     }
 }
+
+/// Each of these failed once, for the reason beside it.
+#[test]
+fn rare_faults_of_steps_that_are_saved_behind_stay_fixed() {
+    let seeds = [
+        (7_005_979, "steps were given up as stranded while their host was redialling"),
+        (7_019_882, "no learner was admitted to save the snapshot that pending steps waited for"),
+        (7_023_512, "the oracle missed a closing record that was repeated with other witnesses"),
+        (7_036_991, "an evicted worker that had ignored the finish was never told to leave"),
+    ];
+    for (seed, reason) in seeds {
+        if let Err(failure) = run(seed, Verbosity::Silent) {
+            panic!("{failure}\nIt last failed because {reason}.");
+        }
+    }
+}
