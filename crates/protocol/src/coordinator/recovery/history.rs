@@ -26,7 +26,7 @@ impl fmt::Display for Sighting {
 }
 
 /// Two records that each have committed steps which the other contradicts. `instep recover` keeps the first: the one on
-/// the ledger's history if only one is, and otherwise the newer.
+/// the ledger's history if only one is and no later loss has replaced the ledger's record, and otherwise the newer.
 #[derive(Clone, Debug)]
 pub struct Fork(pub Sighting, pub Sighting);
 
@@ -65,6 +65,8 @@ impl Sightings {
             Some(ledger) if was_decided_elsewhere(&newest.record, ledger) => {
                 Err(Box::new(Fork(newest.clone(), ledger.clone())))
             }
+            // An operator has given up the ledger's history, so it has no say in which of two later ones comes first.
+            Some(ledger) if ledger.record.id.generation < newest.record.last_loss => return choose_among(self.of(job)),
             _ => choose_among(self.of(job))?,
         };
         let (Err(fork), Some(ledger)) = (&choice, ledger) else { return Some(choice) };
@@ -150,6 +152,19 @@ mod tests {
         };
         assert_eq!(steps(Some(ours.id)), (100, 40));
         assert_eq!([steps(Some(stray.id)), steps(Some(first.id)), steps(None)], [(40, 100); 3]);
+    }
+
+    #[test]
+    fn a_ledger_from_before_two_losses_does_not_choose_between_them() {
+        let ledger = next_term(&CommitRecord::default(), 1, 1, 20);
+        let kept_all = next_term(&ledger, 2, 2, 20);
+        let mut cut = (*ledger).clone();
+        cut.truncate(None);
+        let began_again = next_term(&cut, 2, 3, 7);
+        let mut sightings = Sightings::default();
+        [&ledger, &kept_all, &began_again].iter().for_each(|record| sightings.add(record, None, ""));
+        let fork = sightings.choose(JobId(0), Some(ledger.id)).unwrap().unwrap_err();
+        assert_eq!(fork.0.record, began_again);
     }
 
     #[test]
