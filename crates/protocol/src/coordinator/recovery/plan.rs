@@ -34,6 +34,8 @@ use crate::{AttemptId, Epoch, HostId, JobId, Step, Term};
 const ARRIVAL: Duration = ms(700);
 /// Hosts ping a starting leader twice a second, so one that was heard within this time is alive.
 const ALIVE: Duration = ms(600);
+/// A host that has been silent for this long is no longer described as being here.
+const GONE: Duration = ms(3_000);
 /// How long a connected host that is alive gets to answer.
 const ANSWER: Duration = ms(250);
 /// How long hosts get to answer before agreed steps that none of the others holds are given up.
@@ -388,7 +390,10 @@ impl Recovery {
             if needed == 0 {
                 continue;
             }
-            let present = set.intersection(&heard.promised).count();
+            // A member that died without closing its link stays in the fleet, and so does its answer.
+            let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < GONE);
+            let present =
+                self.promises(commit.job).filter(|(host, _)| set.contains(&host.disk) && is_alive(*host)).count();
             if present > 0 && set.is_disjoint(&heard.synced) {
                 return wait("a disk that works: none of the last hosts that are here can write");
             }
@@ -485,16 +490,16 @@ impl Recovery {
     ///
     /// | the newest known state | yes, if the last known step was advanced and |
     /// | --- | --- |
-    /// | is older than `commit` | one of its witnesses has not answered |
+    /// | is older than `commit`, or has no members | one of its witnesses has not answered |
     /// | has members, and is not finished | none of their hosts, which vote on every step, has answered |
     fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
         let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
         let is_unheard = match known {
-            None => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
-            Some(Record { membership, finished, .. }) => {
-                let is_any_here = membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id));
-                !membership.is_empty() && !finished && !is_any_here
+            Some(known) if known.finished => false,
+            Some(Record { membership, .. }) if !membership.is_empty() => {
+                !membership.crews.iter().any(|crew| self.answers.contains_key(&crew.host.id))
             }
+            _ => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
         };
         is_unheard && last.is_none_or(|step| step.finishes.advance)
     }

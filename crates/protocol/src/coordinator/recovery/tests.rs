@@ -81,3 +81,16 @@ fn it_waits_for_a_witness_although_the_members_are_back() {
     recovery.answers.insert(host(1).id, Inventory::default());
     assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
 }
+
+#[test]
+fn a_ledger_without_members_may_have_lost_the_steps_that_its_witnesses_hold() {
+    let (mut cx, recovery) = recovery(false);
+    (cx.record.membership, cx.record.agreed) = Default::default();
+    cx.record.pending.clear();
+    Arc::make_mut(&mut cx.record.commit).quorums.witnesses = [1].into();
+    let commit = cx.record.commit.clone();
+    cx.now = ms(3_000);
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_err());
+    cx.now = ms(4_000);
+    assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
+}
