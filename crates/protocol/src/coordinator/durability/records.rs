@@ -5,6 +5,7 @@
 //! | with a store | put-if-absent at its sequence number | the ledger | the ledger has it |
 //! | without one | the ledger | every witness syncs it | the last witness has answered |
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +15,16 @@ use crate::coordinator::fleet::Peer;
 use crate::coordinator::recovery::quorum::is_majority;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
-use crate::{Epoch, HostId, Time};
+use crate::{DiskId, Epoch, HostId, Time};
 
 /// Epoch numbers are reserved in blocks of this size.
 const EPOCH_BLOCK: u64 = 100;
 /// A witness whose disk is this far behind the first to answer is left out, and stays out for a while.
 const LATE: Duration = ms(2_000);
 const SHUNNED: Duration = ms(30_000);
+/// One that is this far behind is left out even if fewer than `copies` remain. Its host may not call the disk hung for
+/// minutes, since it allows time for every byte of a snapshot that is queued there.
+const OVERDUE: Duration = ms(8_000);
 /// A host whose workers have not started becomes a witness after this long. One in a crash loop never does.
 const SETTLED: Duration = ms(2_000);
 /// After this long without another record, one more tells the hosts' disks that the last is committed.
@@ -58,6 +62,8 @@ pub struct RecordWriter {
     /// The sets of witnesses that may be the last to have committed a record. A new set must overlap each.
     last_sets: Vec<Witnesses>,
     last_committed: Time,
+    /// The witnesses that were [`OVERDUE`], and until when they are left out.
+    overdue: BTreeMap<DiskId, Time>,
     /// This leader was out of touch for long enough to have been replaced, and has not begun a record since.
     was_out_of_touch: bool,
     /// The record in flight will show that it has not been replaced.
@@ -73,6 +79,7 @@ impl RecordWriter {
             flight: Flight::Appending,
             last_sets: cx.record.commit.quorums.all().cloned().collect(),
             last_committed: cx.now,
+            overdue: BTreeMap::new(),
             was_out_of_touch: false,
             is_proving: false,
             missing: None,
@@ -115,12 +122,16 @@ impl RecordWriter {
                 .filter(|it| awaited.contains(&it.info().id.disk))
                 .for_each(|it| it.shunned_until = until);
         }
+        if first_answer.is_some_and(|at| cx.since(at) >= OVERDUE) {
+            self.overdue.retain(|_, until| cx.now < *until);
+            self.overdue.extend(awaited.iter().map(|disk| (*disk, cx.now + SHUNNED)));
+        }
         // With none awaited, it is a fence that can't be committed, since it lacks the overlap.
         awaited.is_empty() || !awaited.is_subset(&self.witnesses(cx))
     }
 
     /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap or leaves
-    /// fewer than `copies`: a job that loses all of its witnesses needs an operator.
+    /// fewer than `copies`: a job that loses all of its witnesses needs an operator. Overdue ones stay only for the overlap.
     fn witnesses(&self, cx: &Context) -> Witnesses {
         let current = &cx.record.commit.quorums.witnesses;
         let takes_part = |peer: &&Peer| {
@@ -131,7 +142,13 @@ impl RecordWriter {
         let able = || cx.fleet.heard(cx.now).filter(takes_part).filter(|peer| !peer.beat.disk_failing);
         let quick: Witnesses = able().filter(|peer| peer.can_keep(cx.now)).map(|peer| peer.info().id.disk).collect();
         let is_enough = quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none();
-        if is_enough { quick } else { able().map(|peer| peer.info().id.disk).collect() }
+        if is_enough {
+            return quick;
+        }
+        let all: Witnesses = able().map(|peer| peer.info().id.disk).collect();
+        let is_overdue = |disk: &DiskId| self.overdue.get(disk).is_some_and(|until| cx.now < *until);
+        let answering: Witnesses = all.iter().copied().filter(|disk| !is_overdue(disk)).collect();
+        if !answering.is_empty() && self.unmet(&answering).is_none() { answering } else { all }
     }
 
     fn unmet(&self, witnesses: &Witnesses) -> Option<&Witnesses> {
