@@ -25,10 +25,19 @@ impl World {
             return Ok(());
         }
         let step = kept.next();
+        // A host with learners alone, which no record names yet and which has not dialled this leader, is silent to it.
+        let is_unknown = |host: HostId, position: Position| {
+            let mut witnesses = ledger.commit.quorums.all().chain(fence.quorums.all());
+            !oracle.attempts[&position.attempt].members.iter().any(|member| member.host == host)
+                && ledger.membership.crew(host).is_none()
+                && !witnesses.any(|set| set.contains(&host.disk))
+                && !leader.heard.contains_key(&host.disk)
+        };
         // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
         let applied = oracle.histories.iter().filter_map(|(worker, history)| {
             let position = oracle.path(history.last).take_while(|it| it.step >= step).last()?;
-            (oracle.agreed[&position.attempt].first_applied < leader.claimed).then_some((position, worker.host))
+            let is_early = oracle.agreed[&position.attempt].first_applied < leader.claimed;
+            (is_early && !is_unknown(worker.host, position)).then_some((position, worker.host))
         });
         let pending = ledger.pending.iter().filter(|pending| pending.step == step).flat_map(|pending| {
             let members = oracle.attempts.get(&pending.attempt).into_iter().flat_map(|seen| seen.members.iter());
