@@ -124,7 +124,8 @@ impl Cluster {
         trace!(world, Messages, "the newest in sight is {}", crate::ledger::describe_record(newest));
         let contents = store.map(|store| &world.storage.store(store).contents);
         let on_disks = machines().flat_map(|machine| world.storage.disks[machine].contents.pieces.keys().copied());
-        let pieces: FxHashSet<PieceKey> = on_disks.chain(contents.into_iter().flat_map(|it| it.pieces())).collect();
+        let pieces: FxHashSet<PieceKey> =
+            on_disks.chain(contents.into_iter().flat_map(|it| it.pieces_of(newest))).collect();
         let was_destroyed = |key: PieceKey| {
             let mut stores = world.storage.own_stores().map(|id| (id, world.storage.store(id)));
             // A store that an operator has given up counts as destroyed.

@@ -143,6 +143,10 @@ impl Cluster {
         self.world.oracle.records.loses(Authority::Store(id), |record| Some(record) > newest);
         store.was_emptied |= rest.records.is_empty();
         store.destroyed.extend(lost);
+        if let Some(record) = store.contents.newest().map(|slot| slot.record.clone()) {
+            let readable: FxHashSet<PieceKey> = rest.pieces_of(&record).into_iter().collect();
+            store.destroyed.extend(store.contents.pieces_of(&record).into_iter().filter(|key| !readable.contains(key)));
+        }
         let had: FxHashSet<PieceKey> = store.contents.pieces().collect();
         store.restored.extend(left.difference(&had).map(|key| (*key, self.world.now)));
         store.contents = rest;

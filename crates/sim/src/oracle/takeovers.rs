@@ -186,7 +186,11 @@ impl World {
         let store = StoreId::of(newest).filter(|old| Some(*old) == store);
         // The leader may have read the store before a restore brought a piece back.
         let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
-            store.contents.pieces().filter(|key| store.restored.get(key).is_none_or(|at| *at < since))
+            store
+                .contents
+                .pieces_of(newest)
+                .into_iter()
+                .filter(|key| store.restored.get(key).is_none_or(|at| *at < since))
         });
         let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
         let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());

@@ -68,6 +68,14 @@ impl StoreContents {
         self.objects.values().rev().flatten().filter(|stored| !stored.is_damaged).map(|stored| stored.key)
     }
 
+    /// Those that a record needs, in the objects that it names. A copy in an abandoned object is known to no reader.
+    pub fn pieces_of(&self, record: &CommitRecord) -> Vec<PieceKey> {
+        let is_sound = |object: &Object, key| object.iter().any(|stored| stored.key == key && !stored.is_damaged);
+        let found =
+            record.needed().filter(|it| self.objects.get(&it.object).is_some_and(|object| is_sound(object, it.key)));
+        found.map(|location| location.key).collect()
+    }
+
     /// The piece whose header starts at `offset`, if it is sound.
     pub fn read(&self, object: ObjectName, offset: u64) -> Option<&StoredPiece> {
         let mut start = 0;
