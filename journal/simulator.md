@@ -109,7 +109,7 @@ Each seed tells its story only on the commit where it failed, and each fix was s
 | --- | --- | --- |
 | 4052015 | Two losses were accepted on copies of one ledger. The restored ledger preferred the first, whose pieces were gone, so `recover` gave up the second's 7 steps | a ledger from before a loss has no say in which history comes first |
 | 5027741 | The ledger was restored to before the first members. A new coordinator gave up their step before they had dialled it again | with no members known, wait for the witnesses |
-| 4021639 | A stuck witness was kept to make up `copies`. With 9 GiB of a snapshot queued, its host would have called the disk hung only after minutes | leave out a witness that is 8 s behind another |
+| 4021639 | A stuck witness was kept to make up `copies`. With 9 GiB of a snapshot queued, its host would have called the disk hung only after minutes | leave out a witness that is 8 s behind another, and take the snapshot from other hosts |
 | 4027040 | Status asked for a working disk and not for `instep recover`, on the last answer of a member that had died | a host that is silent for 3 s is not described as being here |
 | 4056380 | A host ignored the check of the store, which came before its welcome, and was asked again only after 15 s | repeat the check on a welcome |
 | 5025035 | The oracle was wrong. It counted a sound copy of a damaged shard in an abandoned segment, which no record names | in a store, only the objects that the record names count |

@@ -31,6 +31,8 @@ const LEASED_LOG_DESCRIPTION: usize = 256 << 10;
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
+/// How many snapshots in a row may be given up for a disk that seems stuck.
+const IMPATIENT_TRIES: u32 = 3;
 
 /// The workers that a snapshot is taken from, by host.
 type Sources = Vec<(HostInfo, Vec<Serial>)>;
@@ -329,6 +331,14 @@ impl Snapshots {
                 cx.fleet.get_mut(*host).into_iter().for_each(|peer| peer.shunned_until = cx.now + ms(10_000));
             }
             self.give_up(cx, "it missed its deadline".into());
+        }
+    }
+
+    /// A writer's disk has not synced even a commit record, and the deadline of a large snapshot is minutes away. After
+    /// a few failures only the deadline counts, so that disks which are merely busy get there in the end.
+    pub fn handle_stuck_writer(&mut self, cx: &mut Context, host: HostId) {
+        if self.failures < IMPATIENT_TRIES {
+            self.give_up(cx, format!("the disk of {} is stuck", cx.fleet.name(host)));
         }
     }
 

@@ -228,6 +228,10 @@ impl Durability {
         self.scrub.handle_tick(cx);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
+        let overdue = cx.fleet.ids().find(|host| self.records.is_overdue(cx, host.disk) && snapshots.involves(*host));
+        if let Some(host) = overdue {
+            snapshots.handle_stuck_writer(cx, host);
+        }
     }
 
     /// How long workers have been kept from catching up, because every host that has an unsaved step is silent.

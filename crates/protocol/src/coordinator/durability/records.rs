@@ -146,9 +146,12 @@ impl RecordWriter {
             return quick;
         }
         let all: Witnesses = able().map(|peer| peer.info().id.disk).collect();
-        let is_overdue = |disk: &DiskId| self.overdue.get(disk).is_some_and(|until| cx.now < *until);
-        let answering: Witnesses = all.iter().copied().filter(|disk| !is_overdue(disk)).collect();
+        let answering: Witnesses = all.iter().copied().filter(|disk| !self.is_overdue(cx, *disk)).collect();
         if !answering.is_empty() && self.unmet(&answering).is_none() { answering } else { all }
+    }
+
+    pub fn is_overdue(&self, cx: &Context, disk: DiskId) -> bool {
+        self.overdue.get(&disk).is_some_and(|until| cx.now < *until)
     }
 
     fn unmet(&self, witnesses: &Witnesses) -> Option<&Witnesses> {
