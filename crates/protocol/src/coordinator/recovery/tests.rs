@@ -83,14 +83,12 @@ fn it_waits_for_a_witness_although_the_members_are_back() {
 }
 
 #[test]
-fn a_ledger_without_members_may_have_lost_the_steps_that_its_witnesses_hold() {
+fn it_waits_for_a_witness_although_the_ledger_knows_of_no_member_and_no_step() {
     let (mut cx, recovery) = recovery(false);
-    (cx.record.membership, cx.record.agreed) = Default::default();
-    cx.record.pending.clear();
-    Arc::make_mut(&mut cx.record.commit).quorums.witnesses = [1].into();
-    let commit = cx.record.commit.clone();
-    cx.now = ms(3_000);
-    assert!(recovery.check_hosts_had_time(&cx, &commit).is_err());
-    cx.now = ms(4_000);
-    assert!(recovery.check_hosts_had_time(&cx, &commit).is_ok());
+    cx.record = Record { agreed: Step(0), pending: [].into(), membership: Arc::default(), ..cx.record };
+    Arc::make_mut(&mut cx.record.commit).quorums.witnesses = [1, 2].into();
+    for (now, waits) in [(3_000, true), (4_000, false)] {
+        cx.now = ms(now);
+        assert_eq!(recovery.check_hosts_had_time(&cx, &cx.record.commit).is_err(), waits);
+    }
 }
