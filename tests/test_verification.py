@@ -235,6 +235,14 @@ def test_the_checker_finds_what_is_forged_into_a_real_record(honest, promise, fo
 
 
 @pytest.mark.parametrize(
+    ("step", "losses", "is_allowed"), [(7, [15], True), (7, [], False), (7, [5, 25], False), (6, [15], False)]
+)
+def test_a_verdict_may_be_forgotten_only_with_a_ledger_that_was_lost_during_the_try(step, losses, is_allowed):
+    error = {"at": 20, "error": f"Unreachable('the verdict on step {step} is unknown')"}
+    assert check.is_forgotten_verdict(error, {"at": 10, "step": 7}, losses) == is_allowed
+
+
+@pytest.mark.parametrize(
     ("replays", "broken"),
     [
         ([(97, 97), (98, 98), (97, 97), (98, 98), (99, 99)], set()),

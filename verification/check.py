@@ -48,6 +48,7 @@ class Checker:
     def sort(self, events):
         """Files each event under its try."""
         current, applied, names = {}, {}, set()
+        losses = [event["at"] for event in events if event["is"] == "ledger lost"]
         for event in events:
             kind, worker = event["is"], event["by"]
             self.verdict.counts[kind] += 1
@@ -57,7 +58,8 @@ class Checker:
                 self.expect(event["name"] not in names, 1, f"two processes were called {event['name']}")
                 names.add(event["name"])
             elif kind == "error":
-                self.expect(False, 0, f"worker {worker} failed: {event['error']}")
+                is_allowed = is_forgotten_verdict(event, current.get(worker), losses)
+                self.expect(is_allowed, 0, f"worker {worker} failed: {event['error']}")
             elif kind == "status":
                 self.statuses.append(event)
             elif kind == "try":
@@ -71,7 +73,7 @@ class Checker:
                     self.expect(is_own, 1, f"it applied a result without its own try: {event}")
             elif kind == "receipt":
                 applied.get((worker, event["step"], event["epoch"]), current[worker])[kind] = event
-            elif kind not in ("flush", "aside"):
+            elif kind not in ("flush", "aside", "ledger lost"):
                 if kind == "membership":
                     tied = current[worker].get(kind, event)["epoch"]
                     self.expect(tied == event["epoch"], 5, f"a try tied to epoch {tied} was shown another: {event}")
@@ -230,6 +232,14 @@ class Checker:
             told = {sent["by"] for sent in tries if sent.get("mismatch", {}).get("epoch") == seen["epoch"]}
             self.verdict.counts["mistakes named"] += 1
             self.verdict.counts["mistakes named to all"] += told == set(self.notes[seen["members"]])
+
+
+def is_forgotten_verdict(error, sent, losses) -> bool:
+    """The one error that docs/api.md allows here: the ledger was lost while this worker's last try had no verdict."""
+    if not sent or not error["error"].startswith("Unreachable"):
+        return False
+    is_unknown = f"the verdict on step {sent['step']} is unknown" in error["error"]
+    return is_unknown and any(sent["at"] <= at <= error["at"] for at in losses)
 
 
 def is_in(sent, epoch):

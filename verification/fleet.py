@@ -38,6 +38,7 @@ class Machine:
         self.disk.mkdir(parents=True)
         self.log = (folder / "log").open("a")
         self.processes, self.environment = [], {}
+        self.on_disk_loss = lambda: None
 
     def start(self, trust_etcd=True):
         environment = {**os.environ, **self.environment, "PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
@@ -78,6 +79,7 @@ class Machine:
         if old and self.backup.exists():
             shutil.copytree(self.backup, self.disk)
         self.disk.mkdir(exist_ok=True)
+        self.on_disk_loss()
 
 
 @dataclass(frozen=True)
@@ -133,6 +135,8 @@ class Fleet:
             own = ["--first-slot", i * workers, "--record", self.record / f"host{i}"]
             self.hosts.append(Machine(folder / f"host{i}", [*run, "--name", f"host{i}", "--", *train, *own]))
         self.machines = self.controls + self.hosts
+        for control in self.controls:
+            control.on_disk_loss = lambda: self.write("ledger lost")
         for machine in self.machines if self.store else []:
             machine.environment = self.store.environment
 
@@ -173,10 +177,13 @@ class Fleet:
         except (ValueError, subprocess.TimeoutExpired):
             return {}
         if status.get("committed"):
-            recorder = Recorder(self.record / "operator")
-            recorder.write("status", committed=status["committed"])
-            os.close(recorder.file)
+            self.write("status", committed=status["committed"])
         return status
+
+    def write(self, what: str, **fields):
+        recorder = Recorder(self.record / "operator")
+        recorder.write(what, **fields)
+        os.close(recorder.file)
 
     def receipts(self) -> list[int]:
         """The newest step that each host's workers have a receipt for, by their own record."""

@@ -227,6 +227,7 @@ class Job(disasters.Job):
             time.sleep(WATCH_S)
         finally:
             self.kill(rival.machines)
+            fleet.write("ledger lost")  # the only one that had the rival's steps
         return "a second run takes over from a paused one, which wakes up"
 
     def change_store(self) -> str:
