@@ -90,3 +90,30 @@ test catches a job that goes on by itself, but doesn't prove the 7 s watch, sinc
 The sample of `disasters` on seed 2 demanded a wait even if the store happened to have every step. It now demands one after a
 long outage, and otherwise that a job which goes on by itself loses no step that `status` had reported. An independent
 review read that change, and asked for the last part.
+
+## The check of commit records and `advance`
+The old checker allowed one outcome for each step, and took every `apply` for a commit. With `advance` a step may be applied
+and given up, so the checker had to learn which branch counts without asking the runtime.
+
+| option | verdict |
+| --- | --- |
+| Check only steps that have receipts | set aside: promise 1 covers every result that was handed out |
+| Order the branches by the time of day | set aside: a paused worker applies an old step late |
+| The branch that ends in the newest epoch | chosen: giving steps up starts an epoch, and epochs never repeat |
+
+In a job that never calls `advance`, every `apply` still binds, so those jobs are judged as strictly as before. The
+campaign's menu gained store outages, and a ledger that goes back without a store is no longer alone in its burst. Its
+seeds therefore draw other faults than they did.
+
+Two checks were changed after they had failed. Neither change has had a second reading yet.
+
+| the draft | why it was wrong | now |
+| --- | --- | --- |
+| The store was damaged at any time, and the job had to go on | Seed 307 wiped every disk, resumed from the store, and three steps later damaged the snapshot and killed every process. No host had ever written that snapshot, so its only copy was gone. The job waited and said why, which is right | the damage comes after the present hosts have saved a snapshot. The demands are the same |
+| Any error in a worker fails the run | It was right by the documents of the day, and found a fault that was then fixed. `docs/api.md` now allows `Unreachable` for a verdict that was lost with the ledger | that error alone is allowed, for the step of the worker's last try, and only if the ledger was lost during that try. No later run has needed the exception |
+
+The rule that a worker goes back only from a step that was given up fails for learners, as `docs/verification.md` says. It
+was left as it is, because `docs/api.md` makes that promise.
+
+A wrong guess: damage to every object followed by a takeover would reproduce the hang of seed 331. It passed 24 times in 24,
+on a later commit.
