@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::commit::StoreChange;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
 use instep_protocol::message::{Answer, Command, Decision, Hello, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item};
@@ -54,6 +55,8 @@ pub struct Control {
     pub machine: Coordinator,
     /// Its `--store`, or the one that it has since led the job to.
     pub store: Option<StoreId>,
+    /// Where a closing record of this process sends the job. The process may have taken that for its `--store`.
+    moving_to: Option<Option<StoreId>>,
     links: BTreeMap<HostId, usize>,
 }
 
@@ -88,7 +91,11 @@ impl Control {
             accepted: None,
         });
         world.within(TICK, Event::Control(pid, Input::Tick));
-        Self { pid, seat, machine, store, links: BTreeMap::new() }
+        Self { pid, seat, machine, store, moving_to: None, links: BTreeMap::new() }
+    }
+
+    pub fn may_use_other_store(&self, store: Option<StoreId>) -> bool {
+        self.store != store || self.moving_to.is_some_and(|new| new != store)
     }
 
     pub fn handle(&mut self, world: &mut World, input: Input) {
@@ -132,7 +139,7 @@ impl Control {
             (self.machine.record(), &mut world.knowledge[self.pid]);
         let is_leading = self.machine.is_leader() && !record.recovering;
         if is_leading && !record.commit.is_closing {
-            self.store = StoreId::of(&record.commit);
+            (self.store, self.moving_to) = (StoreId::of(&record.commit), None);
         }
         *newest_attempt = if is_leading { record.attempt.index } else { record.attempt.index.max(*newest_attempt) };
         let is_newer =
@@ -141,6 +148,12 @@ impl Control {
             *remembered = Some(record.commit.clone());
         }
         while let Some(action) = self.machine.poll() {
+            if let Action::Append { item: Item::Entry(entry), .. } = &action
+                && let Body::Commit(update) = &entry.body
+                && let StoreChange::Move(store) = &update.store
+            {
+                self.moving_to = Some(store.as_deref().map(StoreId::parse));
+            }
             self.perform(world, action);
         }
     }

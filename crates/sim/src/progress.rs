@@ -196,11 +196,15 @@ impl Cluster {
         let status = self.status().unwrap_or_default();
         let waits = self.necessary_waits(None, status.recovering || !status.leading);
         let named = waits.iter().copied().find(|wait| wait.is_named_by(&status));
-        // Coordinators with the wrong store take turns in office, and each is silent about it for a moment.
-        let is_between_turns =
-            |wait: &Wait| matches!(wait, Wait::OtherStore(_)) && named.is_none() && waits.contains(wait);
-        let before = self.progress.waiting.filter(|(wait, _)| Some(*wait) == named || is_between_turns(wait));
-        self.progress.waiting = before.or(named.map(|wait| (wait, now)));
+        // Coordinators with the wrong store take turns in office, and each is silent about it for a moment. They name
+        // different stores if one of them remembers a record that the ledger has lost.
+        let is_about_store = |wait: &Wait| matches!(wait, Wait::OtherStore(_));
+        let are_taking_turns = |wait: &Wait| {
+            is_about_store(wait) && named.as_ref().map_or(waits.iter().any(is_about_store), is_about_store)
+        };
+        let before = self.progress.waiting.filter(|(wait, _)| Some(*wait) == named || are_taking_turns(wait));
+        let since = before.map_or(now, |(_, since)| since);
+        self.progress.waiting = named.map(|wait| (wait, since)).or(before);
         if let Some((wait, _)) =
             self.progress.waiting.take_if(|(_, since)| named.is_some() && now > *since + STEADY_WAIT)
         {

@@ -24,6 +24,8 @@ pub enum Wait {
     NoJob,
     /// The ledger was empty, and has adopted another job or has one in sight.
     OtherJob,
+    /// The ledger and the store are empty, and a disk has come back with the job that this one replaced.
+    FormerJob,
     /// A coordinator's `--store` is not this one, which is the job's.
     OtherStore(Option<StoreId>),
     /// A fault has destroyed a piece of the newest record.
@@ -46,6 +48,7 @@ impl Wait {
         match self {
             Self::NoJob => says("instep init"),
             Self::OtherJob => status.job.as_ref().is_none_or(|job| *job == FOREIGN_JOB.to_string()),
+            Self::FormerJob => status.job.is_none() && (says("instep ") || says("Stop the others")),
             Self::OtherStore(None) => says("without --store") || says("that job's --store"),
             Self::OtherStore(Some(store)) => {
                 says(&format!("with --store {};", store.name())) || says("that job's --store")
@@ -61,6 +64,7 @@ impl Wait {
         match self {
             Self::NoJob => "waits: no trace of a job",
             Self::OtherJob => "waits: the ledger has another job",
+            Self::FormerJob => "waits: a host has the job that this one replaced",
             Self::OtherStore(_) => "waits: --store is not the job's",
             Self::DataLost => "waits: data lost",
             Self::NoQuorum => "waits: no quorum of witnesses",
@@ -88,6 +92,10 @@ impl Cluster {
         if ledger.state.job.is_none() && with_hosts.iter().chain(self.leaders_memory()).any(is_foreign) {
             waits.push(Wait::OtherJob);
         }
+        let has_former = with_hosts.iter().any(|record| !is_foreign(record) && Some(record.job) != world.job);
+        if has_former && ledger.state.job.is_none() && self.in_sight(std::iter::empty()).is_empty() {
+            waits.push(Wait::FormerJob);
+        }
         // A leader may or may not remember hosts that have left.
         waits.extend(self.in_sight(with_hosts.iter()).is_empty().then_some(Wait::NoJob));
         let in_sight = self.in_sight(with_hosts.iter().chain(self.leaders_memory()));
@@ -97,7 +105,7 @@ impl Cluster {
         // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
         let ahead = in_sight.iter().filter(|it| it.id.generation >= newest.last_loss && it.state() > newest.state());
         for record in [newest].into_iter().chain(ahead) {
-            if self.fleet_controls().any(|control| control.store != StoreId::of(record)) {
+            if self.fleet_controls().any(|control| control.may_use_other_store(StoreId::of(record))) {
                 waits.push(Wait::OtherStore(StoreId::of(record)));
             }
             let newer = |record: &Arc<CommitRecord>| {
@@ -134,7 +142,9 @@ impl Cluster {
                         && world.operator.has_accepted_a_loss
                         && it.contents.pieces().any(|it| it == key))
             };
-            world.storage.destroyed.contains(&key) || stores.any(is_lost)
+            world.storage.destroyed.contains(&key)
+                || stores.any(is_lost)
+                || world.oracle.records.was_released_by_lost_record(newest, key.step)
         };
         let has_cause = absent.is_some()
             || is_forked
@@ -245,6 +255,11 @@ impl Cluster {
                 self.clear_hosts(|disk| disk.job() == Some(FOREIGN_JOB));
                 self.restart_coordinators();
                 self.world.restore_ledger(LedgerId::FLEET, 0, Duration::ZERO);
+            }
+            Wait::FormerJob => {
+                let job = self.world.job;
+                self.clear_hosts(|disk| disk.job().is_some_and(|other| Some(other) != job));
+                self.restart_coordinators();
             }
             Wait::OtherStore(store) => {
                 self.world.operator.store = store;
