@@ -193,6 +193,8 @@ impl Recovery {
             return wait(format!("the store {}, to say what it holds", store_name(url)));
         };
         if let Some(record) = &listing.record {
+            // It counts even if the command is refused, since the job's hosts may only be late.
+            self.sightings.add(record, None, "the store");
             let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
                 || self.answers.values().any(|answer| answer.job == Some(record.job));
             let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);
@@ -203,7 +205,6 @@ impl Recovery {
                 cx.decisions.conclude(id, Answer::Refused(why));
                 return Err(self.holdup.clone());
             }
-            self.sightings.add(record, None, "the store");
         }
         Ok(Some(listing))
     }
