@@ -49,7 +49,10 @@ impl Witness {
     /// Whether the host may follow a leader whose newest commit record is `offered`.
     pub fn accepts(&self, offered: &CommitRecord) -> bool {
         let is_successor = |newest: &Arc<CommitRecord>| {
-            let has_our_steps = offered.last_loss > newest.id.generation || offered.contains(newest, self.committed);
+            // An initial state is no step, so another may replace it.
+            let has_our_steps = offered.last_loss > newest.id.generation
+                || offered.contains(newest, self.committed)
+                || (self.committed == Some(Step(0)) && offered.state().is_some());
             offered.job == newest.job && offered.id >= newest.id && has_our_steps
         };
         self.promised.admits(offered.ballot()) && self.newest.as_ref().is_none_or(is_successor)

@@ -55,6 +55,8 @@ impl Sightings {
     /// | --- | --- |
     /// | no committed step that the newest lacks | the newest is chosen |
     /// | all the steps of the newest, and more that are committed | the older one is chosen: the newest is the fence of a leader that didn't hear of it |
+    /// | another initial state than the newest, and no committed step | the newest is chosen |
+    /// | another initial state and committed steps, while the newest has no step | the older one is chosen |
     /// | a committed step that the newest lacks, and lacks one of the newest's | there are two histories |
     ///
     /// A newer generation replaces all older ones, unless it was begun without the record that the `ledger` has.
@@ -85,7 +87,13 @@ fn choose_among<'a>(mut newest_first: impl Iterator<Item = &'a Sighting>) -> Opt
             continue;
         }
         if !other.record.contains(&chosen.record, chosen.record.state()) {
-            return Some(Err(Box::new(Fork(chosen.clone(), other.clone()))));
+            // An initial state is no step, and nobody has a receipt for it.
+            if other.committed == Some(Step(0)) {
+                continue;
+            }
+            if chosen.record.step > Step(0) {
+                return Some(Err(Box::new(Fork(chosen.clone(), other.clone()))));
+            }
         }
         chosen = other;
     }
@@ -136,6 +144,14 @@ mod tests {
         assert_eq!(choice(&[&first, &next_term(&first, 1, 2, 30)]), Some(30));
         assert_eq!(choice(&[&later(&first, 100, 100), &next_term(&first, 1, 2, 20)]), Some(100));
         assert_eq!(choice(&[&later(&first, 100, 100), &next_term(&first, 1, 2, 21)]), None);
+    }
+
+    #[test]
+    fn another_initial_state_is_no_second_history() {
+        let created = next_term(&CommitRecord::default(), 1, 1, 0);
+        let created = CommitRecord { snapshot: None, confirmed: None, ..(*created).clone() };
+        let steps = |old, new| choice(&[&next_term(&created, 1, 2, old), &next_term(&created, 1, 3, new)]);
+        assert_eq!([steps(0, 27), steps(27, 0), steps(0, 0), steps(1, 27)], [Some(27), Some(27), Some(0), None]);
     }
 
     #[test]
