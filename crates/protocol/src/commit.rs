@@ -192,6 +192,12 @@ impl CommitRecord {
         }
     }
 
+    /// Whether this is a fence in a store that the job has moved to from none, so that the hosts may not know of the
+    /// store yet. The closing record of such a move has earlier witnesses, and the first record after a fence drops them.
+    pub fn announces_store(&self) -> bool {
+        self.store.is_some() && !self.is_closing && !self.quorums.earlier.is_empty()
+    }
+
     /// Whether this record has the state after `step` in the history of `other`, as far as can be known.
     pub fn contains(&self, other: &Self, step: Option<Step>) -> bool {
         let shared = self.lineage.shared_with(&other.lineage);

@@ -81,7 +81,9 @@ impl Witness {
                 cx.disk.record_started(cx.now);
                 cx.out.push_back(Action::SaveRecord(newest.clone()));
             }
-        } else if (newest.store.is_none() || newest.is_closing) && newest.quorums.witnesses.contains(&cx.id().disk) {
+        } else if newest.announces_store()
+            || ((newest.store.is_none() || newest.is_closing) && newest.quorums.witnesses.contains(&cx.id().disk))
+        {
             cx.send(ToLeader::Witnessed(newest.id));
         }
     }

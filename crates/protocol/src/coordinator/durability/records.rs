@@ -4,12 +4,15 @@
 //! | --- | --- | --- | --- |
 //! | with a store | put-if-absent at its sequence number | the ledger | the ledger has it |
 //! | without one | the ledger | every witness syncs it | the last witness has answered |
+//!
+//! A job that had no store and is given one has only its hosts to say so, should the ledger be lost. A leader may adopt
+//! a closing record that none of them synced, so it commits nothing in the store until they have synced its fence.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::clock::ms;
-use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, Witnesses};
+use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
 use crate::coordinator::fleet::Peer;
 use crate::coordinator::recovery::quorum::is_majority;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
@@ -48,6 +51,11 @@ enum Flight {
     Witnessing {
         awaited: Witnesses,
         since: Time,
+        first_answer: Option<Time>,
+    },
+    /// The hosts are syncing a record for which [`CommitRecord::announces_store`] holds. The next record commits it.
+    Announcing {
+        synced: Witnesses,
         first_answer: Option<Time>,
     },
 }
@@ -94,6 +102,9 @@ impl RecordWriter {
 
     /// The witnesses that hold the job up. A record that commits no step is routine, unless they are slow with it.
     pub fn blamed(&self, cx: &Context) -> Option<&Witnesses> {
+        if matches!(self.flight, Flight::Announcing { .. }) {
+            return self.last_sets.last();
+        }
         let Flight::Witnessing { awaited, since, .. } = &self.flight else { return None };
         (cx.committed.state() != cx.record.commit.state() || cx.since(*since) >= IDLE).then_some(awaited)
     }
@@ -107,6 +118,10 @@ impl RecordWriter {
 
     /// Whether another record may be begun. One that waits for a lost witness is overtaken by the next.
     pub fn may_begin(&mut self, cx: &mut Context) -> bool {
+        if let Flight::Announcing { synced, first_answer: Some(at) } = &self.flight {
+            let witnesses = self.witnesses(cx);
+            return !witnesses.is_empty() && (witnesses.is_subset(synced) || cx.since(*at) >= LATE);
+        }
         let Flight::Witnessing { awaited, first_answer, .. } = &self.flight else { return self.is_idle() };
         if first_answer.is_some_and(|at| cx.since(at) >= LATE) {
             let until = cx.now + SHUNNED;
@@ -180,7 +195,13 @@ impl RecordWriter {
         if self.may_be_replaced(cx, &witnesses) {
             return false;
         }
-        update.quorums = Some(Quorums::after(&self.last_sets, witnesses)).filter(|it| *it != commit.quorums);
+        let mut quorums = Quorums::after(&self.last_sets, witnesses);
+        // See `CommitRecord::announces_store`.
+        let is_closing = commit.is_closing || matches!(update.store, StoreChange::Move(_));
+        if is_closing && quorums.earlier.is_empty() {
+            quorums.earlier.push(quorums.witnesses.clone());
+        }
+        update.quorums = Some(quorums).filter(|it| *it != commit.quorums);
         update.confirmed = commit.confirmed.max(cx.committed.state());
         self.flight = Flight::Stored(Box::new(update));
         true
@@ -228,6 +249,10 @@ impl RecordWriter {
 
     /// The record in flight is in the ledger, and the hosts have been sent it. Returns whether it is committed.
     pub fn handle_recorded(&mut self, cx: &mut Context) -> bool {
+        if cx.record.commit.announces_store() {
+            self.flight = Flight::Announcing { synced: Witnesses::new(), first_answer: None };
+            return false;
+        }
         let awaited =
             if cx.config.store.is_some() { Witnesses::new() } else { cx.record.commit.quorums.witnesses.clone() };
         self.flight = Flight::Witnessing { awaited, since: cx.now, first_answer: None };
@@ -236,6 +261,12 @@ impl RecordWriter {
 
     /// Returns whether this commits the record.
     pub fn handle_witnessed(&mut self, cx: &mut Context, host: HostId, id: RecordId) -> bool {
+        if let Flight::Announcing { synced, first_answer } = &mut self.flight
+            && id == cx.record.commit.id
+        {
+            synced.insert(host.disk);
+            first_answer.get_or_insert(cx.now);
+        }
         if let Flight::Witnessing { awaited, first_answer, .. } = &mut self.flight
             && id == cx.record.commit.id
             && awaited.remove(&host.disk)

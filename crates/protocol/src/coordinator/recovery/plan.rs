@@ -572,6 +572,7 @@ impl Recovery {
             commit.quorums.sets().flatten().copied().filter(|disk| present.contains(disk)).collect();
         commit.quorums = match &store {
             _ if is_new_generation && commit.id != RecordId::default() => Quorums::after([], present),
+            Some(_) if commit.is_closing || commit.announces_store() => commit.quorums.clone(),
             Some(_) => Quorums::after([], commit.quorums.witnesses.clone()),
             None if remaining.is_empty() => commit.quorums.clone(),
             None => Quorums::after(commit.quorums.all(), remaining),
