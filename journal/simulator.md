@@ -86,6 +86,17 @@ Jobs that stood still, or said the wrong thing:
 | a restored ledger | A starting leader missed that its claim was gone *, kept a stale answer *, or read an answer to an earlier claim as a fork * | read the claim again; ask again; match the whole ballot |
 | two losses in a row | A worker without its initial state was offered as the founder *, and members without the state were kept | restart the one, disband the others |
 
+Jobs that stood still in later sweeps, each after many faults. A seed shows its failure only with the code of its day.
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 3014991 | A job was given its first store, and its only host's disk was too full to sync the closing record. A new leader adopted that record and committed in the store. The ledger was lost, and the job went on without the store from the host's old record, whose pieces had been trimmed. Later steps would have been computed again | nothing is committed in a first store until the hosts have synced its fence |
+| 3071720 | The store lost the record of the initial state, and a run with another ledger made a new one. That was reported as two histories | an initial state is no committed step |
+| 4057201 | `instep store --accept-data-loss` was cut short after its fence, and refused when it was repeated before the hosts had connected. The leader forgot the fence that it had read, and named the old store | remember the record, so that status names the new store |
+| 3088648, 3099623 | A job was created anew after everything was lost. Then that was lost too, and a disk came back with the first job | the oracle was wrong: the leader can only wait, and the operator clears that disk |
+| 4035707 | The store lost a record after the pieces of the one before had been deleted. A stray run with no ledger and no hosts went on from that older one, at the same step | the oracle was wrong: such pieces count as destroyed, if the term could not know of the lost record. The first ledger still named a whole snapshot, which recovery doesn't look for |
+| 4044758 | A coordinator had closed the old store and taken the new one for its own, while a leader on another ledger went on without a store | the oracle was wrong: it still took the coordinator to have the old setting |
+| 5053552 | One coordinator remembered a change of the store that the ledger, the store and the host had lost. It took turns with the others, and each named the other's store | the oracle was wrong: each wait was necessary, but it began to count anew at every turn |
+
 Wrong guesses: one stuck run looked like a lease that lapsed between fetches, and was a worker that the simulator had
 sent aside for longer than it accounted for. Fences were first judged by what the leader had heard when they landed, which
 can be seconds after it decided.

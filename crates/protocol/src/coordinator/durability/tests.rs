@@ -117,3 +117,20 @@ fn a_host_that_is_welcomed_again_is_asked_again_to_check_the_store() {
     store_checks::start_due(&mut cx, None);
     assert!(matches!(cx.out.make_contiguous(), [Action::Send(to, ToHost::CheckStore { .. })] if *to == [host(1).id]));
 }
+
+#[test]
+fn nothing_is_committed_in_a_first_store_until_the_hosts_have_synced_its_fence() {
+    let (mut cx, _) = job();
+    cx.config.store = Some("s3://new".into());
+    let quorums = crate::commit::Quorums { witnesses: [1, 2].into(), earlier: vec![[1, 2].into()] };
+    let fence = Arc::make_mut(&mut cx.record.commit);
+    (fence.store, fence.quorums) = (cx.config.store.clone(), quorums);
+    let id = fence.id;
+    let mut records = RecordWriter::new(&cx);
+    assert!(!records.handle_recorded(&mut cx));
+    for disk in [1, 2] {
+        assert!(!records.may_begin(&mut cx));
+        records.handle_witnessed(&mut cx, host(disk).id, id);
+    }
+    assert!(records.may_begin(&mut cx));
+}
