@@ -102,7 +102,7 @@ Each of these was broken on purpose, and 1,000 seeds were run:
 
 So the simulator is a weak test of the quorum rule, whose forks need several faults in one order. `crates/model` covers it.
 
-### Seven rare seeds
+### Eight rare seeds
 Each seed tells its story only on the commit where it failed, and each fix was shown to pass there.
 
 | seed | what happened | the fix |
@@ -113,6 +113,7 @@ Each seed tells its story only on the commit where it failed, and each fix was s
 | 4027040 | Status asked for a working disk and not for `instep recover`, on the last answer of a member that had died | a host that is silent for 3 s is not described as being here |
 | 4056380 | A host ignored the check of the store, which came before its welcome, and was asked again only after 15 s | repeat the check on a welcome |
 | 5025035 | The oracle was wrong. It counted a sound copy of a damaged shard in an abandoned segment, which no record names | in a store, only the objects that the record names count |
+| 7006846 | The oracle was wrong. The store, the ledger and every host had lost a term, and its epoch was used again. The oracle took the new term's own fence for a sign of the lost one | a term's own records tell it nothing about other terms' epochs |
 | 5050886 | The oracle was wrong. The only holder of a step had learners alone, was in no record, and had not yet dialled the new coordinator | such a host counts as silent |
 
 The last could be avoided by waiting 3.5 s for unknown hosts before any step is given up. That would delay the restart after

@@ -305,7 +305,10 @@ impl Records {
     pub fn excuse_for_epoch(&self, epoch: Epoch, first: AttemptId, second: AttemptId) -> Option<&'static str> {
         let one_way = |ours: AttemptId, theirs: AttemptId| {
             let (ours, theirs) = (self.origin(ours), self.origin(theirs));
-            let tells = |record: &CommitRecord| record.job == ours.job && record.epoch_limit > epoch;
+            // A host that is welcomed twice brings the term's own record, which always reserves the epochs that it uses.
+            let tells = |record: &CommitRecord| {
+                record.job == ours.job && record.epoch_limit > epoch && record.ballot() != ours.ballot
+            };
             let missed = self.landings.iter().find(|it| it.ballot == theirs.ballot && it.epoch_limit > epoch)?;
             self.why_unknown(ours.ballot, missed, tells)
         };
