@@ -49,7 +49,10 @@ impl Witness {
     /// Whether the host may follow a leader whose newest commit record is `offered`.
     pub fn accepts(&self, offered: &CommitRecord) -> bool {
         let is_successor = |newest: &Arc<CommitRecord>| {
-            let has_our_steps = offered.last_loss > newest.id.generation || offered.contains(newest, self.committed);
+            // An initial state is no step, so another may replace it.
+            let has_our_steps = offered.last_loss > newest.id.generation
+                || offered.contains(newest, self.committed)
+                || (self.committed == Some(Step(0)) && offered.state().is_some());
             offered.job == newest.job && offered.id >= newest.id && has_our_steps
         };
         self.promised.admits(offered.ballot()) && self.newest.as_ref().is_none_or(is_successor)
@@ -78,7 +81,9 @@ impl Witness {
                 cx.disk.record_started(cx.now);
                 cx.out.push_back(Action::SaveRecord(newest.clone()));
             }
-        } else if (newest.store.is_none() || newest.is_closing) && newest.quorums.witnesses.contains(&cx.id().disk) {
+        } else if newest.announces_store()
+            || ((newest.store.is_none() || newest.is_closing) && newest.quorums.witnesses.contains(&cx.id().disk))
+        {
             cx.send(ToLeader::Witnessed(newest.id));
         }
     }

@@ -195,6 +195,8 @@ impl Recovery {
             return wait(format!("the store {}, to say what it holds", store_name(url)));
         };
         if let Some(record) = &listing.record {
+            // It counts even if the command is refused, since the job's hosts may only be late.
+            self.sightings.add(record, None, "the store");
             let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
                 || self.answers.values().any(|answer| answer.job == Some(record.job));
             let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);
@@ -205,7 +207,6 @@ impl Recovery {
                 cx.decisions.conclude(id, Answer::Refused(why));
                 return Err(self.holdup.clone());
             }
-            self.sightings.add(record, None, "the store");
         }
         Ok(Some(listing))
     }
@@ -576,6 +577,7 @@ impl Recovery {
             commit.quorums.sets().flatten().copied().filter(|disk| present.contains(disk)).collect();
         commit.quorums = match &store {
             _ if is_new_generation && commit.id != RecordId::default() => Quorums::after([], present),
+            Some(_) if commit.is_closing || commit.announces_store() => commit.quorums.clone(),
             Some(_) => Quorums::after([], commit.quorums.witnesses.clone()),
             None if remaining.is_empty() => commit.quorums.clone(),
             None => Quorums::after(commit.quorums.all(), remaining),
