@@ -105,15 +105,13 @@ In a job that never calls `advance`, every `apply` still binds, so those jobs ar
 campaign's menu gained store outages, and a ledger that goes back without a store is no longer alone in its burst. Its
 seeds therefore draw other faults than they did.
 
-Two checks were changed after they had failed. Neither change has had a second reading yet.
+Three checks were changed after they had failed. None of the changes has had a second reading yet.
 
 | the draft | why it was wrong | now |
 | --- | --- | --- |
 | The store was damaged at any time, and the job had to go on | Seed 307 wiped every disk, resumed from the store, and three steps later damaged the snapshot and killed every process. No host had ever written that snapshot, so its only copy was gone. The job waited and said why, which is right | the damage comes after the present hosts have saved a snapshot. The demands are the same |
 | Any error in a worker fails the run | It was right by the documents of the day, and found a fault that was then fixed. `docs/api.md` now allows `Unreachable` for a verdict that was lost with the ledger | that error alone is allowed, for the step of the worker's last try, and only if the ledger was lost during that try. No later run has needed the exception |
-
-The rule that a worker goes back only from a step that was given up fails for learners, as `docs/verification.md` says. It
-was left as it is, because `docs/api.md` makes that promise.
+| A worker goes back only from a step that was given up | It too was right by the documents of the day. `docs/api.md` now lets a learner start over when steps are given up | allowed before a worker's first try, between the first `apply` of a step that is given up and that of its replacement. The records of the four jobs that had failed were checked again |
 
 A wrong guess: damage to every object followed by a takeover would reproduce the hang of seed 331. It passed 24 times in 24,
 on a later commit.

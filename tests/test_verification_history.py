@@ -57,13 +57,20 @@ def judge(changes) -> tuple[History, list[str]]:
         broken.extend([] if holds else [what])
         return holds
 
-    return History([event | {"by": 1} for event in (TRUE_HISTORY | changes).values() if event], expect), broken
+    events = enumerate((TRUE_HISTORY | changes).values())
+    return History([{"by": 1, "at": at} | event for at, event in events if event], expect), broken
 
 
 def test_a_step_without_a_receipt_may_be_given_up():
     history, broken = judge({})
     assert broken == []
     assert len(history.reloads) == 1 and len(history.outcomes) == len(history.branch) + 1
+
+
+@pytest.mark.parametrize(("at", "is_allowed"), [(3, False), (7, True), (12, False)])
+def test_a_learner_may_start_over_only_while_steps_are_being_given_up(at, is_allowed):
+    replay = apply(1, 1, START) | {"by": 2, "at": at, "replayed": True}
+    assert (judge({"replay": replay, "replay again": replay})[1] == []) == is_allowed
 
 
 GIVEN_UP = "was saved, and then given up"

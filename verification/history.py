@@ -28,6 +28,10 @@ class Outcome:
     began: float = 0
     """When the last of the tries in it began."""
 
+    @property
+    def first_applied(self) -> float:
+        return min(event["at"] for event in self.applies)
+
     def ancestor(self, step: int) -> "Outcome | None":
         outcome = self
         while outcome and outcome.step > step:
@@ -83,6 +87,14 @@ class History:
         while outcome and not outcome.saved:
             outcome.saved, outcome = True, outcome.parent
 
+    def is_giving_up(self, at: float) -> bool:
+        """Whether a step that is given up had been applied by then, and the one in its place had not."""
+        for outcome in self.outcomes.values():
+            kept = self.branch.get(outcome.step)
+            if kept is not outcome and outcome.first_applied <= at and (not kept or at <= kept.first_applied):
+                return True
+        return False
+
     def check_status(self, event):
         """A step that `instep status` called committed can't have a contribution that was begun later."""
         if outcome := self.branch.get(event["committed"]):
@@ -97,6 +109,7 @@ class Worker:
         self.history, self.expect = history, history.expect
         self.state: Outcome | None = None
         self.applied = self.committed = self.last_receipt = 0
+        self.is_learner = True
         self.own = {}  # (step, epoch) -> each outcome that it took part in and applied
         self.unconfirmed = []  # those of them that have no receipt yet
         self.since_flush, self.since_aside = [], []
@@ -110,7 +123,9 @@ class Worker:
     def go_to(self, step: int, event):
         if step <= self.applied:
             self.history.reloads.append(event)
-            self.left_behind.append(([self.state], event))
+            # docs/api.md lets a learner start over when steps are given up, whether or not it has applied them.
+            if not (self.is_learner and self.history.is_giving_up(event["at"])):
+                self.left_behind.append(([self.state], event))
 
     def on_apply(self, event):
         self.go_to(event["step"], event)
@@ -123,6 +138,7 @@ class Worker:
 
     def on_try(self, event):
         self.go_to(event["step"], event)
+        self.is_learner = False
         self.state, self.applied = self.history.by_state.get((event["step"] - 1, event["chain"])), event["step"] - 1
         if "committed" in event:
             self.expect(event["committed"] < event["step"], 2, f"offered a step that it knows is saved: {event}")
