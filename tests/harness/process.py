@@ -69,10 +69,10 @@ class Process:
     def children(self) -> list[int]:
         """For a host, its workers."""
         pids = []
-        for stat in Path("/proc").glob("[0-9]*/stat"):
+        for pid in filter(str.isdigit, os.listdir("/proc")):
             with contextlib.suppress(OSError, IndexError):
-                if int(stat.read_text().rpartition(")")[2].split()[1]) == self.pid:
-                    pids.append(int(stat.parent.name))
+                if int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1]) == self.pid:
+                    pids.append(int(pid))
         return sorted(pids)
 
     def wait(self, timeout: float = 120) -> int:
