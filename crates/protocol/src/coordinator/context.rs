@@ -9,7 +9,7 @@ use twox_hash::XxHash3_64;
 use super::action::{Action, Config, StoreRequest};
 use super::decisions::Decisions;
 use super::durability::StoreHealth;
-use super::fleet::Fleet;
+use super::fleet::{Fleet, Peer};
 use super::store_calls::StoreCalls;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
@@ -58,6 +58,12 @@ impl Context {
 
     pub fn call_store(&mut self, url: &str, request: StoreRequest) {
         self.out.push_back(self.store_calls.start(self.now, url, request));
+    }
+
+    /// Whether the host has said goodbye to a job that goes on without it.
+    pub fn is_leaving_for_good(&self, peer: &Peer) -> bool {
+        let Record { membership, finished, .. } = &self.record;
+        peer.goodbye.is_some() && !finished && !membership.is_empty() && membership.crew(peer.info().id).is_none()
     }
 
     /// Says why, if no host can write to the store and some have failed to.

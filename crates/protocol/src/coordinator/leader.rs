@@ -226,7 +226,10 @@ impl Leader {
         let is_committing = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || is_committing;
-            let done = spare && !saving && cx.record.membership.crew(host).is_none();
+            // After a crash, a starting leader would wait for a witness that has left.
+            let sets = || cx.record.commit.quorums.all().chain(cx.committed.quorums.all());
+            let is_witness = !idle && cx.config.store.is_none() && sets().any(|set| set.contains(&host.disk));
+            let done = spare && !saving && !is_witness && cx.record.membership.crew(host).is_none();
             // Heartbeats must have had the time to tell of learners that the last entry set fetching.
             if (done && (cx.config.embedded || cx.since(since) > ms(150))) || cx.since(since) > LINGER {
                 cx.send(host, ToHost::Dismissed);

@@ -120,7 +120,8 @@ impl RecordWriter {
     }
 
     /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap or leaves
-    /// fewer than `copies`: a job that loses all of its witnesses needs an operator.
+    /// fewer than `copies`: a job that loses all of its witnesses needs an operator. Those that are leaving are left out
+    /// unless that breaks the overlap.
     fn witnesses(&self, cx: &Context) -> Witnesses {
         let current = &cx.record.commit.quorums.witnesses;
         let takes_part = |peer: &&Peer| {
@@ -129,9 +130,14 @@ impl RecordWriter {
             has_workers || is_settled || current.contains(&peer.info().id.disk)
         };
         let able = || cx.fleet.heard(cx.now).filter(takes_part).filter(|peer| !peer.beat.disk_failing);
-        let quick: Witnesses = able().filter(|peer| peer.can_keep(cx.now)).map(|peer| peer.info().id.disk).collect();
-        let is_enough = quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none();
-        if is_enough { quick } else { able().map(|peer| peer.info().id.disk).collect() }
+        let disk = |peer: &Peer| peer.info().id.disk;
+        let staying = || able().filter(|peer| !cx.is_leaving_for_good(peer));
+        let quick: Witnesses = staying().filter(|peer| peer.can_keep(cx.now)).map(disk).collect();
+        if quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none() {
+            return quick;
+        }
+        let staying: Witnesses = staying().map(disk).collect();
+        if self.unmet(&staying).is_none() { staying } else { able().map(disk).collect() }
     }
 
     fn unmet(&self, witnesses: &Witnesses) -> Option<&Witnesses> {
@@ -150,9 +156,14 @@ impl RecordWriter {
         }
         let witnesses = self.witnesses(cx);
         let is_unconfirmed = commit.confirmed < commit.state() && cx.since(self.last_committed) >= IDLE;
-        // Hosts that have left stay witnesses while nothing is committed, since they have everything.
+        let is_relieved = |peer: &Peer| {
+            let disk = &peer.info().id.disk;
+            cx.is_leaving_for_good(peer) && commit.quorums.witnesses.contains(disk) && !witnesses.contains(disk)
+        };
+        // Other hosts that have left stay witnesses while nothing is committed, since they have everything.
         !witnesses.is_subset(&commit.quorums.witnesses)
             || !commit.quorums.earlier.is_empty()
+            || cx.fleet.iter().any(is_relieved)
             || (is_unconfirmed && witnesses == commit.quorums.witnesses)
     }
 
