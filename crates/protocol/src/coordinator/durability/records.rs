@@ -146,7 +146,8 @@ impl RecordWriter {
     }
 
     /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap or leaves
-    /// fewer than `copies`: a job that loses all of its witnesses needs an operator. Overdue ones stay only for the overlap.
+    /// fewer than `copies`: a job that loses all of its witnesses needs an operator. Those that are overdue or leaving stay
+    /// only for the overlap.
     fn witnesses(&self, cx: &Context) -> Witnesses {
         let current = &cx.record.commit.quorums.witnesses;
         let takes_part = |peer: &&Peer| {
@@ -155,14 +156,16 @@ impl RecordWriter {
             has_workers || is_settled || current.contains(&peer.info().id.disk)
         };
         let able = || cx.fleet.heard(cx.now).filter(takes_part).filter(|peer| !peer.beat.disk_failing);
-        let quick: Witnesses = able().filter(|peer| peer.can_keep(cx.now)).map(|peer| peer.info().id.disk).collect();
-        let is_enough = quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none();
-        if is_enough {
+        let disk = |peer: &Peer| peer.info().id.disk;
+        let staying = || able().filter(|peer| !cx.is_leaving_for_good(peer));
+        let quick: Witnesses = staying().filter(|peer| peer.can_keep(cx.now)).map(disk).collect();
+        if quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none() {
             return quick;
         }
-        let all: Witnesses = able().map(|peer| peer.info().id.disk).collect();
-        let answering: Witnesses = all.iter().copied().filter(|disk| !self.is_overdue(cx, *disk)).collect();
-        if !answering.is_empty() && self.unmet(&answering).is_none() { answering } else { all }
+        let answering = staying().map(disk).filter(|disk| !self.is_overdue(cx, *disk)).collect();
+        let is_enough = |set: &Witnesses| !set.is_empty() && self.unmet(set).is_none();
+        let choices = [answering, staying().map(disk).collect()];
+        choices.into_iter().find(is_enough).unwrap_or_else(|| able().map(disk).collect())
     }
 
     pub fn is_overdue(&self, cx: &Context, disk: DiskId) -> bool {
@@ -185,9 +188,14 @@ impl RecordWriter {
         }
         let witnesses = self.witnesses(cx);
         let is_unconfirmed = commit.confirmed < commit.state() && cx.since(self.last_committed) >= IDLE;
-        // Hosts that have left stay witnesses while nothing is committed, since they have everything.
+        let is_relieved = |peer: &Peer| {
+            let disk = &peer.info().id.disk;
+            cx.is_leaving_for_good(peer) && commit.quorums.witnesses.contains(disk) && !witnesses.contains(disk)
+        };
+        // Other hosts that have left stay witnesses while nothing is committed, since they have everything.
         !witnesses.is_subset(&commit.quorums.witnesses)
             || !commit.quorums.earlier.is_empty()
+            || cx.fleet.iter().any(is_relieved)
             || (is_unconfirmed && witnesses == commit.quorums.witnesses)
     }
 
