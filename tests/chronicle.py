@@ -152,6 +152,8 @@ def start(cluster, hosts=3, workers=2, args=None, **options) -> None:
 def kill(*processes) -> None:
     """All at one moment, so that none of them sees another die."""
     for process in processes:
+        process.pause_parent()
+    for process in processes:
         process.pause()
     for process in processes:
         process.kill()

@@ -1,7 +1,6 @@
 """A store that is damaged, rolled back, given up or not really shared never has a committed step redone."""
 
 import shutil
-import time
 
 import pytest
 
@@ -23,6 +22,7 @@ from scenario import (
     start_hosts,
     warm_up,
     with_store,
+    within,
 )
 
 # Wide enough that a step's largest object holds gradients, whatever the format.
@@ -58,13 +58,20 @@ def test_a_flipped_bit_in_the_last_step_is_made_good_from_the_hosts(cluster):
 
 @pytest.mark.parametrize("blackout", [False, True])
 def test_a_damaged_record_that_nobody_has_is_passed_over_only_if_the_hosts_never_stopped(cluster, blackout):
-    coordinator = cluster.coordinator(min_workers=3, **with_store(cluster))
+    # An idle leader then writes no records. The forged one must follow a record that has reached the ledger.
+    coordinator = cluster.coordinator(min_workers=3, **with_store(cluster) | {"takeover_wait": 600})
     hosts = start_hosts(cluster, 3)
     advance(cluster, hosts, 20)
-    time.sleep(1)
+    records = cluster.dir / "store/records"
+
+    def is_still() -> bool:
+        before = set(records.iterdir())
+        return not within(1.5, lambda: set(records.iterdir()) != before)
+
+    wait_until(is_still, "the last record")
     kill(coordinator, *(hosts if blackout else []))
     # As if the leader had died just after a put, and the store had then damaged that record.
-    last = max(path for path in (cluster.dir / "store/records").iterdir() if path.name.isdigit())
+    last = max(path for path in records.iterdir() if path.name.isdigit())
     last.with_name(str(int(last.name) + 1).zfill(len(last.name))).write_bytes(last.read_bytes()[:-1])
     release(cluster, hosts)
     if blackout:

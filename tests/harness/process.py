@@ -85,6 +85,11 @@ class Process:
     def pause(self) -> None:
         self._signal_all(signal.SIGSTOP)
 
+    def pause_parent(self) -> None:
+        """Stops only the process itself. That is quick, whereas finding its children can take long on a busy machine."""
+        if self.running:
+            self._popen.send_signal(signal.SIGSTOP)
+
     def resume(self) -> None:
         self._signal_all(signal.SIGCONT)
 
