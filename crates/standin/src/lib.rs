@@ -6,6 +6,7 @@ mod mistake;
 mod pace;
 mod python;
 mod recorder;
+mod run_queue;
 mod state;
 mod training;
 

@@ -9,7 +9,7 @@ use instep_check::digest::{GOLDEN, mix};
 use instep_check::recipe::{self, Model};
 use instep_workload::{Order, Workload};
 
-use crate::Control;
+use crate::{Control, run_queue};
 
 /// Tensors that fall due within this of each other are submitted in one waking, when the last of them is due.
 const WAKING_S: f64 = 0.005;
@@ -105,6 +105,21 @@ impl<'a> Schedule<'a> {
     }
 }
 
+/// What the next step's clock needs to know of an `apply`.
+#[derive(Clone, Copy)]
+pub struct ApplyTime {
+    took: Duration,
+    /// The thread's total wait for a core when the `apply` ended.
+    queued: Duration,
+}
+
+impl ApplyTime {
+    pub fn since(start: Instant) -> Self {
+        let queued = run_queue::total_wait();
+        Self { took: start.elapsed(), queued }
+    }
+}
+
 /// Measures a step's compute, which runs slower or not at all when the drill says so.
 pub struct Clock<'a> {
     control: &'a Control,
@@ -116,15 +131,20 @@ pub struct Clock<'a> {
 
 impl<'a> Clock<'a> {
     /// Compute includes the `apply` that led to this step, but none of the time that the runtime has taken since.
-    pub fn start(control: &'a Control, factor: f64, time_in_apply: Duration) -> Self {
-        Self { control, mark: Instant::now(), done_s: time_in_apply.as_secs_f64() / factor, factor }
+    pub fn start(control: &'a Control, factor: f64, apply: Option<ApplyTime>) -> Self {
+        // The mark comes first, so that no wait for a core can fall between the two readings and be missed.
+        let mark = Instant::now();
+        let done = apply.map_or(Duration::ZERO, |it| it.took + run_queue::total_wait().saturating_sub(it.queued));
+        Self { control, mark, done_s: done.as_secs_f64() / factor, factor }
     }
 
-    /// Makes calls to the runtime. The time that they take is not compute.
+    /// Makes calls to the runtime. The time that they take is not compute, except for any wait for a core.
     pub fn stop_for<T>(&mut self, calls: impl FnOnce() -> T) -> T {
+        let queued_before = run_queue::total_wait();
         let stopped = Instant::now();
         let outcome = calls();
-        self.mark += stopped.elapsed();
+        let took = stopped.elapsed();
+        self.mark += took.saturating_sub(run_queue::total_wait().saturating_sub(queued_before));
         outcome
     }
 
@@ -197,11 +217,11 @@ mod tests {
     fn apply_counts_as_compute_and_time_in_the_runtime_does_not() {
         let folder = tempfile::tempdir().unwrap();
         let control = Control::open(&folder.path().join("control")).unwrap();
-        let mut clock = Clock::start(&control, 1.0, Duration::from_secs(3600));
-        let began = Instant::now();
+        let (began, queued) = (Instant::now(), run_queue::total_wait());
+        let mut clock = Clock::start(&control, 1.0, Some(ApplyTime { took: Duration::from_secs(3600), queued }));
         clock.stop_for(|| sleep(Duration::from_millis(30)));
         clock.sleep_until(3600.03).unwrap();
-        assert!(began.elapsed() >= Duration::from_millis(55));
+        assert!(began.elapsed() + (run_queue::total_wait() - queued) >= Duration::from_millis(55));
     }
 
     #[test]

@@ -15,6 +15,7 @@ use multiversion::multiversion;
 use rustc_hash::FxHashMap;
 
 use crate::Failure;
+use crate::pace::ApplyTime;
 use crate::recorder::Recorder;
 use crate::training::dtype;
 
@@ -32,7 +33,7 @@ pub struct State {
     slots: FxHashMap<String, usize>,
     give_way: Duration,
     recorder: Recorder,
-    time_in_apply: Cell<Duration>,
+    time_in_apply: Cell<Option<ApplyTime>>,
 }
 
 impl State {
@@ -66,7 +67,7 @@ impl State {
     }
 
     /// How long the last `apply` took, if it led to this state and has run since this was last asked.
-    pub fn take_time_in_apply(&self) -> Duration {
+    pub fn take_time_in_apply(&self) -> Option<ApplyTime> {
         self.time_in_apply.take()
     }
 
@@ -177,7 +178,7 @@ impl Replica for State {
         let (depth, state, took_us) = (self.depth(), self.digest(), micros(start.elapsed()));
         let applied = Applied { step, epoch, replayed, result, depth, state, took_us };
         self.recorder.write_at(start, &Record::Applied(applied))?;
-        self.time_in_apply.set(start.elapsed());
+        self.time_in_apply.set(Some(ApplyTime::since(start)));
         Ok(())
     }
 }
