@@ -136,6 +136,14 @@ whole compute. That was wrong the other way: any shorter wait after `apply` coun
 there at no cost to its goodput. Now the clock neither runs on nor starts anew. It is credited with the time in `apply`, and stops for every
 call to the runtime, `submit` included. Goodput is therefore a little lower than in earlier figures, for the same runtime.
 
+**That clock charged the runtime for the stand-ins' own queue.** The calm job fell from 0.92 to 0.76, with steps of 383 to 393 ms.
+The median worker took 0.3 ms from the end of `apply` to its next offer, but the last to be ready took 79 to 89 ms. It had been
+preempted there, and waited for a core behind the other stand-ins' `apply`. We first blamed preemption in `submit`, but letting
+the clock run there changed nothing; nor did `commit`, `--no-tls` or leaving out the standing plan. Now a thread's time in the
+kernel's run queue counts as compute wherever it falls, and steps take 321 to 323 ms. Running or blocking in the runtime is still
+charged to it. The limit is that a runtime which used up the cores would lengthen that queue, and be partly excused; the report
+shows its CPU for that reason.
+
 **`wait_order`** needs others who wait, and no order could reach them all for the same step. So in a workload that has
 that fault, everybody always waits for its last tensor but one. That ties the end of each step to its epoch, and it lets
 the checker judge results that were handed over before a commit. Other workloads never look at the membership.
