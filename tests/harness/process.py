@@ -86,7 +86,7 @@ class Process:
         self._signal_all(signal.SIGSTOP)
 
     def pause_parent(self) -> None:
-        """Stops only the process itself. That is quick, whereas finding its children can take long on a busy machine."""
+        """Stops only the process itself. That is quick, whereas finding its children is slow on a busy machine."""
         if self.running:
             self._popen.send_signal(signal.SIGSTOP)
 
