@@ -172,9 +172,13 @@ impl Recovery {
     }
 
     /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
-    fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
-        let newest = cx.record.job.and_then(|job| self.sightings.of(job).next());
-        newest.is_some_and(|newest| newest.record.is_closing && newest.record.store == url.map(store_name))
+    pub(super) fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
+        let Some(job) = cx.record.job else { return false };
+        let Some(newest) = self.sightings.of(job).next() else { return false };
+        // Another leader may have committed further steps, and the job then goes on from those, where they are.
+        let choice = self.sightings.choose(job, Some(cx.record.commit.id));
+        let is_overtaken = matches!(choice, Some(Ok(chosen)) if chosen.record.store != newest.record.store);
+        newest.record.is_closing && newest.record.store == url.map(store_name) && !is_overtaken
     }
 
     /// The listing of the store, if there is one.

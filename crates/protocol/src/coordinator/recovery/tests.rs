@@ -92,3 +92,17 @@ fn it_waits_for_a_witness_although_the_ledger_knows_of_no_member_and_no_step() {
         assert_eq!(recovery.check_hosts_had_time(&cx, &cx.record.commit).is_err(), waits);
     }
 }
+
+#[test]
+fn a_move_is_not_finished_from_a_closing_record_that_lacks_committed_steps() {
+    let (mut cx, _) = recovery(false);
+    let mut ahead = CommitRecord { step: Step(5), confirmed: Some(Step(5)), ..(*cx.record.commit).clone() };
+    ahead.id.sequence += 1;
+    let closing = Arc::make_mut(&mut cx.record.commit);
+    (closing.is_closing, closing.store) = (true, Some("s3://new".into()));
+    closing.id.generation = closing.id.generation.next();
+    let mut recovery = Recovery::begin(&mut cx, None, false);
+    assert!(recovery.is_moving_to(&cx, Some("s3://new")));
+    recovery.sightings.add(&Arc::new(ahead), None, "a host");
+    assert!(!recovery.is_moving_to(&cx, Some("s3://new")));
+}
