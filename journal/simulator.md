@@ -130,6 +130,14 @@ Each seed tells its story only on the commit where it failed, and each fix was s
 The last could be avoided by waiting 3.5 s for unknown hosts before any step is given up. That would delay the restart after
 most blackouts, to spare a reload to workers that were not members yet.
 
+### Four more rare seeds
+| seed | what happened | the fix |
+| --- | --- | --- |
+| 7406408 of `632161d` | A paused leader wrote a move's closing record after a leader on another ledger had committed further steps. Recovery chose those steps, which have no store, but took the new store from the waiting `instep store`. It then asked for a restart without `--store`, which changed nothing | recovery finishes a move only if the record that it goes on from names the new store |
+| 7020211 of `9fc9d9a` | The oracle was wrong. It held a learner with 15 GiB of state to a member's window of 5 steps. A learner hashes as often as it can afford, and this one found its drift after 32 steps | a worker that has only replayed since it drifted also gets the steps between two such hashes |
+| 7041055 of `9fc9d9a` | The oracle was wrong. A worker replayed wrongly after each of three loads, and reported each. It handled a fourth load, which had been sent earlier, before it heard that it was given up | a worker that has reported three wrong states may be given up |
+| 6213553 of `f6ee9de` | The oracle was wrong. One of three members had died unnoticed when another drifted. The two that were left tied, so both reloaded | a sound worker may reload if the only other member of its next step had drifted |
+
 ## The first design
 The rest of this page, up to "Open", is about the recovery that commit records replaced, and its simulator.
 

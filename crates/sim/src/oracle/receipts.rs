@@ -179,6 +179,14 @@ impl Oracle {
         Ok(())
     }
 
+    /// Whether the worker's state after `step` was compared with only one other, which had drifted. Neither is believed.
+    fn is_in_tie(&self, worker: WorkerId, step: Step) -> bool {
+        let pairs = self.attempts.values().filter(|seen| seen.step == step.next() && seen.members.len() == 2);
+        let mut entrants =
+            pairs.filter(|seen| seen.members.contains(&worker)).flat_map(|seen| &seen.entrants).flatten();
+        entrants.any(|entrant| entrant.id != worker && entrant.state.is_none())
+    }
+
     /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
     pub fn worker_loads(
         &mut self,
@@ -194,7 +202,8 @@ impl Oracle {
             // A replay is checked against the hash in the next step. Without that step it is done again.
             let is_unchecked =
                 !self.attempts[&had.attempt].members.contains(&worker) && self.records.has_term_after(had.step);
-            let has_cause = is_unchecked || self.records.is_dropped(had.attempt, had.step);
+            let has_cause =
+                is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.is_in_tie(worker, had.step);
             demand!(has_cause, Progress, "{} reloads, and its step {} is not given up", name(&worker), had.step);
         }
         let leads_to_it = |attempt: &AttemptId| {

@@ -21,6 +21,7 @@ pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
 use crate::oracle::{Position, broken};
+use crate::scenario::Scenario;
 use crate::scenario::pick;
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, agent};
@@ -72,6 +73,10 @@ pub struct User {
     pub drifts: bool,
     /// The step whose `apply` went wrong.
     pub drifted: Option<Step>,
+    /// It has only replayed steps since then, that one included.
+    drifted_as_learner: bool,
+    /// How often it has told its host of a state that was indeed wrong.
+    reported_drifts: u32,
     /// How many calls of `apply` have gone wrong.
     wrong_applies: u32,
     /// How many more of its replays go wrong, each in one word of one step.
@@ -94,9 +99,19 @@ pub struct User {
 }
 
 impl User {
-    /// Only then may its host give it up. A worker whose state is right again must be kept.
+    /// Only then may its host give it up. A worker whose state is right again must be kept, unless it has itself
+    /// reported three wrong states: a load that was sent before the third report may be handled before the answer.
     fn is_wrong_for_the_third_time(&self) -> bool {
-        self.wrong_applies >= 3 && (self.drifted.is_some() || self.misreplayed)
+        self.wrong_applies >= 3 && (self.drifted.is_some() || self.misreplayed || self.reported_drifts >= 3)
+    }
+
+    /// The last step that it may apply with its drift unnoticed. A member hashes one word in turn before each step.
+    /// A learner hashes its whole state, but only a mebibyte for each millisecond that the job's steps take.
+    pub fn drift_deadline(&self, scenario: &Scenario) -> Option<Step> {
+        let mebibytes = (scenario.words * scenario.word_bytes) >> 20;
+        let between_hashes = mebibytes / (scenario.compute.as_millis() as u64).max(1);
+        let window = scenario.words + if self.drifted_as_learner { between_hashes } else { 0 };
+        self.drifted.map(|at| Step(at.0 + window))
     }
 }
 
@@ -136,6 +151,8 @@ impl Worker {
             state,
             drifts: false,
             drifted: None,
+            drifted_as_learner: false,
+            reported_drifts: 0,
             wrong_applies: 0,
             faulty_replays,
             checkable: Vec::new(),

@@ -92,7 +92,10 @@ impl Process for Simulated<'_> {
                 let what = format!("{} has a sound state, but can't replay the next step", name(&self.id));
                 self.world.check(broken(Promise::Joiner, what));
             }
-            ToAgent::Drifted => self.user.has_reported_drift = true,
+            ToAgent::Drifted => {
+                self.user.has_reported_drift = true;
+                self.user.reported_drifts += 1;
+            }
             _ => {}
         }
         self.send_after(SOCKET_DELAY, message);
@@ -143,9 +146,11 @@ impl Process for Simulated<'_> {
         let update =
             tensors.iter().fold(step.0, |sum, (signature, data)| sum.wrapping_add(part_hash(signature.key().0, data)));
         user.state.apply(update);
+        user.drifted_as_learner &= replayed;
         if std::mem::take(&mut user.drifts) {
             user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
             user.drifted = Some(step);
+            user.drifted_as_learner = replayed;
             user.wrong_applies += 1;
         }
         let is_checkable = user.checkable.contains(&attempt);
