@@ -186,8 +186,9 @@ impl Records {
         self.damaged.contains(&authority)
     }
 
-    pub fn newest(&self) -> Option<&Landing> {
-        self.landings.last()
+    /// The last to land, and the highest. They differ when a deposed leader has written to a restored ledger.
+    pub fn newest(&self) -> impl Iterator<Item = &Landing> {
+        self.landings.last().into_iter().chain(self.landings.iter().max_by_key(|landing| landing.id))
     }
 
     pub fn namings(&self, attempt: AttemptId) -> impl Iterator<Item = &Landing> {
