@@ -130,6 +130,26 @@ Each seed tells its story only on the commit where it failed, and each fix was s
 The last could be avoided by waiting 3.5 s for unknown hosts before any step is given up. That would delay the restart after
 most blackouts, to spare a reload to workers that were not members yet.
 
+### An independent review of the corrections
+An independent review read each check that was changed after it had failed, and compared it with the promises. It ran nothing.
+The stricter forms in the last column were not built at the time of the review.
+
+| change | verdict | a stricter form |
+| --- | --- | --- |
+| Seed 4035707: pieces that a lost record released count as destroyed | **Too wide.** The ledger named a whole snapshot of the same step, so nothing was lost, and no listed limit covers the wait. `recover` may then give up committed steps unnoticed, since it is judged by the newest record alone | Excuse it only if no record in sight can rebuild that step, and have recovery look for such a record |
+| Seed 5050886: a host that no record names, and that has not dialled, is silent | **Too wide.** The excuse has no time limit. The host is healthy, and `docs/api.md` promises no reload while any host has the steps | Excuse it only within 3.5 s of the coordinator's start, and say "member host" in `docs/api.md` |
+| A disk brings back the job that this one replaced | The wait is right. But any status that contains `instep ` is accepted, even advice to accept a loss | Demand the message for each case: "Stop the others" if hosts have two jobs |
+| A coordinator may have taken the new store for its own | Right, but the excuse starts when the closing record is sent, even if the append fails | Start it when that record is in the ledger |
+| Coordinators that take turns may name different stores | Right: each wait must still be necessary, and named by status | |
+| A learner that reported a drift may load again | Right for one more load, but any number is allowed until its next attempt | Allow one more load for each report |
+| A flush may fail for a step that was flushed before | Right: the step must have been dropped, which needs an accepted loss | |
+| A term's own records tell it nothing about other terms' epochs | Right: all that it read or heard of other terms still counts | |
+| In a store, only named objects count, and only if they were there at the operator's decision | Right: the scrub may delete other copies, and a leader can't read the future | |
+| A step is judged as saved at its first report, and a later snapshot may replace its shards | Right, by promise 2. The snapshot must be whole, named by a record, and built on that step. A job that only commits is still judged at `apply` | |
+| A drift may strike a worker that is ahead of its receipts, and becomes a faulty replay at a load | Right. A faulty replay must be found before the next attempt, which is stricter | |
+| The quorum model's blackout spares no disk if the ledger is visibly behind | Right: it is the rule of `docs/promises.md`, it applies only after a rollback, and the job must go on once all hosts answer | |
+| A straggler must cost 900 ms without its worst step, in place of 1 s with it | Not a weaker test: no assertion changed. The worst step is at least 100 ms, so nobody is removed sooner than before | |
+
 ## The first design
 The rest of this page, up to "Open", is about the recovery that commit records replaced, and its simulator.
 
