@@ -130,6 +130,8 @@ impl Recovery {
         if commit.quorums.is_provisional() && !is_stored {
             overrule(self.check_holders_answered(cx, job))?;
         }
+        // A record that our ledger lacks shows that another leader has come since, which may still be committing steps.
+        self.is_trusted &= cx.record.commit.id == commit.id;
         // `instep recover` must report the hosts that it gives up, also those that a trusted leader would not wait for.
         let is_trusted = self.is_trusted && (recovering.is_none() || abandons_store);
         if !is_stored && !is_trusted {
