@@ -49,6 +49,8 @@ pub struct Position {
 pub struct WorkerHistory {
     /// `None` before the first step.
     pub last: Option<Position>,
+    /// It reached that by a replay, though it may have been a member of the step before it last loaded a snapshot.
+    was_replayed: bool,
     /// Its last step at its last flush, and what it has applied or loaded since.
     flushed: Option<Position>,
     unflushed: Vec<Position>,
@@ -103,7 +105,7 @@ impl Oracle {
         let position = Position { step, attempt };
         self.check_follows(worker, position)?;
         let history = self.history(worker);
-        history.last = Some(position);
+        (history.last, history.was_replayed) = (Some(position), application.replayed);
         history.unflushed.push(position);
         if !self.agreed.contains_key(&attempt) {
             let agreed = self.judge_first_application(now, application)?;
@@ -123,7 +125,7 @@ impl Oracle {
 
     /// A step must be exact even if it is given up later.
     fn judge_first_application(&self, now: Time, application: &Application) -> Result<Agreed, Violation> {
-        let Application { attempt, step, epoch, shards, tensors, update } = *application;
+        let Application { attempt, step, epoch, shards, tensors, update, .. } = *application;
         let seen = &self.attempts[&attempt];
         demand!(self.records.is_agreed(attempt), Saved, "step {step} is applied, and no ledger has agreed it");
         demand!((step, epoch) == (seen.step, seen.epoch), Epochs, "step {step} is applied in epoch {epoch}");
@@ -165,7 +167,11 @@ impl Oracle {
             let tensors = std::mem::take(&mut agreed.tensors);
             // `saved` passes over a step that an operator has given up since. It must have been committed before.
             demand!(self.records.is_recorded(attempt), Saved, "step {step} is reported, and no record commits it");
-            self.applies(now, &Application { attempt, step, epoch, shards, tensors: &tensors, update }, storage)?;
+            self.applies(
+                now,
+                &Application { attempt, step, epoch, shards, tensors: &tensors, update, replayed: false },
+                storage,
+            )?;
             if self.fork.is_some() {
                 break;
             }
@@ -189,11 +195,11 @@ impl Oracle {
         was_sound: bool,
         storage: &Storage,
     ) -> Result<(), Violation> {
-        let had = self.history(worker).last;
+        let (had, was_replayed) = (self.history(worker).last, std::mem::take(&mut self.history(worker).was_replayed));
         if let Some(had) = had.filter(|had| was_sound && had.step >= step) {
             // A replay is checked against the hash in the next step. Without that step it is done again.
-            let is_unchecked =
-                !self.attempts[&had.attempt].members.contains(&worker) && self.records.has_term_after(had.step);
+            let took_part = !was_replayed && self.attempts[&had.attempt].members.contains(&worker);
+            let is_unchecked = !took_part && self.records.has_term_after(had.step);
             let has_cause = is_unchecked || self.records.is_dropped(had.attempt, had.step);
             demand!(has_cause, Progress, "{} reloads, and its step {} is not given up", name(&worker), had.step);
         }

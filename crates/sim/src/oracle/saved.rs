@@ -22,6 +22,7 @@ pub struct Application<'a> {
     pub shards: u32,
     pub tensors: &'a [(Signature, Bytes)],
     pub update: u64,
+    pub replayed: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -159,7 +159,7 @@ impl Process for Simulated<'_> {
             user.wrong_applies += 1;
         }
         let shards = rounds.iter().map(shards_of).sum();
-        let application = Application { attempt, step, epoch, shards, tensors: &tensors, update };
+        let application = Application { attempt, step, epoch, shards, tensors: &tensors, update, replayed };
         let waited = !replayed && !user.step.advances;
         let judged = world.oracle.worker_applies(world.now, *id, &application, waited, &world.storage);
         world.check(judged);
