@@ -130,13 +130,14 @@ Each seed tells its story only on the commit where it failed, and each fix was s
 The last could be avoided by waiting 3.5 s for unknown hosts before any step is given up. That would delay the restart after
 most blackouts, to spare a reload to workers that were not members yet.
 
-### Four more rare seeds
+### Five more rare seeds
 | seed | what happened | the fix |
 | --- | --- | --- |
 | 7406408 of `632161d` | A paused leader wrote a move's closing record after a leader on another ledger had committed further steps. Recovery chose those steps, which have no store, but took the new store from the waiting `instep store`. It then asked for a restart without `--store`, which changed nothing | recovery finishes a move only if the record that it goes on from names the new store |
 | 7020211 of `9fc9d9a` | The oracle was wrong. It held a learner with 15 GiB of state to a member's window of 5 steps. A learner hashes as often as it can afford, and this one found its drift after 32 steps | a worker that has only replayed since it drifted also gets the steps between two such hashes |
 | 7041055 of `9fc9d9a` | The oracle was wrong. A worker replayed wrongly after each of three loads, and reported each. It handled a fourth load, which had been sent earlier, before it heard that it was given up | a worker that has reported three wrong states may be given up |
 | 6213553 of `f6ee9de` | The oracle was wrong. One of three members had died unnoticed when another drifted. The two that were left tied, so both reloaded | a sound worker may reload if the only other member of its next step had drifted |
+| 8000203 of `f6ee9de` | The job's initial state was given up. One worker's flush rightly failed while it still had that state, but the oracle knew only of steps. Another's failed 11 committed steps after it had reloaded | an initial state that has been replaced fails no flush. The oracle lets a worker with no step fail one if a fence has kept nothing since its load |
 
 ### An independent review of the corrections
 An independent review read each check that was changed after it had failed, and compared it with the promises. It ran nothing.

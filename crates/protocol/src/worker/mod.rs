@@ -122,7 +122,8 @@ impl<B> Worker<B> {
 
     /// Steps that are given up are not applied if they are still in the inbox, and have no receipts if they were.
     fn give_up_after(&mut self, kept: Option<Step>) {
-        let had_applied = self.replica.give_up_after(kept);
+        // An initial state is no step, so a flush succeeds once that has been replaced.
+        let had_applied = self.replica.give_up_after(kept) && self.applied() > Step(0);
         self.receipts.handle_given_up(kept, had_applied);
         if self.replica.is_wrong() {
             self.receipts.limit_to(kept.unwrap_or_default());

@@ -51,6 +51,8 @@ pub struct WorkerHistory {
     pub last: Option<Position>,
     /// It reached that by a replay, though it may have been a member of the step before it last loaded a snapshot.
     was_replayed: bool,
+    /// How many fences had landed when it first loaded the job's initial state.
+    fences_at_start: Option<usize>,
     /// Its last step at its last flush, and what it has applied or loaded since.
     flushed: Option<Position>,
     unflushed: Vec<Position>,
@@ -219,7 +221,9 @@ impl Oracle {
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
         let position = attempt.map(|attempt| Position { step, attempt });
+        let fences = self.records.fences();
         let history = self.history(worker);
+        history.fences_at_start = history.fences_at_start.or(position.is_none().then_some(fences));
         history.last = position;
         history.unflushed.extend(position);
         self.report(now, position, storage)?;
@@ -274,12 +278,14 @@ impl Oracle {
         let history = self.history(worker);
         let applied = std::mem::take(&mut history.unflushed);
         let flushed = std::mem::replace(&mut history.flushed, history.last);
+        let only_start = history.fences_at_start.filter(|_| applied.is_empty() && flushed.is_none());
         if is_whole {
             applied.into_iter().try_for_each(|position| self.report(now, Some(position), storage))?;
         } else {
             // An operator may give up steps that were flushed already.
             let mut own = applied.into_iter().chain(flushed);
-            let has_cause = own.any(|position| self.records.is_dropped(position.attempt, position.step));
+            let has_cause = own.any(|position| self.records.is_dropped(position.attempt, position.step))
+                || only_start.is_some_and(|fences| self.records.has_started_over_since(fences));
             demand!(has_cause, Saved, "the flush of {} fails, and none of its steps is given up", name(&worker));
         }
         self.check_nothing_owed(worker, "has flushed")

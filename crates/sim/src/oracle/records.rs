@@ -215,6 +215,15 @@ impl Records {
         self.landings.iter().rev().any(|landing| landing.state >= Some(step))
     }
 
+    pub fn fences(&self) -> usize {
+        self.kept.len()
+    }
+
+    /// Whether a fence after the first `fences` has kept nothing, not even the initial state.
+    pub fn has_started_over_since(&self, fences: usize) -> bool {
+        self.kept[fences..].iter().any(|(_, kept)| kept.is_none())
+    }
+
     /// Whether a term has begun with this as its last step.
     pub fn has_term_after(&self, step: Step) -> bool {
         self.kept.iter().any(|(_, kept)| *kept == Some(step))
