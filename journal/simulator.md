@@ -93,7 +93,7 @@ Jobs that stood still in later sweeps, each after many faults. A seed shows its 
 | 3071720 | The store lost the record of the initial state, and a run with another ledger made a new one. That was reported as two histories | an initial state is no committed step |
 | 4057201 | `instep store --accept-data-loss` was cut short after its fence, and refused when it was repeated before the hosts had connected. The leader forgot the fence that it had read, and named the old store | remember the record, so that status names the new store |
 | 3088648, 3099623 | A job was created anew after everything was lost. Then that was lost too, and a disk came back with the first job | the oracle was wrong: the leader can only wait, and the operator clears that disk |
-| 4035707 | The store lost a record after the pieces of the one before had been deleted. A stray run with no ledger and no hosts went on from that older one, at the same step | the oracle was wrong: such pieces count as destroyed, if the term could not know of the lost record. The first ledger still named a whole snapshot, which recovery doesn't look for |
+| 4035707 | The store lost a record after the pieces of the one before had been deleted. A stray run with no ledger and no hosts went on from that older one, at the same step | none yet: see "Open". We first took it for the oracle's error |
 | 4044758 | A coordinator had closed the old store and taken the new one for its own, while a leader on another ledger went on without a store | the oracle was wrong: it still took the coordinator to have the old setting |
 | 5053552 | One coordinator remembered a change of the store that the ledger, the store and the host had lost. It took turns with the others, and each named the other's store | the oracle was wrong: each wait was necessary, but it began to count anew at every turn |
 
@@ -132,7 +132,7 @@ most blackouts, to spare a reload to workers that were not members yet.
 
 ### An independent review of the corrections
 An independent review read each check that was changed after it had failed, and compared it with the promises. It ran nothing.
-The stricter forms in the last column were not built at the time of the review.
+Since then the first excuse has been withdrawn, and the second has its stricter form. The others are still to be built.
 
 | change | verdict | a stricter form |
 | --- | --- | --- |
@@ -149,6 +149,13 @@ The stricter forms in the last column were not built at the time of the review.
 | A drift may strike a worker that is ahead of its receipts, and becomes a faulty replay at a load | Right. A faulty replay must be found before the next attempt, which is stricter | |
 | The quorum model's blackout spares no disk if the ledger is visibly behind | Right: it is the rule of `docs/promises.md`, it applies only after a rollback, and the job must go on once all hosts answer | |
 | A straggler must cost 900 ms without its worst step, in place of 1 s with it | Not a weaker test: no assertion changed. The worst step is at least 100 ms, so nobody is removed sooner than before | |
+
+### The last sweep
+| seed of `b5770a2` | what happened | the fix |
+| --- | --- | --- |
+| 10061541 | **A committed step was refused.** A leader on a stale ledger restarted its own recovery, and so needed no quorum. It adopted a live rival's record from the hosts, and fenced one step short of the next | a record that its ledger lacks ends a leader's trust in itself |
+| 17241, 10076847 | The oracle was wrong. It took a former member that had replayed its own step for one that had just computed it | the oracle records how each step was applied |
+| 7037606 of `9fc9d9a` | The oracle was wrong. It looked for the job's pieces where a deposed leader's record said | it also looks where the highest record says |
 
 ## The first design
 The rest of this page, up to "Open", is about the recovery that commit records replaced, and its simulator.
@@ -326,5 +333,14 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
 `receipt-by-step-number` needs a member that outlives its own given-up step, and only about one run in a hundred has a reload.
 
 ## Open
+- **About 5 in 100,000 fresh seeds still fail,** each after nine faults or many more. These are known and not fixed:
+
+  | seed | what happens |
+  | --- | --- |
+  | 4035707, before `advance` | The store loses a record, and a stray run goes on from the one before, whose pieces are deleted. The job reports lost data, although the first ledger names a whole snapshot of the same step. Recovery should try every record of that step before it gives anything up. |
+  | 10082856 of `b5770a2` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
+  | 10070006 of `b5770a2` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
+  | 10057995 of `b5770a2` | The job waits for a coordinator with another `--store` than the oracle expects. It has not been diagnosed, and may be 7406408 again. |
+- The planted bug `no-second-listing` is never caught here, and `no-quorum` seldom. Only the models cover those rules.
 - Not modelled: detours between hosts, workers that run a second loop, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.

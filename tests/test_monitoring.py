@@ -192,7 +192,7 @@ def test_a_mismatch_shows_in_the_metrics_and_on_the_page(cluster):
     assert cluster.status()["last_mismatch"] is None
     assert cluster.host(submit_an_extra_tensor).wait() != 0
     # The page is answered from a status that is up to half a second old.
-    last = wait_until(lambda: json.loads(fetch(page + "status.json" + query)[1])["status"]["last_mismatch"], "it", 5)
+    last = wait_until(lambda: json.loads(fetch(page + "status.json" + query)[1])["status"]["last_mismatch"], "it", 3)
     after = fetch(page + "metrics" + query)[1]
     assert "\ninstep_mismatches_total 1\n" in after and f"\ninstep_last_mismatch_step {last['step']}.0\n" in after
     assert (last["kind"], last["tensor"]) == ("extra", "<b>loss")

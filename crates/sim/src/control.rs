@@ -82,6 +82,7 @@ impl Control {
         });
         world.knowledge.push(LeaderKnowledge {
             ledger,
+            started: world.now,
             claimed: world.now,
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),

@@ -144,9 +144,7 @@ impl Cluster {
                         && world.operator.has_accepted_a_loss
                         && it.contents.pieces().any(|it| it == key))
             };
-            world.storage.destroyed.contains(&key)
-                || stores.any(is_lost)
-                || world.oracle.records.was_released_by_lost_record(newest, key.step)
+            world.storage.destroyed.contains(&key) || stores.any(is_lost)
         };
         let has_cause = absent.is_some()
             || is_forked

@@ -31,7 +31,6 @@ pub struct Landing {
     /// The store that it names. It is not the authority if the record closes that.
     pub store: Option<StoreId>,
     state: Option<Step>,
-    keep_from: Step,
     epoch_limit: Epoch,
     is_lost: bool,
 }
@@ -141,7 +140,6 @@ impl Records {
             witnesses: record.quorums.witnesses.clone(),
             store: StoreId::of(record),
             state: record.state(),
-            keep_from: record.keep_from,
             epoch_limit: record.epoch_limit,
             is_lost: false,
         });
@@ -329,15 +327,6 @@ impl Records {
                 |record: &CommitRecord| self.descends(missed.ballot, record.ballot()) && record.state() >= missed.state;
             terms().find_map(|ours| self.why_unknown(ours.ballot, missed, |record| tells(record) || is_shared(record)))
         })
-    }
-
-    /// Whether the pieces of this step were let go by a record that a fault then took from the store of `newest`, and
-    /// that the term of `newest` could not know of.
-    pub fn was_released_by_lost_record(&self, newest: &CommitRecord, step: Step) -> bool {
-        let store = StoreId::of(newest).map(Authority::Store);
-        let tells = |record: &CommitRecord| record.job == newest.job && record.keep_from > step;
-        let mut lost = self.landings.iter().filter(|it| it.is_lost && Some(it.authority) == store);
-        lost.any(|missed| missed.keep_from > step && self.why_unknown(newest.ballot(), missed, tells).is_some())
     }
 
     /// Why the term of `ballot` could not know that the term of `missed` had begun.

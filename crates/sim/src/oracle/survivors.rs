@@ -1,6 +1,8 @@
 //! An agreed step is given up only when no host that holds it can answer. So no healthy worker reloads because a host,
 //! another worker, the leader or the ledger was lost.
 
+use std::time::Duration;
+
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::record::Record;
 use instep_protocol::{HostId, Step, Time};
@@ -8,7 +10,10 @@ use instep_protocol::{HostId, Step, Time};
 use super::receipts::Position;
 use super::takeovers::SETTLED;
 use super::{Violation, demand};
-use crate::world::{Pid, World};
+use crate::world::{Pid, World, ms};
+
+/// By then every running host has dialled a coordinator that has just started.
+const DIALLED_WITHIN: Duration = ms(3_500);
 
 impl World {
     /// The coordinator `control` has decided on this fence. `ledger` is what it has read in its ledger.
@@ -32,6 +37,7 @@ impl World {
                 && ledger.membership.crew(host).is_none()
                 && !witnesses.any(|set| set.contains(&host.disk))
                 && !leader.heard.contains_key(&host.disk)
+                && leader.claimed < leader.started + DIALLED_WITHIN
         };
         // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
         let applied = oracle.histories.iter().filter_map(|(worker, history)| {

@@ -33,7 +33,8 @@ pub struct HostKnowledge {
 /// What has reached one coordinator process.
 pub struct LeaderKnowledge {
     pub ledger: LedgerId,
-    /// When it last claimed that.
+    /// When its process started, and when it last claimed that ledger.
+    pub started: Time,
     pub claimed: Time,
     /// The hosts whose answers it has had since.
     pub heard: BTreeMap<DiskId, HostKnowledge>,
