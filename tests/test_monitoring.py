@@ -191,7 +191,8 @@ def test_a_mismatch_shows_in_the_metrics_and_on_the_page(cluster):
     assert "\ninstep_mismatches_total 0\n" in before and "last_mismatch_step" not in before
     assert cluster.status()["last_mismatch"] is None
     assert cluster.host(submit_an_extra_tensor).wait() != 0
-    last = json.loads(fetch(page + "status.json" + query)[1])["status"]["last_mismatch"]
+    # The page is refreshed twice a second, and the host may have exited sooner.
+    last = wait_until(lambda: json.loads(fetch(page + "status.json" + query)[1])["status"]["last_mismatch"], "it", 5)
     after = fetch(page + "metrics" + query)[1]
     assert "\ninstep_mismatches_total 1\n" in after and f"\ninstep_last_mismatch_step {last['step']}.0\n" in after
     assert (last["kind"], last["tensor"]) == ("extra", "<b>loss")
