@@ -163,6 +163,7 @@ Since then the first excuse has been withdrawn, and the second has its stricter 
 | seed of `b5770a2` | what happened | the fix |
 | --- | --- | --- |
 | 10061541 | **A committed step was refused.** A leader on a stale ledger restarted its own recovery, and so needed no quorum. It adopted a live rival's record from the hosts, and fenced one step short of the next | a record that its ledger lacks ends a leader's trust in itself |
+| 10057995 | The same as 7406408 above | |
 | 17241, 10076847 | The oracle was wrong. It took a former member that had replayed its own step for one that had just computed it | the oracle records how each step was applied |
 | 7037606 of `9fc9d9a` | The oracle was wrong. It looked for the job's pieces where a deposed leader's record said | it also looks where the highest record says |
 
@@ -349,7 +350,6 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
   | 4035707, before `advance` | The store loses a record, and a stray run goes on from the one before, whose pieces are deleted. The job reports lost data, although the first ledger names a whole snapshot of the same step. Recovery should try every record of that step before it gives anything up. |
   | 10082856 of `b5770a2` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
   | 10070006 of `b5770a2` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
-  | 10057995 of `b5770a2` | The job waits for a coordinator with another `--store` than the oracle expects. It has not been diagnosed, and may be 7406408 again. |
 - The planted bug `no-second-listing` is never caught here, and `no-quorum` seldom. Only the models cover those rules.
 - Not modelled: detours between hosts, workers that run a second loop, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.
