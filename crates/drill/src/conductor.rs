@@ -102,7 +102,11 @@ impl Conductor<'_> {
         for undoing in self.agenda.last_undoings() {
             self.perform(undoing);
         }
-        let is_sound = ending == Ending::Completed && (!self.agenda.could_step() || self.keep_vigil());
+        // Workers are given receipts in their next call. Two further steps let all of them have the run's last ones before
+        // they are destroyed, or the commit lag would leave those steps out. Other machines would not wait for that.
+        let waits = if self.can_resume() && self.layout.place().1 == 1 { 3 } else { 1 };
+        let is_sound =
+            ending == Ending::Completed && (!self.agenda.could_step() || (0..waits).all(|_| self.keep_vigil()));
         let ending = if is_sound && self.can_resume() {
             self.destroy_and_resume()
         } else {
