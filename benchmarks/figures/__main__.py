@@ -47,9 +47,6 @@ def run(program: str, case: Case, seconds: float, seed: int, folder: Path) -> st
     workload = case.workload if case.workload.endswith(".toml") else f"workloads/{case.workload}.toml"
     command = [program, "drill", workload, "--quiet", "--out", str(folder / "out"), *case.flags]
     command += ["--seed", str(seed), "--duration", str(seconds), *(f"--set={setting}" for setting in case.settings)]
-    if case.store_delay_ms is not None:
-        (folder / "store").mkdir()
-        command += ["--store", f"file://{folder}/store?delay_ms={case.store_delay_ms}"]
     try:
         # A drill cleans up after itself even when it is killed.
         done = subprocess.run(

@@ -10,7 +10,6 @@ class Case:
     settings: tuple[str, ...] = ()
     flags: tuple[str, ...] = ()
     environment: dict[str, str] = field(default_factory=dict)
-    store_delay_ms: int | None = None
 
 
 def fleet(hosts: int, workers_per_host: int) -> tuple[str, ...]:
@@ -20,6 +19,11 @@ def fleet(hosts: int, workers_per_host: int) -> tuple[str, ...]:
 def trial(case: Case, switch: str, value: int) -> Case:
     """Only commit 4449c92 reads these variables."""
     return replace(case, environment={f"TRIAL_{switch}": str(value)})
+
+
+def commit_with_store(case: Case, median_ms: int, p99_ms: int) -> Case:
+    """Every step waits for a store that is this slow."""
+    return replace(case, settings=(*case.settings, "step.finish=commit", f"fleet.store_ms=[{median_ms},{p99_ms}]"))
 
 
 def thirty(fault: str, every_s: float) -> Case:
@@ -39,6 +43,11 @@ SCALES = {8: (4, 2), 32: (8, 4), 128: (8, 16), 512: (32, 16), 1024: (64, 16), 20
 
 CASES = {
     "lumenfold": LUMENFOLD,
+    "lumenfold-s3": Case("lumenfold-s3", 180),
+    "calm-s3-commit": commit_with_store(CALM, 50, 250),
+    "calm-shuffled": replace(CALM, settings=("step.order=shuffled", "step.skip=0.05")),
+    "grey": Case("grey", 180),
+    "fixed-batch": Case("fixed-batch", 180),
     "python": replace(LUMENFOLD, flags=("--stand-in", "python")),
     "64-hosts": replace(LUMENFOLD, settings=fleet(64, 8)),
     "shuffled": replace(LUMENFOLD, settings=("step.order=shuffled", "step.skip=0.05")),
@@ -55,8 +64,8 @@ CASES = {
     "halves": thirty('do="vanish", target="host", share=0.5, back_after_s=1.5', 5.1),
     "heavy": Case("heavy", 120),
     **{f"scale-{n}": replace(CALM, settings=(*fleet(*shape), "model.bytes=1048576")) for n, shape in SCALES.items()},
-    **{f"store-{ms}": replace(CALM, store_delay_ms=ms) for ms in (5, 50, 150)},
-    **{f"waits-{ms}": replace(CALM_SMALL, store_delay_ms=ms) for ms in (5, 50, 150)},
+    **{f"store-{ms}": commit_with_store(CALM, ms, ms) for ms in (5, 50, 150)},
+    **{f"waits-{ms}": commit_with_store(CALM_SMALL, ms, ms) for ms in (5, 50, 150)},
     "each-calm": trial(CALM, "REPORT_EACH", 1),
     "each-negotiation": trial(NEGOTIATION, "REPORT_EACH", 1),
     "unforeseen": trial(CALM, "FORESEE", 0),
