@@ -55,3 +55,11 @@ a change. The guard did: `on_commit` can run just before `apply`, which would co
 ## What it costs
 - The members wait for one that calls `flush` or `aside` between two steps, for as long as the commit takes.
 - A worker with notice leaves the membership at once, but its process stays until its receipts have come, or until its `timeout`.
+
+## What it gained
+A slow store no longer lengthens the step. On a quiet 32-core machine, with a store that takes 50 ms (250 ms at the 99th percentile),
+the median step is 321 ms, the same as with an instant store; under `commit` it is 483 to 522 ms. Receipts lag by 0.65 s at the 99th percentile.
+Goodput under churn is 0.904 to 0.908 in three runs of 180 s, which misses the target of 0.94.
+
+With an instant store we could show no gain: 90eb60a also takes 321 ms, although by a more lenient clock. These figures are by the
+[run-queue clock](../docs/performance.md#current-figures). By the strict one, the main job has 0.768 with an instant store.

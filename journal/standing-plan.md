@@ -37,3 +37,14 @@ of each tensor's signature, so a tensor with another shape or type is simply not
 - **Silence hides the reason for a stall.** Under a plan the leader doesn't know which tensor is missing where, and so
   `instep status` could not name it. The leader now cancels the plan when members have waited for 450 ms.
 - **The catalogue forgets tensors that nobody reports.** The planner now refreshes them from the profile.
+
+## What it gained
+About 4 ms a step, and a quarter of the leader's CPU. These are three runs of 15 s each of the calm job, in turns on a quiet 32-core
+machine. Both versions had the [run-queue clock](../docs/performance.md#current-figures), and they differ in more than the plan.
+
+| | median step, ms | last round, ms | leader's cores |
+| --- | --- | --- | --- |
+| ef40396, negotiated | 325.2 to 325.7 | 14.0 to 14.4 | 0.16 to 0.18 |
+| d4797bf, with the plan | 320.6 to 321.3 | 11.1 to 11.6 | 0.12 to 0.13 |
+
+Under churn, 99% of steps followed the plan to their end. With shuffled order and 5% skipped none does, and a step takes 371 to 375 ms.
