@@ -133,11 +133,11 @@ most blackouts, to spare a reload to workers that were not members yet.
 ### Five more rare seeds
 | seed | what happened | the fix |
 | --- | --- | --- |
-| 7406408 of `632161d` | A paused leader wrote a move's closing record after a leader on another ledger had committed further steps. Recovery chose those steps, which have no store, but took the new store from the waiting `instep store`. It then asked for a restart without `--store`, which changed nothing | recovery finishes a move only if the record that it goes on from names the new store |
-| 7020211 of `9fc9d9a` | The oracle was wrong. It held a learner with 15 GiB of state to a member's window of 5 steps. A learner hashes as often as it can afford, and this one found its drift after 32 steps | a worker that has only replayed since it drifted also gets the steps between two such hashes |
-| 7041055 of `9fc9d9a` | The oracle was wrong. A worker replayed wrongly after each of three loads, and reported each. It handled a fourth load, which had been sent earlier, before it heard that it was given up | a worker that has reported three wrong states may be given up |
-| 6213553 of `f6ee9de` | The oracle was wrong. One of three members had died unnoticed when another drifted. The two that were left tied, so both reloaded | a sound worker may reload if the only other member of its next step had drifted |
-| 8000203 of `f6ee9de` | The job's initial state was given up. One worker's flush rightly failed while it still had that state, but the oracle knew only of steps. Another's failed 11 committed steps after it had reloaded | an initial state that has been replaced fails no flush. The oracle lets a worker with no step fail one if a fence has kept nothing since its load |
+| 7406408 of `5366b80` | A paused leader wrote a move's closing record after a leader on another ledger had committed further steps. Recovery chose those steps, which have no store, but took the new store from the waiting `instep store`. It then asked for a restart without `--store`, which changed nothing | recovery finishes a move only if the record that it goes on from names the new store |
+| 7020211 of `a689309` | The oracle was wrong. It held a learner with 15 GiB of state to a member's window of 5 steps. A learner hashes as often as it can afford, and this one found its drift after 32 steps | a worker that has only replayed since it drifted also gets the steps between two such hashes |
+| 7041055 of `a689309` | The oracle was wrong. A worker replayed wrongly after each of three loads, and reported each. It handled a fourth load, which had been sent earlier, before it heard that it was given up | a worker that has reported three wrong states may be given up |
+| 6213553 of `35bea2e` | The oracle was wrong. One of three members had died unnoticed when another drifted. The two that were left tied, so both reloaded | a sound worker may reload if the only other member of its next step had drifted |
+| 8000203 of `35bea2e` | The job's initial state was given up. One worker's flush rightly failed while it still had that state, but the oracle knew only of steps. Another's failed 11 committed steps after it had reloaded | an initial state that has been replaced fails no flush. The oracle lets a worker with no step fail one if a fence has kept nothing since its load |
 
 ### An independent review of the corrections
 An independent review read each check that was changed after it had failed, and compared it with the promises. It ran nothing.
@@ -160,12 +160,12 @@ Since then the first excuse has been withdrawn, and the second has its stricter 
 | A straggler must cost 900 ms without its worst step, in place of 1 s with it | Not a weaker test: no assertion changed. The worst step is at least 100 ms, so nobody is removed sooner than before | |
 
 ### The last sweep
-| seed of `b5770a2` | what happened | the fix |
+| seed of `2c36824` | what happened | the fix |
 | --- | --- | --- |
 | 10061541 | **A committed step was refused.** A leader on a stale ledger restarted its own recovery, and so needed no quorum. It adopted a live rival's record from the hosts, and fenced one step short of the next | a record that its ledger lacks ends a leader's trust in itself |
 | 10057995 | The same as 7406408 above | |
 | 17241, 10076847 | The oracle was wrong. It took a former member that had replayed its own step for one that had just computed it | the oracle records how each step was applied |
-| 7037606 of `9fc9d9a` | The oracle was wrong. It looked for the job's pieces where a deposed leader's record said | it also looks where the highest record says |
+| 7037606 of `a689309` | The oracle was wrong. It looked for the job's pieces where a deposed leader's record said | it also looks where the highest record says |
 
 ## The first design
 The rest of this page, up to "Open", is about the recovery that commit records replaced, and its simulator.
@@ -348,8 +348,8 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
   | seed | what happens |
   | --- | --- |
   | 4035707, before `advance` | The store loses a record, and a stray run goes on from the one before, whose pieces are deleted. The job reports lost data, although the first ledger names a whole snapshot of the same step. Recovery should try every record of that step before it gives anything up. |
-  | 10082856 of `b5770a2` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
-  | 10070006 of `b5770a2` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
+  | 10082856 of `2c36824` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
+  | 10070006 of `2c36824` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
 - The planted bug `no-second-listing` is never caught here, and `no-quorum` seldom. Only the models cover those rules.
 - Not modelled: detours between hosts, workers that run a second loop, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.

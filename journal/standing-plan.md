@@ -12,7 +12,7 @@ beforehand.
 ## The options
 | option | outcome |
 | --- | --- |
-| Negotiate, and announce only the last round in advance (90eb60a; with `advance`, ef40396) | Replaced. |
+| Negotiate, and announce only the last round in advance (90eb60a; with `advance`, 7504897) | Replaced. |
 | Fixed buckets in the order of the first step, as in PyTorch's DDP | Not built. It needs every step to have the same tensors, and the interface promises that they may change. |
 | A plan for the whole step, and a voided attempt at any deviation | Not built. A voided attempt refuses the step of a worker that has read its rank, with no fault anywhere. |
 | A plan for the whole step, and negotiation of the rest at any deviation | Chosen. |
@@ -44,7 +44,7 @@ machine. Both versions had the [run-queue clock](../docs/performance.md#current-
 
 | | median step, ms | last round, ms | leader's cores |
 | --- | --- | --- | --- |
-| ef40396, negotiated | 325.2 to 325.7 | 14.0 to 14.4 | 0.16 to 0.18 |
-| d4797bf, with the plan | 320.6 to 321.3 | 11.1 to 11.6 | 0.12 to 0.13 |
+| 7504897, negotiated | 325.2 to 325.7 | 14.0 to 14.4 | 0.16 to 0.18 |
+| 2336f25, with the plan | 320.6 to 321.3 | 11.1 to 11.6 | 0.12 to 0.13 |
 
 Under churn, 99% of steps followed the plan to their end. With shuffled order and 5% skipped none does, and a step takes 371 to 375 ms.
