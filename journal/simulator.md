@@ -142,6 +142,7 @@ most blackouts, to spare a reload to workers that were not members yet.
 ### An independent review of the corrections
 An independent review read each check that was changed after it had failed, and compared it with the promises. It ran nothing.
 Since then the first excuse has been withdrawn, and the second has its stricter form. The others are still to be built.
+The last six rows are from a second such review, of `605f230`. Their stricter forms are not built either.
 
 | change | verdict | a stricter form |
 | --- | --- | --- |
@@ -158,6 +159,12 @@ Since then the first excuse has been withdrawn, and the second has its stricter 
 | A drift may strike a worker that is ahead of its receipts, and becomes a faulty replay at a load | Right. A faulty replay must be found before the next attempt, which is stricter | |
 | The quorum model's blackout spares no disk if the ledger is visibly behind | Right: it is the rule of `docs/promises.md`, it applies only after a rollback, and the job must go on once all hosts answer | |
 | A straggler must cost 900 ms without its worst step, in place of 1 s with it | Not a weaker test: no assertion changed. The worst step is at least 100 ms, so nobody is removed sooner than before | |
+| Seed 7020211: a learner's drift may go unnoticed between two of its hashes | Right: the window is promised for members, and the extra steps end when the worker takes part in one. But a learner also gets them when no member has the state, and must then hash at once | Allow them only while it follows members that have the state |
+| Seed 7041055: a worker that has reported three wrong states may be given up | Right: it is the rule of `docs/promises.md`. A report counts only if the state was wrong, and three calls of `apply` must still have gone wrong | |
+| Seed 6213553: a sound worker may reload after a tie of two | The old check was wrong, but the excuse is **too wide.** It also holds when a saved hash decides, or when the drifted member is a newcomer, and the sound worker must then be kept. It never expires | Excuse one load, and only if no hash was saved and both or neither were newcomers. Say in `docs/promises.md` that a tie reloads both, and counts as a drift for both |
+| Seed 8000203: a worker with no step may fail a flush if the initial state was given up | The old check was wrong, but the excuse is **too wide.** It counts from the first load, so it outlasts a reload. The bug that was fixed with it would pass in a worker that has applied no step since | Excuse it only while the worker holds the initial state that was given up |
+| Seeds 17241 and 10076847: a former member that replayed its own step may start over | Right: `docs/api.md` allows it to any worker that is catching up. As before, any term that ever began at that step excuses it | Demand a term that the worker had not heard of when it replayed the step |
+| The first excuse above is withdrawn, and the second is bounded | Both are stricter, and seed 4035707 is listed as open. But the 3.5 s are measured to the leader's claim, so an early claim excuses a fence however late | Measure them to the fence |
 
 ### The last sweep
 | seed of `2c36824` | what happened | the fix |
