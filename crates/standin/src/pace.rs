@@ -220,8 +220,9 @@ mod tests {
         let (began, queued) = (Instant::now(), run_queue::total_wait());
         let mut clock = Clock::start(&control, 1.0, Some(ApplyTime { took: Duration::from_secs(3600), queued }));
         clock.stop_for(|| sleep(Duration::from_millis(30)));
+        let credited = run_queue::total_wait() - queued;
         clock.sleep_until(3600.03).unwrap();
-        assert!(began.elapsed() + (run_queue::total_wait() - queued) >= Duration::from_millis(55));
+        assert!(began.elapsed() + credited >= Duration::from_millis(55));
     }
 
     #[test]
