@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use super::durability::Protection;
 use super::leader::Leader;
-use super::snapshots::Protection;
 use super::{Context, Coordinator, Role, liveness};
 use crate::clock::ms;
 use crate::commit::Witnesses;

@@ -3,9 +3,11 @@
 //! Hosts write a step's results in a segment, a commit record names the segment, and the job's authority takes the
 //! record. Only then is anybody told.
 
+mod placement;
 mod records;
 mod scrub;
 mod segments;
+mod snapshots;
 mod store_checks;
 mod store_move;
 mod window;
@@ -18,11 +20,11 @@ pub use self::records::epoch_limit;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
+pub use self::snapshots::{Protection, Snapshots};
 use self::store_move::StoreMove;
 use self::window::Window;
 use super::explain::{some_of, store_trouble, why_unprotected};
 use super::recovery::{REDIAL, Start};
-use super::snapshots::{Protection, Snapshots};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;

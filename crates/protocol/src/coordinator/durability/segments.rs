@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::placement::Ring;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
-use crate::coordinator::placement::Ring;
 use crate::message::{SaveOrder, Sink, ToHost};
 use crate::piece::Replicas;
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};

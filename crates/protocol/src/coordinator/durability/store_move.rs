@@ -3,9 +3,9 @@
 //! Steps pause, the members save a snapshot in the new place, and a closing record in the old one names it. The leader
 //! then starts a term under the new store. So whoever later reads the old store learns that the job has left.
 
+use super::snapshots::Snapshots;
 use crate::commit::{StoreChange, store_name};
 use crate::coordinator::fleet::StoreAccess;
-use crate::coordinator::snapshots::Snapshots;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::store_scan::StoreScan;
 use crate::coordinator::{Context, Restart};

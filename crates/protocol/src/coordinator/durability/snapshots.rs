@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::Context;
-use super::fleet::{Peer, StoreAccess};
 use super::placement::Ring;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, NewSnapshot};
+use crate::coordinator::Context;
+use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::{Order, SavedSlices, Sink, ToHost};
 use crate::piece::{Owner, Replicas};
