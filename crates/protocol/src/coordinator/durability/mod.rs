@@ -3,6 +3,7 @@
 //! Hosts write a step's results in a segment, a commit record names the segment, and the job's authority takes the
 //! record. Only then is anybody told.
 
+mod copies;
 mod placement;
 mod records;
 mod scrub;
@@ -15,12 +16,13 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use self::copies::Protection;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
-pub use self::snapshots::{Protection, Snapshots};
+pub use self::snapshots::Snapshots;
 use self::store_move::StoreMove;
 use self::window::Window;
 use super::explain::{some_of, store_trouble, why_unprotected};
