@@ -103,7 +103,7 @@ NO_QUORUM = [never("protocol/src/coordinator/recovery/plan.rs", "!is_stored && !
 # The scrub also deletes the objects of the snapshot's own step, and so the snapshot.
 NEEDED_DELETED = [
     Edit(
-        "protocol/src/coordinator/durability/scrub.rs",
+        "protocol/src/coordinator/durability/retention.rs",
         "object.step < committed.keep_from",
         "committed.snapshot.as_ref().is_some_and(|snapshot| object.step <= snapshot.step)",
     )

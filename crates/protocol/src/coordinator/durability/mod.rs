@@ -6,6 +6,7 @@
 mod copies;
 mod placement;
 mod records;
+mod retention;
 mod scrub;
 mod segments;
 mod snapshots;
@@ -19,6 +20,7 @@ use std::time::Duration;
 pub use self::copies::Protection;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
+use self::retention::Deleter;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
@@ -49,6 +51,7 @@ pub struct Durability {
     pub window: Window,
     records: RecordWriter,
     scrub: Scrub,
+    deleter: Deleter,
     store_move: Option<StoreMove>,
     /// The operator's decision that this term's fence carries out, and its report.
     outcome: Option<(u64, String)>,
@@ -76,7 +79,8 @@ impl Durability {
             segments,
             window,
             records: RecordWriter::new(cx),
-            scrub: Scrub::new(cx, start.adopted),
+            scrub: Scrub::new(cx),
+            deleter: Deleter::new(cx, start.adopted),
             store_move: None,
             outcome: start.outcome.clone(),
             result_hash: None,
@@ -187,7 +191,10 @@ impl Durability {
             (StoreRequest::CreateRecord { record, .. }, answer, _) if record.id != self.scrub.fence().id => {
                 self.records.handle_store(cx, answer);
             }
-            _ => self.scrub.handle_store(cx, answered),
+            _ => {
+                self.deleter.handle_store(cx, &answered);
+                self.scrub.handle_store(cx, answered);
+            }
         }
     }
 
@@ -206,6 +213,7 @@ impl Durability {
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.record.term) {
             self.scrub.handle_snapshot(cx);
+            self.deleter.handle_snapshot();
         }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));

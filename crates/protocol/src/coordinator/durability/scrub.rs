@@ -1,10 +1,9 @@
-//! The scrub: it compares the store with the newest commit record, and deletes what that record has released.
+//! The scrub: it compares the store with the newest commit record.
 //!
 //! A listing finds lost objects, and slow reading finds damaged ones. The repair is a new snapshot, and until that is
 //! committed no further step is.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +17,6 @@ use crate::piece::{ObjectName, PieceKey};
 const LIST_EVERY: Duration = ms(2_000);
 /// The pause after reading an object: this long, and a millisecond for every so many bytes.
 const READ_PAUSE: (Duration, u64) = (ms(100), 4_000);
-/// The newest records are kept, so that a listing that is under way can't miss them all.
-const KEPT_RECORDS: u64 = 8;
 
 /// What is known of the objects that the committed steps need.
 #[derive(Clone, Debug, Default)]
@@ -39,33 +36,22 @@ impl StoreHealth {
 pub struct Scrub {
     /// This term's first record. Hosts read it to make sure that they share our store.
     fence: Arc<CommitRecord>,
-    /// The sequence numbers of the last term's records after its fence, up to the one that this term adopted.
-    inherited: RangeInclusive<u64>,
     /// The record that was committed when the listing in progress began.
     listing: Option<Arc<CommitRecord>>,
     next_listing: Time,
     /// The object that was read last, and when the next may be. `None` while one is being read.
     last_read: ObjectName,
     next_read: Option<Time>,
-    /// A record of this term has released something. Before that, objects that we don't know may be a witness's.
-    may_delete: bool,
-    /// A failed deletion has been reported.
-    has_warned: bool,
 }
 
 impl Scrub {
-    /// `adopted` is the sequence number of the record that this term's fence was made from.
-    pub fn new(cx: &Context, adopted: u64) -> Self {
-        let last_fence = cx.record.commit.lineage.fences().nth_back(1).map_or(adopted, |fence| fence.sequence);
+    pub fn new(cx: &Context) -> Self {
         Self {
             fence: cx.record.commit.clone(),
-            inherited: last_fence.saturating_add(1)..=adopted,
             listing: None,
             next_listing: cx.now,
             last_read: ObjectName::default(),
             next_read: Some(cx.now),
-            may_delete: false,
-            has_warned: false,
         }
     }
 
@@ -75,7 +61,6 @@ impl Scrub {
 
     /// A new snapshot is committed.
     pub fn handle_snapshot(&mut self, cx: &mut Context) {
-        self.may_delete = true;
         let needed: BTreeSet<ObjectName> = cx.committed.needed().map(|location| location.object).collect();
         cx.store_health.damaged.retain(|object| needed.contains(object));
     }
@@ -105,14 +90,9 @@ impl Scrub {
     pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer }: Answered) {
         let (sequence, record) = (self.fence.id.sequence, self.fence.clone());
         match (request, answer) {
-            (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => self.compare(cx, &url, objects),
-            (StoreRequest::ListObjects, _) => self.compare(cx, &url, Vec::new()),
+            (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => self.compare(cx, objects),
+            (StoreRequest::ListObjects, _) => self.compare(cx, Vec::new()),
             (StoreRequest::ReadObject(object), StoreAnswer::Pieces(found)) => self.check_pieces(cx, object, found),
-            (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.delete_old_records(cx, &url, numbers),
-            (StoreRequest::Delete { .. }, StoreAnswer::Failed(error)) if !self.has_warned => {
-                self.has_warned = true;
-                cx.note(format!("warning: the store grows, since what is no longer needed can't be deleted: {error}"));
-            }
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
                 cx.note("the store has lost this term's fence; putting it back".into());
                 cx.call_store(&url, StoreRequest::CreateRecord { sequence, record });
@@ -129,7 +109,7 @@ impl Scrub {
         }
     }
 
-    fn compare(&mut self, cx: &mut Context, url: &str, objects: Vec<ObjectName>) {
+    fn compare(&mut self, cx: &mut Context, objects: Vec<ObjectName>) {
         let Some(before) = self.listing.take() else { return };
         self.next_listing = cx.now + LIST_EVERY;
         cx.store_health.is_listed = true;
@@ -138,31 +118,6 @@ impl Scrub {
         let missing: BTreeSet<_> = before.needed().map(|it| it.object).filter(|it| !listed.contains(it)).collect();
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
         report_damage(cx, lost.collect(), "lost");
-
-        let objects: Vec<_> = objects.into_iter().filter(|object| is_released(&cx.committed, object)).collect();
-        if self.may_delete && !objects.is_empty() {
-            cx.call_store(url, StoreRequest::Delete { records: Vec::new(), objects });
-        }
-    }
-
-    fn delete_old_records(&self, cx: &mut Context, url: &str, mut numbers: Vec<u64>) {
-        let newest = cx.record.commit.id.sequence;
-        if numbers.last().is_some_and(|highest| *highest > newest.saturating_add(1)) {
-            cx.restart = Some(Restart { why: "another leader has written to the store".into(), is_trusted: false });
-            return;
-        }
-        // Ours are an unbroken run up to the newest. Others may be another job's, if the store was swapped under us.
-        let last_gap = numbers.windows(2).rposition(|pair| pair[0].saturating_add(1) != pair[1]);
-        numbers.drain(..last_gap.map_or(0, |gap| gap + 1));
-        if numbers.last().is_none_or(|highest| highest.saturating_add(KEPT_RECORDS) < newest) {
-            return;
-        }
-        // Fences stay for ever, since a deposed leader may wake at any time. Any record that we can't place may be one.
-        let is_plain = |number: u64| number > self.fence.id.sequence || self.inherited.contains(&number);
-        numbers.retain(|number| is_plain(*number) && number.saturating_add(KEPT_RECORDS) < newest);
-        if !numbers.is_empty() {
-            cx.call_store(url, StoreRequest::Delete { records: numbers, objects: Vec::new() });
-        }
     }
 
     fn check_pieces(&mut self, cx: &mut Context, object: ObjectName, found: Vec<PieceKey>) {
@@ -181,48 +136,5 @@ fn report_damage(cx: &mut Context, objects: BTreeSet<ObjectName>, how: &str) {
     if new > 0 {
         cx.note(format!("{new} object(s) of committed steps are {how} in the store; a new snapshot will replace them"));
         cx.store_health.damaged.extend(objects);
-    }
-}
-
-/// Whether no record from `committed` on can name this object. That stays true even if we have been deposed.
-fn is_released(committed: &CommitRecord, object: &ObjectName) -> bool {
-    let named = committed.snapshot.iter().map(|it| it.owner).chain(committed.log.iter().map(|it| it.owner));
-    let is_given_up = named.map(|owner| owner.generation).min().is_some_and(|oldest| object.owner.generation < oldest);
-    let is_ours = object.owner.job == committed.job && object.owner <= committed.owner();
-    is_ours && (object.step < committed.keep_from || is_given_up)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::commit::RecordId;
-    use crate::piece::Owner;
-    use crate::saved::Manifest;
-    use crate::{Generation, JobId, Step, Term};
-
-    #[test]
-    fn only_our_own_released_objects_are_deleted() {
-        let owner =
-            |job, generation, term| Owner { job: JobId(job), generation: Generation(generation), term: Term(term) };
-        let committed = CommitRecord {
-            job: JobId(1),
-            id: RecordId { generation: Generation(2), term: Term(5), ..RecordId::default() },
-            snapshot: Some(Arc::new(Manifest { owner: owner(1, 2, 5), ..Manifest::default() })),
-            keep_from: Step(10),
-            ..CommitRecord::default()
-        };
-        let rows = [
-            (owner(1, 2, 5), 9, true),
-            (owner(1, 2, 4), 9, true),
-            (owner(1, 2, 5), 10, false),
-            (owner(1, 1, 3), 400, true),
-            (owner(1, 2, 6), 9, false),
-            (owner(1, 3, 1), 9, false),
-            (owner(0, 1, 1), 9, false),
-        ];
-        for (owner, step, released) in rows {
-            let object = ObjectName { owner, step: Step(step), ..ObjectName::default() };
-            assert_eq!(is_released(&committed, &object), released, "{object:?}");
-        }
     }
 }

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use super::copies::Protection;
 use super::placement::Ring;
+use super::retention;
 use crate::clock::ms;
-use crate::commit::{CommitRecord, NewSnapshot};
+use crate::commit::NewSnapshot;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::{Order, SavedSlices, Sink, ToHost};
 use crate::piece::{Owner, Replicas};
 use crate::saved::{MOST_PARTS, Manifest};
-use crate::{HostId, Serial, Step, Time, WorkerId, encoded_len};
+use crate::{HostId, Serial, Step, Time, WorkerId};
 
 const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
 /// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
@@ -24,8 +25,6 @@ const USUAL_AGE: Duration = ms(4_000);
 /// ...and in any case at this age, or when describing the log takes this many bytes of every commit record.
 const GREATEST_AGE: Duration = ms(60_000);
 const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
-/// A learner's lease keeps old segments while their description is within this. It must start over beyond that.
-const LEASED_LOG_DESCRIPTION: usize = 256 << 10;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
 /// How many snapshots in a row may be given up for a disk that seems stuck.
@@ -97,21 +96,6 @@ fn is_checking_stores(cx: &Context) -> bool {
     cx.sink() == Sink::Store && members.any(is_checking)
 }
 
-/// The step from which the log is kept for learners, once `manifest` is the snapshot.
-fn keep_from(cx: &Context, commit: &CommitRecord, manifest: &Manifest) -> Step {
-    let mut bytes = 0;
-    let affordable = commit.log.iter().rev().take_while(|segment| {
-        bytes += encoded_len(segment);
-        bytes <= LEASED_LOG_DESCRIPTION
-    });
-    let first = affordable.last().and_then(|segment| segment.steps.first());
-    let oldest = first.map_or(manifest.step, |first| Step(first.step.0.saturating_sub(1)));
-    let leases = cx.fleet.awake(cx.now).filter_map(|(peer, _)| peer.beat.lease).filter(|lease| *lease >= oldest);
-    // One step of slack, for a learner whose lease is still on its way.
-    let slack = Step(manifest.step.0.saturating_sub(1));
-    leases.fold(slack, Step::min).max(commit.keep_from).min(manifest.step)
-}
-
 impl Snapshots {
     /// Whether any member's host could save a snapshot, now or once its store is checked.
     pub fn is_possible(cx: &Context) -> bool {
@@ -153,9 +137,7 @@ impl Snapshots {
         let logged = cx.record.commit.log_since_snapshot().map(|segment| segment.bytes());
         let bytes = logged.chain(cx.record.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
         let age = cx.since(self.ended);
-        // While a learner holds on to the log, a snapshot frees nothing, and takes the disks that it reads from.
-        let is_worth =
-            bytes >= 2 * self.state_bytes && cx.fleet.awake(cx.now).all(|(peer, _)| peer.beat.lease.is_none());
+        let is_worth = bytes >= 2 * self.state_bytes && !retention::postpones_snapshot(cx);
         let long = (age >= USUAL_AGE && is_worth)
             || age >= GREATEST_AGE
             || protection.log_description >= USUAL_LOG_DESCRIPTION;
@@ -309,8 +291,7 @@ impl Snapshots {
 
     pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
         let manifest = &self.taking.as_ref().filter(|_| self.is_ready(step))?.manifest;
-        // After a move, the log is in the store that was left.
-        let keep_from = if cx.is_moving { manifest.step } else { keep_from(cx, &cx.record.commit, manifest) };
+        let keep_from = retention::keep_from(cx, manifest);
         Some(NewSnapshot { manifest: Arc::new(manifest.clone()), keep_from })
     }
 
