@@ -41,6 +41,11 @@ impl Cluster {
         if !world.scenario.embedded {
             world.decide(DecisionKind::Init, false);
         }
+        Self::of(world)
+    }
+
+    /// A cluster in which no process has started.
+    pub fn of(world: World) -> Self {
         let (agents, workers, controls, nemesis, progress) = Default::default();
         Self { world, agents, workers, controls, nemesis, progress }
     }
@@ -76,7 +81,7 @@ impl Cluster {
         violation.map_or(Ok(tally), |it| Err(Violation { what: format!("{} (after {faults} faults)", it.what), ..it }))
     }
 
-    fn dispatch(&mut self, event: Event) {
+    pub fn dispatch(&mut self, event: Event) {
         let world = &mut self.world;
         match event {
             Event::Agent(pid, input) => {

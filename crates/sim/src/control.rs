@@ -267,7 +267,10 @@ impl Control {
                 let job = self.machine.record().job;
                 world.call_store(StoreCall { control, store: StoreId::parse(&url), request, job, id: Some(id) });
             }
-            Action::Note(note) => trace!(world, Story, "c{seat}: {note}"),
+            Action::Note(note) => {
+                trace!(world, Story, "c{seat}: {note}");
+                world.logs.push(note.to_string());
+            }
         }
     }
 }

@@ -51,6 +51,12 @@ impl Finishing {
         }
     }
 
+    /// Every worker ends every step alike. Nothing is dropped, and nobody flushes.
+    pub fn fixed(finish: Finish, store_delay: Duration, disk_delay: Duration, seed: u64) -> Self {
+        let advancing = if finish == Finish::Advance { Advancing::All } else { Advancing::None };
+        Self { advancing, flush_one_in: None, drop_one_in: None, store_delay, disk_delay, rng: Rng::with_seed(!seed) }
+    }
+
     /// How this worker ends its next step.
     pub fn next_finish(&mut self, worker: Pid) -> Finish {
         let advances = match self.advancing {

@@ -88,6 +88,11 @@ impl Ledger {
         self.state.job.map(|_| &self.state.commit)
     }
 
+    /// No copy of an earlier call arrives after the next restore.
+    pub fn forget_recent_calls(&mut self) {
+        self.recent.clear();
+    }
+
     pub fn copy_from(&mut self, other: &Self, end: usize) {
         self.items.clone_from(&other.items);
         self.rewind(end);

@@ -4,7 +4,7 @@
 //! `control` and `agent` stand in for the shells, `worker` for the library and its user, and `net`, `ledger` and
 //! `storage` for everything that can fail. A seed decides the `scenario` and all that the `nemesis` does to it. The
 //! `oracle` judges what the workers saw, `progress` what the job does once it is left alone, and `waits` when it may
-//! need its `operator`.
+//! need its `operator`. A [`script`] takes the place of the seed and the nemesis, to tell one fixed story.
 #![forbid(unsafe_code)]
 
 mod agent;
@@ -18,6 +18,7 @@ mod operator;
 mod oracle;
 mod progress;
 mod scenario;
+pub mod script;
 mod storage;
 mod sweep;
 mod waits;

@@ -56,6 +56,11 @@ impl Net {
         path.cut_until = path.cut_until.max(until);
     }
 
+    /// The times at which the cuts end, and at which what they hold up arrives.
+    pub fn deadlines(&mut self) -> impl Iterator<Item = &mut Time> {
+        self.paths.iter_mut().flat_map(|path| [&mut path.cut_until, &mut path.last_arrival])
+    }
+
     /// A chunk is lost if this changes while it is on its way.
     pub fn resets(&self, from: usize, to: usize) -> u32 {
         self.paths[from * self.nodes + to].resets

@@ -20,12 +20,14 @@ pub struct Operator {
     pub store: Option<StoreId>,
     pub has_stopped: bool,
     pub has_accepted_a_loss: bool,
+    /// What a leader last said to the newest decision.
+    pub answer: Option<Answer>,
     running: Option<Running>,
 }
 
 impl Operator {
     pub fn new(store: Option<StoreId>) -> Self {
-        Self { store, has_stopped: false, has_accepted_a_loss: false, running: None }
+        Self { store, has_stopped: false, has_accepted_a_loss: false, answer: None, running: None }
     }
 
     pub fn running(&self) -> Option<&Decision> {
@@ -45,6 +47,7 @@ impl World {
         let decision = Decision { id: self.rng.u64(..), kind, accept_data_loss };
         trace!(self, Story, "an operator decides: {decision:?}");
         self.operator.has_accepted_a_loss |= accept_data_loss;
+        self.operator.answer = None;
         self.operator.running = Some(Running { decision, since: self.now, until: None });
     }
 
@@ -62,6 +65,9 @@ impl World {
 
     /// One answer in eight is lost, so that the command is repeated after it is done.
     pub fn hear_answer(&mut self, id: u64, answer: Answer) {
+        if self.operator.running().is_some_and(|it| it.id == id) && !matches!(answer, Answer::NotLeader(_)) {
+            self.operator.answer = Some(answer.clone());
+        }
         if !matches!(answer, Answer::Done(_) | Answer::Refused(_)) || self.one_in(8) {
             return;
         }

@@ -43,7 +43,7 @@ pub struct Progress {
     /// What the job has rightly been waiting for, and since when.
     waiting: Option<(Wait, Time)>,
     /// How often the operator has had to act.
-    interventions: u32,
+    pub interventions: u32,
     /// When the job was last seen to be short of workers.
     understaffed: Time,
     /// When a mismatch last had to wait for a leader that was rightly still in recovery.
@@ -116,7 +116,7 @@ impl Cluster {
     }
 
     /// What an operator would see.
-    fn status(&self) -> Option<Status> {
+    pub fn status(&self) -> Option<Status> {
         self.leader().or_else(|| self.fleet_controls().next()).map(|control| control.machine.status())
     }
 

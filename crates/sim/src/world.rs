@@ -126,12 +126,18 @@ pub struct World {
     pub oracle: Oracle,
     pub violation: Option<Violation>,
     pub tally: Tally,
+    /// What the coordinators and agents have logged.
+    pub logs: Vec<String>,
 }
 
 impl World {
     pub fn new(seed: u64, verbosity: Verbosity) -> Self {
         let mut rng = Rng::with_seed(seed);
         let scenario = Scenario::draw(&mut rng);
+        Self::with(scenario, Finishing::draw(seed), rng, verbosity)
+    }
+
+    pub fn with(scenario: Scenario, finishing: Finishing, rng: Rng, verbosity: Verbosity) -> Self {
         let (machines, seats) = (scenario.crews.len() + 1, scenario.coordinators + 2);
         let mut storage = Storage::new(machines);
         let operator = Operator::new(scenario.store.then(|| storage.add_store()));
@@ -139,7 +145,7 @@ impl World {
             now: Time::ZERO,
             rng,
             verbosity,
-            finishing: Finishing::draw(seed),
+            finishing,
             queue: BinaryHeap::new(),
             events: Vec::new(),
             vacant: Vec::new(),
@@ -160,6 +166,7 @@ impl World {
             oracle: Oracle::new(&scenario),
             violation: None,
             tally: Tally::default(),
+            logs: Vec::new(),
             scenario,
         }
     }
@@ -231,6 +238,12 @@ impl World {
         self.now = time;
         self.vacant.push(place);
         self.events[place].take()
+    }
+
+    /// Gives every waiting event another time.
+    pub fn reschedule(&mut self, new_time: impl Fn(Time) -> Time) {
+        let events = self.queue.drain().map(|Reverse((time, order, place))| Reverse((new_time(time), order, place)));
+        self.queue = events.collect();
     }
 
     pub fn up_to(&mut self, longest: Duration) -> Duration {

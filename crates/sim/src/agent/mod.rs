@@ -19,7 +19,8 @@ use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
 use self::exchange::{Chunk, Exchanging};
 use self::passing::PassedShard;
-use self::pieces::{Held, Unsynced};
+use self::pieces::Held;
+pub use self::pieces::Unsynced;
 use crate::control::Packet;
 use crate::nemesis::Fault;
 use crate::net::Connection;
@@ -393,7 +394,10 @@ impl Agent {
             Action::GiveUp { .. } => {}
             Action::UseStore(url) => self.use_store(world, url.as_deref()),
             Action::CheckStore { fence, probe } => self.check_store(world, fence, probe),
-            Action::Warn(warning) => trace!(world, Story, "a{}: {warning}", self.pid),
+            Action::Warn(warning) => {
+                trace!(world, Story, "a{}: {warning}", self.pid);
+                world.logs.push(warning.to_string());
+            }
             Action::Exit(why) => {
                 self.exited = true;
                 self.turned_away = why;

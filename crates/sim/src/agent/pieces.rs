@@ -123,6 +123,11 @@ impl Agent {
         world.after(delay, Event::Agent(self.pid, Input::Written(self.writes)));
     }
 
+    /// The write with this number, if it is still under way.
+    pub fn unsynced(&self, number: u64) -> Option<&Unsynced> {
+        self.unsynced.get(&number)
+    }
+
     pub(super) fn finish_write(&mut self, world: &mut World, number: u64) {
         let Some(write) = self.unsynced.remove(&number) else { return };
         let outcome = match self.land(world, &write) {

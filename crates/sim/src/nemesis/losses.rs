@@ -70,7 +70,7 @@ impl Cluster {
     }
 
     /// The store that the fleet's ledger names, or else the one that the operator believes in.
-    pub(super) fn job_store(&self) -> Option<StoreId> {
+    pub fn job_store(&self) -> Option<StoreId> {
         let record = self.world.ledgers[LedgerId::FLEET.0].newest_record().filter(|record| record.job != FOREIGN_JOB);
         record.map_or(self.world.operator.store, |record| StoreId::of(record))
     }
@@ -132,7 +132,7 @@ impl Cluster {
         Some(Victim::shared(what))
     }
 
-    fn replace_store(&mut self, id: StoreId, rest: StoreContents) -> Option<()> {
+    pub fn replace_store(&mut self, id: StoreId, rest: StoreContents) -> Option<()> {
         let storage = &self.world.storage;
         let left: FxHashSet<PieceKey> = rest.pieces().collect();
         let lost: Vec<PieceKey> = storage.store(id).contents.pieces().filter(|key| !left.contains(key)).collect();

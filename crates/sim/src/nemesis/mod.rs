@@ -106,7 +106,8 @@ struct Victim {
     reach: Reach,
 }
 
-enum Reach {
+#[derive(Clone, Copy)]
+pub enum Reach {
     /// Workers alone. Their hosts still answer.
     Workers,
     Machine(usize),
@@ -148,7 +149,7 @@ impl Nemesis {
 }
 
 /// A pause is never made longer, since the events that are held for its end would then be overtaken.
-fn pause(end: &mut Time, now: Time, until: Time) {
+pub fn pause(end: &mut Time, now: Time, until: Time) {
     if *end < now {
         *end = until;
     }
@@ -188,7 +189,7 @@ impl Cluster {
         self.note_trouble(&victim.reach, self.world.now + lasts);
     }
 
-    fn note_trouble(&mut self, reach: &Reach, until: Time) {
+    pub fn note_trouble(&mut self, reach: &Reach, until: Time) {
         let extend = |end: &mut Time| *end = until.max(*end);
         extend(&mut self.nemesis.troubled_until);
         match reach {

@@ -1,0 +1,97 @@
+//! What people do in a script: an operator's commands, and their mistakes.
+
+use std::time::Duration;
+
+use instep_protocol::message::{Answer, Command, DecisionKind};
+
+use super::{LedgerBackup, Script, StoreId, ms};
+use crate::control::Input;
+use crate::ledger::LedgerId;
+use crate::nemesis::Reach;
+use crate::world::{Event, StoreMistake};
+
+/// An operator's commands.
+impl Script {
+    /// Gives `init`, `recover` or `store`, and runs until the command is done or refused.
+    #[track_caller]
+    pub fn decide(&mut self, kind: DecisionKind, accept_data_loss: bool) -> Answer {
+        self.begin_decision(kind, accept_data_loss);
+        self.await_decision()
+    }
+
+    /// Starts such a command, which repeats itself from now on, as the real client does.
+    pub fn begin_decision(&mut self, kind: DecisionKind, accept_data_loss: bool) {
+        self.cluster.world.decide(kind, accept_data_loss);
+    }
+
+    /// Runs until the running command is done or refused.
+    #[track_caller]
+    pub fn await_decision(&mut self) -> Answer {
+        self.run_until("the command has ended", |job| job.cluster.world.operator.running().is_none());
+        self.answer().expect("a command ends with an answer").clone()
+    }
+
+    /// What a leader last said to that command.
+    pub fn answer(&self) -> Option<&Answer> {
+        self.cluster.world.operator.answer.as_ref()
+    }
+
+    /// The operator interrupts the running command.
+    pub fn interrupt_decision(&mut self) {
+        self.say(format_args!("the operator interrupts the command"));
+        let now = self.now();
+        self.cluster.world.operator.interrupt_at(now);
+    }
+
+    /// Sends the leader any other command, once.
+    #[track_caller]
+    pub fn command(&mut self, command: Command) {
+        self.note(&format!("the operator says {command:?}"), Reach::Workers);
+        let leader = self.cluster.leader().expect("a coordinator leads").pid;
+        self.cluster.world.operator.has_stopped |= matches!(command, Command::Stop);
+        self.cluster.world.after(ms(1), Event::Control(leader, Input::Command(command)));
+    }
+
+    /// Coordinators that start from now on get this `--store`.
+    pub fn set_store_flag(&mut self, store: Option<StoreId>) {
+        self.cluster.world.operator.store = store;
+    }
+}
+
+/// People's mistakes. The script must undo them before it settles.
+impl Script {
+    /// Someone runs one more host on the job's store, with a coordinator and a ledger of its own. Returns the host's
+    /// number, with which it is killed, paused or started again.
+    pub fn start_stray_run(&mut self) -> usize {
+        self.note("a stray run starts", Reach::Shared);
+        let host = self.cluster.world.stray_machine();
+        self.start_host(host);
+        host
+    }
+
+    /// The number of the stray run's coordinator.
+    pub fn stray_coordinator(&self) -> usize {
+        self.cluster.world.stray_seat()
+    }
+
+    /// Someone starts another coordinator for the same hosts, on a copy of the ledger. Returns its number.
+    pub fn start_rival(&mut self, ledger: LedgerBackup) -> usize {
+        self.note(&format!("a rival coordinator starts, with {} entries", ledger.0), Reach::Shared);
+        let (seat, world) = (self.rival(), &mut self.cluster.world);
+        world.restore_ledger(LedgerId::RIVAL, 0, Duration::ZERO);
+        let [fleet, rival, _] = &mut world.ledgers;
+        rival.copy_from(fleet, ledger.0);
+        self.start_coordinator(seat);
+        seat
+    }
+
+    /// The number of that coordinator, whether or not it runs.
+    pub fn rival(&self) -> usize {
+        self.cluster.world.rival_seat()
+    }
+
+    /// Whether a host finds the job's store under its URL, or another one. It takes effect when the host next starts.
+    pub fn set_store_shared(&mut self, host: usize, is_shared: bool) {
+        self.cluster.world.machines[host].mistake = (!is_shared).then_some(StoreMistake::Unshared);
+    }
+}

@@ -1,0 +1,172 @@
+//! A script's faults of disks, the store and the ledger, and its view of what they hold.
+
+use std::time::Duration;
+
+use instep_protocol::DiskId;
+
+use super::{DiskContents, Ongoing, Script, StoreContents, StoreId};
+use crate::ledger::LedgerId;
+use crate::nemesis::Reach;
+
+/// What a host's disk held at one moment.
+#[derive(Clone)]
+pub struct DiskBackup(DiskId, DiskContents);
+
+/// What a store held at one moment.
+#[derive(Clone)]
+pub struct StoreBackup(StoreId, StoreContents);
+
+/// The length of the ledger at one moment. It is of no use once the ledger has gone back to before it.
+#[derive(Clone, Copy)]
+pub struct LedgerBackup(pub(super) usize);
+
+impl LedgerBackup {
+    /// A ledger without any entry.
+    pub const EMPTY: Self = Self(0);
+}
+
+/// The hosts' disks.
+impl Script {
+    /// What a host's disk has synced.
+    pub fn disk(&self, host: usize) -> &DiskContents {
+        &self.cluster.world.storage.disks[host].contents
+    }
+
+    /// The id of a host's disk, as commit records name it.
+    pub fn disk_id(&self, host: usize) -> DiskId {
+        self.cluster.world.storage.disks[host].id
+    }
+
+    /// Writes to a host's disk fail.
+    pub fn fill_disk(&mut self, host: usize) -> Ongoing {
+        self.begin(&format!("the disk of m{host} is full"), Reach::Machine(host), |cluster, until| {
+            cluster.world.storage.disks[host].full_until = until;
+        })
+    }
+
+    /// Writes to a host's disk don't return.
+    pub fn stall_disk(&mut self, host: usize) -> Ongoing {
+        self.begin(&format!("the disk of m{host} is stuck"), Reach::Machine(host), |cluster, until| {
+            cluster.world.storage.disks[host].stuck_until = until;
+        })
+    }
+
+    /// Neither writes to a host's disk nor reads from it return.
+    pub fn hang_disk(&mut self, host: usize) -> Ongoing {
+        self.begin(&format!("the disk of m{host} hangs"), Reach::Machine(host), |cluster, until| {
+            let disk = &mut cluster.world.storage.disks[host];
+            (disk.stuck_until, disk.hung_until) = (until, until);
+        })
+    }
+
+    /// Kills a host if it runs, and gives it an empty disk.
+    pub fn lose_disk(&mut self, host: usize) {
+        self.kill_host(host);
+        self.damage_disk(host, |disk| *disk = DiskContents::default());
+    }
+
+    /// Changes what a host's disk holds. A running agent doesn't hear of it.
+    pub fn damage_disk(&mut self, host: usize, damage: impl FnOnce(&mut DiskContents)) {
+        self.note(&format!("the disk of m{host} is changed"), Reach::Machine(host));
+        let mut rest = self.disk(host).clone();
+        damage(&mut rest);
+        self.cluster.replace_disk(host, rest);
+    }
+
+    /// Copies a host's disk.
+    pub fn back_up_disk(&self, host: usize) -> DiskBackup {
+        DiskBackup(self.disk_id(host), self.disk(host).clone())
+    }
+
+    /// Kills a host if it runs, and puts the copy in place of its disk.
+    pub fn restore_disk(&mut self, host: usize, backup: &DiskBackup) {
+        self.kill_host(host);
+        self.damage_disk(host, |disk| disk.clone_from(&backup.1));
+        self.cluster.world.storage.disks[host].id = backup.0;
+    }
+}
+
+/// The job's store: the one that its ledger names, or else the one that its coordinators are started with.
+impl Script {
+    /// Which store that is.
+    #[track_caller]
+    pub fn store_id(&self) -> StoreId {
+        self.cluster.job_store().expect("the job has a store")
+    }
+
+    /// What it holds.
+    #[track_caller]
+    pub fn store(&self) -> &StoreContents {
+        &self.cluster.world.storage.store(self.store_id()).contents
+    }
+
+    /// Makes another store, which is empty.
+    pub fn new_store(&mut self) -> StoreId {
+        self.cluster.world.storage.add_store()
+    }
+
+    /// Requests to the store fail or wait.
+    pub fn stop_store(&mut self) -> Ongoing {
+        let store = self.store_id();
+        self.begin("the store is down", Reach::Shared, |cluster, until| {
+            cluster.world.storage.store_mut(store).down_until = until;
+        })
+    }
+
+    /// Half of the requests to the store are answered with an error, and may take effect all the same.
+    pub fn make_store_flaky(&mut self) -> Ongoing {
+        let store = self.store_id();
+        self.begin("the store is flaky", Reach::Shared, |cluster, until| {
+            cluster.world.storage.store_mut(store).flaky_until = until;
+        })
+    }
+
+    /// Changes what the store holds. The oracle learns what was destroyed.
+    pub fn damage_store(&mut self, damage: impl FnOnce(&mut StoreContents)) {
+        let mut rest = self.store().clone();
+        damage(&mut rest);
+        self.restore_store(&StoreBackup(self.store_id(), rest));
+    }
+
+    /// The store loses its newest commit record.
+    pub fn lose_newest_record(&mut self) {
+        self.damage_store(|store| drop(store.records.pop_last()));
+    }
+
+    /// The store's commit record with this sequence number fails its checksum from now on.
+    pub fn damage_record(&mut self, sequence: u64) {
+        self.damage_store(|store| store.records.get_mut(&sequence).expect("there is such a record").is_damaged = true);
+    }
+
+    /// Copies the store.
+    pub fn back_up_store(&self) -> StoreBackup {
+        StoreBackup(self.store_id(), self.store().clone())
+    }
+
+    /// The store goes back to the copy.
+    pub fn restore_store(&mut self, backup: &StoreBackup) {
+        self.note(&format!("store{} is changed", backup.0.0), Reach::Shared);
+        self.cluster.replace_store(backup.0, backup.1.clone()).expect("a script may destroy anything");
+    }
+}
+
+/// The job's ledger.
+impl Script {
+    /// Copies the ledger.
+    pub fn back_up_ledger(&self) -> LedgerBackup {
+        LedgerBackup(self.cluster.world.ledgers[LedgerId::FLEET.0].end())
+    }
+
+    /// The ledger goes back to the copy. Only etcd can do so under a running coordinator.
+    #[track_caller]
+    pub fn restore_ledger(&mut self, backup: LedgerBackup) {
+        let is_open = self.cluster.fleet_controls().next().is_some();
+        assert!(
+            self.cluster.world.scenario.shared_ledger || !is_open,
+            "kill the coordinator before its file goes back"
+        );
+        self.note(&format!("the ledger goes back to {} entries", backup.0), Reach::Shared);
+        self.cluster.world.ledgers[LedgerId::FLEET.0].forget_recent_calls();
+        self.cluster.world.restore_ledger(LedgerId::FLEET, backup.0, Duration::ZERO);
+    }
+}

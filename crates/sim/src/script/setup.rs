@@ -1,0 +1,165 @@
+//! The cluster with which a script begins.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use instep_protocol::Step;
+use instep_protocol::cursor::Pace;
+use instep_protocol::local::Finish;
+use instep_protocol::membership::Limits;
+use instep_protocol::message::DecisionKind;
+
+use super::faults::NEVER;
+use super::{Script, secs};
+use crate::Verbosity;
+use crate::cluster::Cluster;
+use crate::finishing::Finishing;
+use crate::nemesis::Fault;
+use crate::scenario::Scenario;
+use crate::world::{Event, World, ms};
+
+/// A fixed cluster. Hosts are numbered from 0: first `hosts`, then `spares`, then `late_hosts`.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// Hosts whose workers are members when the script begins.
+    pub hosts: usize,
+    /// Hosts whose workers find no room under `--max-workers`, until a member leaves.
+    pub spares: usize,
+    /// Hosts that are down until the script starts them, or settles.
+    pub late_hosts: usize,
+    /// How many workers each host runs.
+    pub workers_per_host: u32,
+    /// `--min-workers`.
+    pub min_workers: u32,
+    /// How many coordinators there are. More than one implies `etcd`.
+    pub coordinators: usize,
+    /// The ledger is etcd, across the network, and not a coordinator's file.
+    pub etcd: bool,
+    /// The only host has the coordinator in its own process.
+    pub embedded: bool,
+    /// The job is created with a store.
+    pub store: bool,
+    /// `--copies`.
+    pub copies: u32,
+    /// How every worker ends its steps.
+    pub finish: Finish,
+    /// The job's last step, if it has one.
+    pub last_step: Option<u64>,
+    /// What a step's computation usually takes.
+    pub compute: Duration,
+    /// What a request to the store usually takes, on top of the network's millisecond.
+    pub store_delay: Duration,
+    /// The same for a write to a disk.
+    pub disk_delay: Duration,
+    /// The size that the state is said to have. A small one makes for frequent snapshots.
+    pub state_bytes: u64,
+    /// How long a leader with a strange ledger watches the store before it takes over.
+    pub takeover_wait: Duration,
+    /// The script begins with nothing started and no job created.
+    pub cold: bool,
+    /// With how many sets of random delays the script is played.
+    pub timings: u64,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self {
+            hosts: 3,
+            spares: 0,
+            late_hosts: 0,
+            workers_per_host: 1,
+            min_workers: 1,
+            coordinators: 1,
+            etcd: false,
+            embedded: false,
+            store: false,
+            copies: 3,
+            finish: Finish::Commit,
+            last_step: None,
+            compute: ms(100),
+            store_delay: Duration::ZERO,
+            disk_delay: Duration::ZERO,
+            state_bytes: 2 << 20,
+            takeover_wait: secs(3),
+            cold: false,
+            timings: 4,
+        }
+    }
+}
+
+impl Setup {
+    /// Plays a script once for each timing. Unless the setup is `cold`, the job has by then committed a step with all
+    /// the workers of `hosts`, and the spares have connected.
+    #[track_caller]
+    pub fn play(&self, script: impl Fn(&mut Script)) {
+        for seed in 0..self.timings {
+            println!("---- timing {seed} ----");
+            let mut job = self.build(seed);
+            if !self.cold {
+                self.warm_up(&mut job);
+            }
+            script(&mut job);
+            job.ask_oracle();
+        }
+    }
+
+    fn build(&self, seed: u64) -> Script {
+        let is_verbose = std::env::var_os("INSTEP_SIM_MESSAGES").is_some();
+        let verbosity = if is_verbose { Verbosity::Messages } else { Verbosity::Story };
+        let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);
+        let mut world = World::with(self.scenario(), finishing, Rng::with_seed(seed), verbosity);
+        world.after(ms(100), Event::Inspect);
+        Script { cluster: Cluster::of(world), faults: Default::default(), holds: Vec::new(), may_fork: false }
+    }
+
+    #[track_caller]
+    fn warm_up(&self, job: &mut Script) {
+        (0..self.hosts).for_each(|host| job.start_host(host));
+        if !self.embedded {
+            (0..self.coordinators).for_each(|coordinator| job.start_coordinator(coordinator));
+            job.begin_decision(DecisionKind::Init, false);
+        }
+        job.run_until_members(self.hosts * self.workers_per_host as usize);
+        let all = self.hosts + self.spares;
+        (self.hosts..all).for_each(|host| job.start_host(host));
+        job.run_until("every host is connected", |job| {
+            job.status().hosts.len() == all && job.cluster.world.operator.running().is_none()
+        });
+    }
+
+    fn scenario(&self) -> Scenario {
+        const WORDS: u64 = 4;
+        let members = self.hosts as u32 * self.workers_per_host;
+        Scenario {
+            crews: vec![self.workers_per_host; self.hosts + self.spares + self.late_hosts],
+            coordinators: self.coordinators,
+            shared_ledger: self.etcd || self.coordinators > 1,
+            embedded: self.embedded,
+            store: self.store,
+            takeover_wait: self.takeover_wait,
+            faulty_replays: false,
+            copies: self.copies,
+            limits: Limits {
+                min_workers: self.min_workers,
+                max_workers: if self.spares > 0 { members } else { u32::MAX },
+            },
+            pace: Pace::default(),
+            until: self.last_step.map(Step),
+            compute: self.compute,
+            latency: ms(1),
+            tuning: instep_reduce::Tuning { direct_up_to: 48, intake: 4096, links: 1, window: 2 },
+            tensors: 2,
+            renames: false,
+            ballast: false,
+            words: WORDS,
+            word_bytes: (self.state_bytes / WORDS).max(8),
+            // The nemesis never runs. This only has the hosts dial a rival coordinator too.
+            faults: vec![Fault::SecondLedger],
+            fault_gap: secs(1),
+            ambushes: false,
+            longest_fault: secs(1),
+            storm: NEVER,
+            reckless: true,
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! Scripted scenarios, in a file for each area. `instep_sim::script` says how to write one.
+
+mod failover;
+mod membership;
