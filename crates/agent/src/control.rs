@@ -27,6 +27,7 @@ use crate::locals::Local;
 use crate::restarts::{Health, HealthCheck, RestartPolicy};
 use crate::saver::{Piece, Uploader};
 use crate::shelf::Shelf;
+use crate::traffic::Traffic;
 use crate::{Error, Options, Task, coordinators, door, failed_to, peers};
 
 pub struct Control {
@@ -50,6 +51,7 @@ pub struct Control {
     disk_writer: DiskWriter,
     uploader: Uploader,
     fetcher: Fetcher,
+    traffic: Traffic,
     fetches: Vec<(Buffer, Task)>,
     security: Security,
     data: Handle,
@@ -70,6 +72,7 @@ impl Control {
         let shelf = Arc::new(Shelf::new(heap));
         let (plane, inbox) = Plane::new(me, security.clone(), desk.clone());
         data.spawn(plane.run());
+        let traffic = Traffic::default();
         let gate = Arc::new(Gate::default());
         let server =
             peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
@@ -79,10 +82,11 @@ impl Control {
         Ok(Self {
             machine: Host::new(host, contents),
             origin: Instant::now(),
-            uploader: Uploader::new(data.clone(), desk.clone()),
-            disk_writer: DiskWriter::new(disk.clone(), gate.clone(), desk.clone())
+            uploader: Uploader::new(data.clone(), desk.clone(), traffic.clone()),
+            disk_writer: DiskWriter::new(disk.clone(), gate.clone(), desk.clone(), traffic.clone())
                 .map_err(failed_to("start threads"))?,
-            fetcher: Fetcher::new(security.clone(), Some(disk)).behind(gate),
+            fetcher: Fetcher::new(security.clone(), Some(disk)).behind(gate).counted_in(traffic.clone()),
+            traffic,
             links: vec![None; options.coordinators.len()],
             locals: BTreeMap::new(),
             restart_policy: match options.source {
@@ -141,6 +145,7 @@ impl Control {
                 self.machine.handle_beat(*serial);
             }
         }
+        self.machine.handle_moved(self.traffic.moved());
         self.machine.handle_tick(now - self.origin);
         let job_ended = self.machine.record().finished || self.machine.record().is_over();
         if job_ended && !self.job_ended {

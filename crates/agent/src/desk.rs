@@ -7,6 +7,7 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::message::{Sink, ToHost};
 use instep_protocol::piece::ObjectName;
+use instep_protocol::transfer::Failure;
 use instep_protocol::{AttemptId, HostId, Serial};
 use tokio::sync::mpsc;
 
@@ -30,7 +31,7 @@ pub enum Event {
     },
     PeerTrouble(AttemptId, HostId),
     PeerReached(HostId),
-    Written(WriteId, Sink, Result<(), String>),
+    Written(WriteId, Sink, Result<(), Failure>),
     RecordSaved(RecordId, bool),
     PromiseSaved(Ballot, bool),
     StoreChecked(ObjectName, Result<(), String>),

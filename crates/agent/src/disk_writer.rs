@@ -13,12 +13,14 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
+use instep_protocol::transfer::{Failure, Flow};
 use instep_storage::Disk;
 
 use crate::desk::{Desk, Event};
 use crate::gate::Gate;
 use crate::lock;
 use crate::saver::{Piece, check_unchanged};
+use crate::traffic::Traffic;
 
 /// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.
 const BATCH_BYTES: usize = 32 << 20;
@@ -66,12 +68,19 @@ struct LaneHandle {
 }
 
 impl DiskWriter {
-    pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, desk: Desk) -> io::Result<Self> {
+    pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, desk: Desk, traffic: Traffic) -> io::Result<Self> {
         let start_lane = |name, work: fn(&Lane)| {
             let (sender, writes) = mpsc::channel();
             let lagging_since = Arc::<Mutex<_>>::default();
             let handle = LaneHandle { writes: sender, lagging_since: lagging_since.clone() };
-            let lane = Lane { writes, lagging_since, disk: disk.clone(), gate: gate.clone(), desk: desk.clone() };
+            let lane = Lane {
+                writes,
+                lagging_since,
+                disk: disk.clone(),
+                gate: gate.clone(),
+                desk: desk.clone(),
+                traffic: traffic.clone(),
+            };
             spawn(name, move || work(&lane)).map(|()| handle)
         };
         let log = start_lane("instep-log", Lane::write_log)?;
@@ -92,7 +101,7 @@ impl DiskWriter {
         let lane = if is_log { &self.log } else { &self.slices };
         if lock(&lane.lagging_since).is_some_and(|since| since.elapsed() > MAX_LAG) {
             let error = format!("an earlier write to the disk has taken more than {} s", MAX_LAG.as_secs());
-            return self.desk.post(Event::Written(id, Sink::Disk, Err(error)));
+            return self.desk.post(Event::Written(id, Sink::Disk, Err(error.into())));
         }
         if is_log {
             self.gate.log_queued();
@@ -167,6 +176,7 @@ struct Lane {
     disk: Arc<Disk>,
     gate: Arc<Gate>,
     desk: Desk,
+    traffic: Traffic,
 }
 
 impl Lane {
@@ -200,12 +210,15 @@ impl Lane {
         let pieces = batch.iter().flat_map(|write| &write.pieces);
         let pieces: Vec<_> = pieces.map(|piece| (piece.key, &piece.bytes[..])).collect();
         *lock(&self.lagging_since) = Some(since);
-        let outcome = self.disk.write(&pieces).map_err(|error| error.to_string());
+        let outcome = self.disk.write(&pieces).map_err(Failure::from);
         *lock(&self.lagging_since) = None;
         if let Err(error) = &outcome {
             tracing::warn!("{error}");
         }
         for write in batch {
+            if outcome.is_ok() {
+                self.traffic.add_write(write.id, Flow::Disk, write.bytes() as u64);
+            }
             let outcome = outcome.clone().and_then(|()| check_unchanged(&write.pieces));
             self.desk.post(Event::Written(write.id, Sink::Disk, outcome));
         }
@@ -222,7 +235,9 @@ mod tests {
     fn a_lane_that_is_far_behind_refuses_writes_and_holds_up_nothing_else() {
         let dir = tempfile::tempdir().unwrap();
         let (desk, mut events) = Desk::new();
-        let writer = DiskWriter::new(Arc::new(Disk::open(dir.path()).unwrap()), Arc::default(), desk).unwrap();
+        let writer =
+            DiskWriter::new(Arc::new(Disk::open(dir.path()).unwrap()), Arc::default(), desk, Traffic::default())
+                .unwrap();
         let key = |kind| PieceKey { kind, ..ObjectName::default().probe_key() };
         let pieces = |kind| vec![Piece { key: key(kind), bytes: "bytes".into(), hash: None }];
         let (part, slice) = (WriteId::Part { segment: 1, part: 0 }, WriteId::Slice { snapshot: 1, index: 0 });

@@ -13,6 +13,7 @@ use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
 use instep_protocol::piece::{Location, PieceKey};
 use instep_protocol::saved::{AgreedStep, part_hash};
+use instep_protocol::transfer::Flow;
 use instep_storage::{Disk, Store};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +21,7 @@ use crate::gate::Gate;
 use crate::lock;
 use crate::message::Purpose;
 use crate::shelf::{Parts, Shelf};
+use crate::traffic::Traffic;
 
 /// Pieces of one step or snapshot that are fetched at a time.
 const PARALLEL: usize = 8;
@@ -40,6 +42,7 @@ pub struct Fetcher {
     pub peers: Arc<Vec<HostInfo>>,
     pool: Arc<Pool>,
     gate: Arc<Gate>,
+    traffic: Traffic,
     /// When each keeper, or under `None` a disk here, last gave a piece.
     answers: Arc<Mutex<HashMap<Option<HostId>, Instant>>>,
 }
@@ -52,6 +55,10 @@ impl Fetcher {
     /// Reads from this host's disk give way to its log.
     pub(crate) fn behind(self, gate: Arc<Gate>) -> Self {
         Self { gate, ..self }
+    }
+
+    pub(crate) fn counted_in(self, traffic: Traffic) -> Self {
+        Self { traffic, ..self }
     }
 
     pub(crate) fn hang_up(&self) {
@@ -140,6 +147,7 @@ impl Fetcher {
             tokio::select! {
                 answer = asked.next() => {
                     if let Some(bytes) = answer?.filter(is_sound) {
+                        self.traffic.add(Flow::Fetch, len);
                         return Some(bytes);
                     }
                 }

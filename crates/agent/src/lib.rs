@@ -22,6 +22,7 @@ mod peers;
 mod restarts;
 mod saver;
 mod shelf;
+mod traffic;
 
 use std::ffi::OsString;
 use std::path::PathBuf;

@@ -9,6 +9,7 @@ use instep_protocol::host::WriteId;
 use instep_protocol::message::Sink;
 use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::saved::part_hash;
+use instep_protocol::transfer::{Failure, Flow};
 use instep_storage::Store;
 use instep_worker::shm::{Arena, SLICES};
 use tokio::runtime::Handle;
@@ -16,6 +17,7 @@ use tokio::sync::Semaphore;
 
 use crate::desk::{Desk, Event};
 use crate::lock;
+use crate::traffic::Traffic;
 
 /// Objects that are put at a time. Slices have a limit of their own, which leaves the store room for the log.
 const PARALLEL_PARTS: usize = 16;
@@ -42,7 +44,7 @@ impl Piece {
 }
 
 /// Asked after the write, since a worker may scribble during it. A bad slice is in no manifest, and is never read.
-pub fn check_unchanged(pieces: &[Piece]) -> Result<(), String> {
+pub fn check_unchanged(pieces: &[Piece]) -> Result<(), Failure> {
     let changed =
         |piece: &Piece| piece.hash.is_some_and(|hash| part_hash(piece.key.index.into(), &piece.bytes) != hash);
     if pieces.iter().any(changed) { Err("a worker changed a slice while it was being saved".into()) } else { Ok(()) }
@@ -73,6 +75,7 @@ pub struct Uploader {
     store: Result<Arc<Destination>, String>,
     data: Handle,
     desk: Desk,
+    traffic: Traffic,
 }
 
 /// One store, with its own limits, so that puts to a store that hangs don't hold up the job's move to another.
@@ -80,19 +83,19 @@ struct Destination {
     store: Store,
     part_permits: Semaphore,
     slice_permits: Semaphore,
-    last_failure: Mutex<Option<Failure>>,
+    last_failure: Mutex<Option<FailedPut>>,
 }
 
-struct Failure {
+struct FailedPut {
     at: Instant,
-    error: String,
+    error: Failure,
 }
 
 const NO_STORE: &str = "the host was told of no store";
 
 impl Uploader {
-    pub fn new(data: Handle, desk: Desk) -> Self {
-        Self { url: None, store: Err(NO_STORE.into()), data, desk }
+    pub fn new(data: Handle, desk: Desk, traffic: Traffic) -> Self {
+        Self { url: None, store: Err(NO_STORE.into()), data, desk, traffic }
     }
 
     pub fn store(&self) -> Option<Store> {
@@ -114,9 +117,13 @@ impl Uploader {
     }
 
     pub fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
-        let (store, desk) = (self.store.clone(), self.desk.clone());
+        let (store, desk, traffic) = (self.store.clone(), self.desk.clone(), self.traffic.clone());
         self.data.spawn(async move {
+            let bytes = pieces.iter().map(|piece| piece.bytes.len() as u64).sum();
             let outcome = async { store?.put(id, object, pieces).await }.await;
+            if outcome.is_ok() {
+                traffic.add_write(id, Flow::Store, bytes);
+            }
             desk.post(Event::Written(id, Sink::Store, outcome));
         });
     }
@@ -140,7 +147,7 @@ impl Destination {
         }
     }
 
-    async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) -> Result<(), String> {
+    async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) -> Result<(), Failure> {
         let permits = match id {
             WriteId::Part { .. } => &self.part_permits,
             WriteId::Slice { .. } => &self.slice_permits,
@@ -152,8 +159,9 @@ impl Destination {
             return Err(failure.error.clone());
         }
         if let Err(error) = self.put_with_retries(object, &pieces).await {
-            *lock(&self.last_failure) = Some(Failure { at: Instant::now(), error: error.to_string() });
-            return Err(error.to_string());
+            let error = Failure::from(error);
+            *lock(&self.last_failure) = Some(FailedPut { at: Instant::now(), error: error.clone() });
+            return Err(error);
         }
         drop(permit);
         if pieces.iter().all(|piece| piece.hash.is_none()) {
@@ -184,7 +192,7 @@ mod tests {
     /// Puts so many parts at once, and returns their outcomes.
     async fn put_parts(url: &str, count: u32, hash: Option<u64>) -> Vec<Result<(), String>> {
         let (desk, mut events) = Desk::new();
-        let mut uploader = Uploader::new(Handle::current(), desk);
+        let mut uploader = Uploader::new(Handle::current(), desk, Traffic::default());
         uploader.use_store(Some(url.into()));
         for part in 0..count {
             let object = ObjectName { index: part, ..ObjectName::default() };
@@ -194,7 +202,7 @@ mod tests {
         drop(uploader);
         let mut outcomes = Vec::new();
         while let Some(Event::Written(_, Sink::Store, outcome)) = events.recv().await {
-            outcomes.push(outcome);
+            outcomes.push(outcome.map_err(|failure| failure.message));
         }
         outcomes
     }

@@ -189,7 +189,7 @@ impl Shell {
                 Err(error) if request == StoreRequest::Prepare => {
                     desk.post(Event::Stored(id, StoreAnswer::Unsuitable(error.to_string())));
                 }
-                Err(error) => desk.post(Event::Stored(id, StoreAnswer::Failed(error.to_string()))),
+                Err(error) => desk.post(Event::Stored(id, StoreAnswer::Failed(error.into()))),
             },
         }
     }

@@ -194,6 +194,7 @@ pub fn names(input: &[u8]) {
     }
     let listings = (scratch.answer(StoreRequest::ListRecords), scratch.answer(StoreRequest::ListObjects));
     let (StoreAnswer::Records(records), StoreAnswer::Objects(objects)) = listings else { panic!("{listings:?}") };
+    let objects = Vec::from_iter(objects.into_keys());
     let is_listed = [!records.is_empty(), !objects.is_empty()];
     assert!(is_listed.contains(&true) || !sound_names().iter().any(|sound| sound == input));
     assert_eq!(scratch.answer(StoreRequest::Delete { records, objects }), StoreAnswer::Done);

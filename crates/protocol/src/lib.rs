@@ -23,6 +23,7 @@ pub mod saved;
 pub mod status;
 pub mod tensor;
 pub mod trace;
+pub mod transfer;
 pub mod worker;
 
 pub use ids::*;

@@ -19,6 +19,7 @@ use crate::plan::{Plan, StepProfile};
 use crate::record::{Entry, Record};
 use crate::saved::{Extent, Finishes, Segment};
 use crate::tensor::{Key, Signature};
+use crate::transfer::{Failure, Moved};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step};
 
 /// The first message on a connection to a coordinator.
@@ -125,7 +126,7 @@ pub enum ToLeader {
         segment: u64,
         part: u32,
         sink: Sink,
-        error: Option<String>,
+        error: Option<Failure>,
     },
     /// A worker waits for the agreed steps to be committed.
     Flush,
@@ -220,6 +221,8 @@ pub struct Heartbeat {
     pub disk_failing: bool,
     /// The host has the results of this step, and of all uncommitted ones before it.
     pub holds: Option<AttemptId>,
+    /// The bytes that it has saved and fetched so far.
+    pub moved: Moved,
 }
 
 /// Why a worker takes no part in steps.

@@ -4,6 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use instep_protocol::piece::PieceKey;
+use instep_protocol::transfer::{Failure, FailureKind};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -25,7 +26,7 @@ pub enum Error {
     #[error("etcd is unavailable: {0}")]
     Etcd(String),
     #[error("the store {url} is unavailable: {cause}")]
-    Store { url: String, cause: String },
+    Store { url: String, cause: Failure },
     #[error(
         "the store {url} lacks the leader's commit record {sequence}, so it is not the leader's store; is it mounted here?"
     )]
@@ -41,6 +42,17 @@ impl Error {
     pub fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let kind = match &error {
+            Error::Store { cause, .. } => cause.kind,
+            _ if error.is_disk_full() => FailureKind::Full,
+            _ => FailureKind::Other,
+        };
+        Self::new(kind, error.to_string())
     }
 }
 

@@ -5,12 +5,12 @@ use std::sync::{Arc, LazyLock};
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::host::{Action, DiskContents, Host, Round, Write};
+use instep_protocol::host::{Action, DiskContents, Host, Round, Source, Write};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Finish, Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Rest, Sink, ToLeader};
-use instep_protocol::piece::{Buffer, PieceKey};
+use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, Rank, Serial, Step, Time, encode};
 use instep_reduce::{Contributor, Layout, sum_local};
@@ -146,7 +146,7 @@ impl Agent {
                     self.disk.promised = Some(ballot);
                 }
                 Action::CheckStore { probe, .. } => {
-                    store.objects.insert(probe, vec![probe.probe_key()]);
+                    store.objects.insert(probe, (vec![probe.probe_key()], PIECE_HEADER_BYTES));
                     self.machine.handle_store_checked(probe, Ok(()));
                 }
                 Action::Fetch { what, .. } => self.machine.handle_fetched(now, &what, Ok(())),
@@ -164,7 +164,12 @@ impl Agent {
             self.machine.handle_written(write.id, Sink::Disk, Ok(()));
         }
         if let Some(object) = write.to_store {
-            store.objects.insert(object, keys);
+            // Only slices have their sizes compared with a listing.
+            let len = |(_, source): &(PieceKey, Source)| match source {
+                Source::Slice { len, .. } => PIECE_HEADER_BYTES.saturating_add(*len),
+                Source::Shard { .. } => PIECE_HEADER_BYTES,
+            };
+            store.objects.insert(object, (keys, write.pieces.iter().map(len).fold(0, u64::saturating_add)));
             self.machine.handle_written(write.id, Sink::Store, Ok(()));
         }
     }

@@ -12,7 +12,8 @@ use super::{Channel, Mangler};
 #[derive(Default)]
 pub struct Store {
     records: BTreeMap<u64, Arc<CommitRecord>>,
-    pub objects: BTreeMap<ObjectName, Vec<PieceKey>>,
+    /// Each with its pieces and its size.
+    pub objects: BTreeMap<ObjectName, (Vec<PieceKey>, u64)>,
 }
 
 impl Store {
@@ -37,10 +38,11 @@ impl Store {
                 Some(StoreAnswer::Done)
             }
             StoreRequest::ListObjects => {
-                mangler.pass(Channel::Saved, &Vec::from_iter(self.objects.keys().copied())).map(StoreAnswer::Objects)
+                let sizes = BTreeMap::from_iter(self.objects.iter().map(|(object, (_, bytes))| (*object, *bytes)));
+                mangler.pass(Channel::Saved, &sizes).map(StoreAnswer::Objects)
             }
             StoreRequest::ReadObject(object) => {
-                let pieces = self.objects.get(&object).cloned().unwrap_or_default();
+                let (pieces, _) = self.objects.get(&object).cloned().unwrap_or_default();
                 mangler.pass(Channel::Saved, &pieces).map(StoreAnswer::Pieces)
             }
             StoreRequest::Delete { records, objects } => {

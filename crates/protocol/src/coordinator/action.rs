@@ -1,5 +1,6 @@
 //! What passes between the coordinator's machine and its shell: the settings, the actions, and pages of the ledger.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use crate::membership::Limits;
 use crate::message::ToHost;
 use crate::piece::{ObjectName, PieceKey};
 use crate::record::Item;
+use crate::transfer::Failure;
 
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -94,13 +96,14 @@ pub enum StoreAnswer {
     Record(Arc<CommitRecord>),
     Damaged,
     Absent,
-    Objects(Vec<ObjectName>),
+    /// Each with its size in bytes, which includes the header of each piece.
+    Objects(BTreeMap<ObjectName, u64>),
     /// The pieces that pass their checksums.
     Pieces(Vec<PieceKey>),
     /// The URL is wrong, or the store has no conditional put.
     Unsuitable(String),
     /// The request may or may not have taken effect, and may still do so.
-    Failed(String),
+    Failed(Failure),
 }
 
 /// The end of the ledger, from position `first`.

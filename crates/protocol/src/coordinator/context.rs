@@ -10,7 +10,7 @@ use super::action::{Action, Config, StoreRequest};
 use super::decisions::Decisions;
 use super::durability::StoreHealth;
 use super::fleet::{Fleet, Peer};
-use super::store_calls::StoreCalls;
+use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::message::{Sink, ToHost};
@@ -56,8 +56,15 @@ impl Context {
         if self.data_store.is_some() { Sink::Store } else { Sink::Disk }
     }
 
+    /// Sends a request, and repeats it until it has an answer that is not a failure.
     pub fn call_store(&mut self, url: &str, request: StoreRequest) {
-        self.out.push_back(self.store_calls.start(self.now, url, request));
+        self.out.push_back(self.store_calls.start(self.now, url, request, OnFailure::Retry));
+    }
+
+    /// Sends a request whose answer may be a failure, of any kind but SlowDown. That is waited out.
+    #[allow(dead_code)]
+    pub fn call_store_once(&mut self, url: &str, request: StoreRequest) {
+        self.out.push_back(self.store_calls.start(self.now, url, request, OnFailure::Report));
     }
 
     /// Whether the host has said goodbye to a job that goes on without it.

@@ -9,6 +9,7 @@ use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Roster, Sink};
 use crate::piece::ObjectName;
 use crate::record::Record;
+use crate::transfer::Activity;
 use crate::{Epoch, HostId, Time};
 
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
@@ -22,6 +23,8 @@ pub struct Peer {
     pub beat: Heartbeat,
     /// When that came.
     pub beaten: Time,
+    /// When its heartbeats last showed that it had moved bytes.
+    pub activity: Activity,
     /// Pings since its last heartbeat. Only a host that takes us for its leader sends heartbeats.
     pub bare_pings: u32,
     /// `None` until it has sent one to this leader on this link.
@@ -111,6 +114,7 @@ impl Fleet {
             heard: now,
             beat: Heartbeat::default(),
             beaten: now,
+            activity: Activity::default(),
             bare_pings: 0,
             roster: None,
             changed: Epoch(0),

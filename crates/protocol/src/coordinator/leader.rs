@@ -108,6 +108,7 @@ impl Leader {
         match message {
             ToLeader::Heartbeat(beat) => {
                 self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
+                peer.activity.observe(cx.now, beat.moved);
                 (peer.beat, peer.beaten, peer.bare_pings) = (beat, cx.now, 0);
             }
             ToLeader::Roster(roster) => {

@@ -7,6 +7,7 @@ use super::action::{Action, StoreAnswer, StoreRequest};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::store_name;
+use crate::transfer::{Failure, FailureKind};
 
 const RETRY_AFTER: Duration = ms(100);
 /// A request that has had no answer for this long is worth telling an operator about.
@@ -18,7 +19,16 @@ struct Call {
     request: StoreRequest,
     since: Time,
     /// Its last error, and when it is sent again. `None` there means that it has been.
-    failure: Option<(String, Option<Time>)>,
+    failure: Option<(Failure, Option<Time>)>,
+    on_failure: OnFailure,
+}
+
+/// What becomes of a request that fails. One that is answered with SlowDown is always sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnFailure {
+    Retry,
+    /// The caller is given the failure as its answer.
+    Report,
 }
 
 /// A request that has been answered.
@@ -36,9 +46,12 @@ pub struct StoreCalls {
 }
 
 impl StoreCalls {
-    pub fn start(&mut self, now: Time, url: &str, request: StoreRequest) -> Action {
+    pub fn start(&mut self, now: Time, url: &str, request: StoreRequest, on_failure: OnFailure) -> Action {
         self.next_id += 1;
-        self.calls.insert(self.next_id, Call { url: url.into(), request: request.clone(), since: now, failure: None });
+        self.calls.insert(
+            self.next_id,
+            Call { url: url.into(), request: request.clone(), since: now, failure: None, on_failure },
+        );
         Action::Store { id: self.next_id, url: url.into(), request }
     }
 
@@ -47,6 +60,7 @@ impl StoreCalls {
         // A deletion is tried once. Nothing depends on it, and the next listing finds what is left.
         if let StoreAnswer::Failed(error) = &answer
             && !matches!(call.request, StoreRequest::Delete { .. })
+            && (call.on_failure == OnFailure::Retry || error.kind == FailureKind::SlowDown)
         {
             call.failure = Some((error.clone(), Some(now + RETRY_AFTER)));
             return None;
@@ -89,7 +103,7 @@ impl StoreCalls {
         // A large object may rightly take long to read.
         let is_slow = |call: &&Call| call.failure.is_some() || !matches!(call.request, StoreRequest::ReadObject(_));
         let call = self.calls.values().find(is_slow).filter(|call| now.saturating_sub(call.since) > SLOW)?;
-        let why = call.failure.as_ref().map_or("it doesn't answer", |(error, _)| error);
+        let why = call.failure.as_ref().map_or("it doesn't answer", |(error, _)| &error.message);
         Some(format!("the store {}: {why}", store_name(&call.url)))
     }
 }

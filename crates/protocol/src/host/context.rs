@@ -12,6 +12,7 @@ use crate::membership::HostInfo;
 use crate::message::{Cadence, ToLeader};
 use crate::piece::Buffer;
 use crate::record::Record;
+use crate::transfer::Activity;
 use crate::{HostId, Serial, Step, Time};
 
 #[derive(Clone, Debug, Default)]
@@ -23,6 +24,8 @@ pub struct Context {
     pub committed: Arc<CommitRecord>,
     pub leader: Option<Link>,
     pub disk: DiskHealth,
+    /// When this host last moved bytes.
+    pub activity: Activity,
     pub out: VecDeque<Action>,
 }
 

@@ -36,6 +36,7 @@ use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble};
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
+use crate::transfer::{Failure, Moved};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Time};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
@@ -343,7 +344,7 @@ impl Host {
     }
 
     /// A write is synced, or could not be.
-    pub fn handle_written(&mut self, id: WriteId, sink: Sink, outcome: Result<(), String>) {
+    pub fn handle_written(&mut self, id: WriteId, sink: Sink, outcome: Result<(), Failure>) {
         if sink == Sink::Disk {
             self.cx.disk.write_ended(id, outcome.is_ok());
         }
@@ -356,6 +357,11 @@ impl Host {
                 self.saving = saving.and_then(|it| it.handle_written(&mut self.cx, snapshot, sink, outcome.is_ok()));
             }
         }
+    }
+
+    /// The shell's counters of the bytes that it has moved, to be given before every tick.
+    pub fn handle_moved(&mut self, moved: Moved) {
+        self.cx.activity.observe(self.cx.now, moved);
     }
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
@@ -442,6 +448,7 @@ impl Host {
             lease: self.supply.lease,
             holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
+            moved: self.cx.activity.moved(),
             ..Heartbeat::default()
         };
         if let Some(attempt) = &self.attempt {

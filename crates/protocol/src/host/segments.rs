@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Context, Source, Write, WriteId};
 use crate::message::{SaveOrder, Sink, ToLeader};
+use crate::transfer::Failure;
 
 pub fn save(cx: &mut Context, order: &SaveOrder) {
     let SaveOrder { segment, writes } = order;
@@ -34,7 +35,7 @@ pub fn save(cx: &mut Context, order: &SaveOrder) {
     }
 }
 
-pub fn handle_written(cx: &mut Context, segment: u64, part: u32, sink: Sink, error: Option<String>) {
+pub fn handle_written(cx: &mut Context, segment: u64, part: u32, sink: Sink, error: Option<Failure>) {
     // Nobody waits for a cache.
     if sink == Sink::Store || cx.record.commit.store.is_none() {
         cx.send(ToLeader::PartSaved { segment, part, sink, error });

@@ -15,6 +15,7 @@ use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, Location};
 use instep_protocol::saved::AgreedStep;
+use instep_protocol::transfer::Moved;
 use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
 use self::exchange::{Chunk, Exchanging};
@@ -116,6 +117,7 @@ pub struct Agent {
     keep: Keep,
     unsynced: BTreeMap<u64, Unsynced>,
     writes: u64,
+    moved: Moved,
 }
 
 impl Agent {
@@ -159,6 +161,7 @@ impl Agent {
             keep: Keep::default(),
             unsynced: BTreeMap::new(),
             writes: 0,
+            moved: Moved::default(),
         }
     }
 
@@ -214,6 +217,7 @@ impl Agent {
         }
         self.read_submissions(world);
         self.watch_exchange(world, period);
+        self.host.handle_moved(self.moved);
         self.host.handle_tick(world.now);
         world.after(period, Event::Agent(self.pid, Input::Tick));
     }

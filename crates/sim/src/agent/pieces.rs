@@ -10,6 +10,7 @@ use instep_protocol::membership::HostInfo;
 use instep_protocol::message::Sink;
 use instep_protocol::piece::{Buffer, Location, ObjectName, PieceKey};
 use instep_protocol::saved::part_hash;
+use instep_protocol::transfer::{Failure, Flow};
 use instep_protocol::{Step, Time};
 
 use super::{Agent, Input};
@@ -138,13 +139,26 @@ impl Agent {
                 return world.at(at, Event::Agent(self.pid, Input::Written(number)));
             }
         };
+        match &write {
+            Unsynced::Pieces(id, pieces) if outcome.is_ok() => self.count_write(*id, Flow::Disk, pieces),
+            Unsynced::Object(id, put) if outcome.is_ok() => self.count_write(*id, Flow::Store, &put.pieces),
+            _ => {}
+        }
         match write {
             Unsynced::Pieces(id, _) => self.host.handle_written(id, Sink::Disk, outcome),
             Unsynced::Object(id, _) => self.host.handle_written(id, Sink::Store, outcome),
             Unsynced::Impossible(id, sink) => self.host.handle_written(id, sink, outcome),
             Unsynced::Record(record) => self.host.handle_record_saved(record.id, outcome.is_ok()),
             Unsynced::Promise(ballot) => self.host.handle_promise_saved(ballot, outcome.is_ok()),
-            Unsynced::Probe(_, put) => self.host.handle_store_checked(put.name, outcome),
+            Unsynced::Probe(_, put) => self.host.handle_store_checked(put.name, outcome.map_err(|it| it.message)),
+        }
+    }
+
+    fn count_write(&mut self, id: WriteId, flow: Flow, pieces: &[(PieceKey, Piece)]) {
+        let bytes = pieces.iter().map(|(_, piece)| piece.len).sum();
+        self.moved.add(flow, bytes);
+        if matches!(id, WriteId::Slice { .. }) {
+            self.moved.add(Flow::Snapshot, bytes);
         }
     }
 
@@ -162,7 +176,7 @@ impl Agent {
     }
 
     /// The write's outcome, or the time until which it has none.
-    fn land(&self, world: &mut World, write: &Unsynced) -> Result<Result<(), String>, Time> {
+    fn land(&self, world: &mut World, write: &Unsynced) -> Result<Result<(), Failure>, Time> {
         let disk = &mut world.storage.disks[self.machine];
         match write {
             Unsynced::Impossible(..) => Ok(Err("the host doesn't have what it takes".into())),
@@ -242,6 +256,7 @@ impl Agent {
                 Wanted::Step(step) => step.buffers().map(|(buffer, extent)| (buffer, extent.shards as usize)).collect(),
                 Wanted::Snapshot(manifest) => vec![(Buffer::Snapshot(manifest.id), pieces.len())],
             };
+            self.moved.add(Flow::Fetch, pieces.iter().map(|piece| piece.len).sum());
             let mut pieces = pieces.into_iter();
             for (buffer, count) in counts {
                 let held = Held::new(pieces.by_ref().take(count).collect());

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::transfer::Failure;
 use instep_protocol::{JobId, Time};
 use rustc_hash::FxHashSet;
 
@@ -46,6 +47,10 @@ pub struct StoredPiece {
 }
 
 pub type Object = Vec<StoredPiece>;
+
+pub fn size_of_object(object: &Object) -> u64 {
+    object.iter().map(|stored| PIECE_HEADER_BYTES + stored.piece.len).sum()
+}
 
 #[derive(Clone)]
 pub struct Slot {
@@ -193,7 +198,7 @@ impl World {
     }
 
     /// The answer to a host's put, or the time until which there is none.
-    pub fn serve_put(&mut self, put: &Put) -> Result<Result<(), String>, Time> {
+    pub fn serve_put(&mut self, put: &Put) -> Result<Result<(), Failure>, Time> {
         match self.handling(put.store) {
             Handling::Served => Ok(self.land_put(put)),
             Handling::Held(until) => Err(until),
@@ -207,7 +212,7 @@ impl World {
         }
     }
 
-    pub fn land_put(&mut self, put: &Put) -> Result<(), String> {
+    pub fn land_put(&mut self, put: &Put) -> Result<(), Failure> {
         let contents = &mut self.storage.store_mut(put.store).contents;
         if !contents.has_folders {
             return Err("the store's folders don't exist".into());
@@ -251,7 +256,9 @@ impl World {
                 self.count("commit records repaired");
                 StoreAnswer::Done
             }
-            StoreRequest::ListObjects => StoreAnswer::Objects(contents.objects.keys().copied().collect()),
+            StoreRequest::ListObjects => StoreAnswer::Objects(
+                contents.objects.iter().map(|(name, object)| (*name, size_of_object(object))).collect(),
+            ),
             StoreRequest::ReadObject(name) => {
                 let sound = contents.objects.get(name).into_iter().flatten().filter(|stored| !stored.is_damaged);
                 StoreAnswer::Pieces(sound.map(|stored| stored.key).collect())

@@ -3,12 +3,31 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use instep_protocol::transfer::Failure;
 
-use super::bucket::Bucket;
+use super::bucket::{self, Bucket};
 use super::directory::Directory;
 
 /// What a backend says.
-pub type Answer<T> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+pub type Answer<T> = Result<T, AnyError>;
+pub type AnyError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Says what kind of failure a backend's error is.
+pub fn classify(error: AnyError) -> Failure {
+    if let Some(failure) = error.downcast_ref::<Failure>() {
+        return failure.clone();
+    }
+    match error.downcast::<crate::Error>() {
+        Ok(error) => Failure::from(*error),
+        Err(error) => Failure::new(bucket::kind_of(&error.to_string()), error.to_string()),
+    }
+}
+
+/// A file in a listing.
+pub struct Listed {
+    pub name: String,
+    pub bytes: u64,
+}
 
 /// A failure that no retry can mend.
 #[derive(Debug, thiserror::Error)]
@@ -61,7 +80,7 @@ impl Backend {
     }
 
     /// `None` if the folder, or the bucket, doesn't exist.
-    pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<String>>> {
+    pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<Listed>>> {
         match self {
             Self::Directory(directory) => directory.list(folder).await,
             Self::Bucket(bucket) => bucket.list(folder).await,

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
+use instep_protocol::transfer::FailureKind;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::{
-    BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
 use url::Url;
 
 use super::READ_DEADLINE;
-use super::backend::{Answer, Created, Unsuitable};
+use super::backend::{Answer, Created, Listed, Unsuitable};
 
 /// Rides out a dropped connection or one "slow down". A longer outage is for the caller to see and report.
 const RETRIES: RetryConfig = RetryConfig {
@@ -81,12 +82,14 @@ impl Bucket {
 
     /// S3 lists in ascending order, and a new record sorts after all others. So however long the pages take, the listing
     /// ends with a record that was the newest at some time after it began.
-    pub async fn list(&self, folder: &str) -> Answer<Option<Vec<String>>> {
+    pub async fn list(&self, folder: &str) -> Answer<Option<Vec<Listed>>> {
         let listing = match self.s3.list_with_delimiter(Some(&self.path(folder))).await {
             Err(error) if has_code(&error, "NoSuchBucket") => return Ok(None),
             other => other?,
         };
-        Ok(Some(listing.objects.iter().filter_map(|object| object.location.filename()).map(str::to_owned).collect()))
+        let listed =
+            |object: &ObjectMeta| Some(Listed { name: object.location.filename()?.into(), bytes: object.size });
+        Ok(Some(listing.objects.iter().filter_map(listed).collect()))
     }
 
     pub async fn delete(&self, folder: &str, names: Vec<String>) -> Answer<()> {
@@ -103,6 +106,19 @@ impl Bucket {
 
     fn path(&self, path: &str) -> Path {
         path.split('/').fold(self.prefix.clone(), Path::join)
+    }
+}
+
+/// The kind of failure that an error of the client describes. The client has the status and the code only as text.
+pub fn kind_of(error: &str) -> FailureKind {
+    const SLOW_DOWN: [&str; 4] = ["<Code>SlowDown", "Throttl", "<Code>RequestLimitExceeded", "429 Too Many Requests"];
+    const FULL: [&str; 3] = ["QuotaExceeded</Code>", "StorageFull</Code>", "507 Insufficient Storage"];
+    if FULL.iter().any(|sign| error.contains(sign)) {
+        FailureKind::Full
+    } else if SLOW_DOWN.iter().any(|sign| error.contains(sign)) {
+        FailureKind::SlowDown
+    } else {
+        FailureKind::Other
     }
 }
 

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use tokio::sync::Semaphore;
 use url::Url;
 
-use super::backend::{Answer, Created, Unsuitable};
+use super::backend::{Answer, Created, Listed, Unsuitable};
 use super::name::{DATA, RECORDS};
 use crate::error::{Doing, Error, Result};
 use crate::{files, unblock};
@@ -90,7 +90,7 @@ impl Directory {
         .await
     }
 
-    pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<String>>> {
+    pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<Listed>>> {
         self.run(move |root| {
             let dir = root.join(folder);
             if !dir.try_exists().doing("list", &dir)? {
@@ -102,7 +102,7 @@ impl Directory {
             sync_if_writable(&dir)?;
             delete_old_drafts(&dir, &names);
             delete_old_drafts(root, &files::names(root).unwrap_or_default());
-            Ok(Some(names))
+            with_sizes(&dir, names).map(Some)
         })
         .await
     }
@@ -134,6 +134,16 @@ impl Directory {
         };
         Ok(unblock(work).await?)
     }
+}
+
+/// A file that has been deleted since it was listed is kept, with no bytes. [`list_records`] relies on that.
+fn with_sizes(dir: &Path, names: Vec<String>) -> Result<Vec<Listed>> {
+    let listed = |name: String| match fs::symlink_metadata(dir.join(&name)) {
+        Ok(metadata) => Ok(Listed { name, bytes: metadata.len() }),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Listed { name, bytes: 0 }),
+        Err(error) => Err(error).doing("list", dir),
+    };
+    names.into_iter().map(listed).collect()
 }
 
 /// Lists the records so that the newest one can't be missed.

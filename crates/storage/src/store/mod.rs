@@ -11,13 +11,14 @@ mod records;
 use std::sync::Arc;
 use std::time::Duration;
 
-use backend::{Answer, Backend};
+use backend::{Answer, AnyError, Backend, classify};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
 use futures_util::future::{Either, select};
 use instep_protocol::commit::store_name;
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::transfer::{Failure, FailureKind};
 pub use records::NewestRecord;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -112,8 +113,8 @@ impl Store {
         within(deadline, hedged(latency.patience(), timed)).await
     }
 
-    fn unavailable(&self, cause: impl ToString) -> Error {
-        Error::Store { url: self.0.url.clone(), cause: cause.to_string() }
+    fn unavailable(&self, cause: AnyError) -> Error {
+        Error::Store { url: self.0.url.clone(), cause: classify(cause) }
     }
 }
 
@@ -122,7 +123,8 @@ fn object_path(object: &ObjectName) -> String {
 }
 
 async fn within<T>(deadline: Duration, request: impl Future<Output = Answer<T>>) -> Answer<T> {
-    timeout(deadline, request).await.map_err(|_| format!("no answer in {} s", deadline.as_secs()))?
+    let stalled = |_| Failure::new(FailureKind::Stalled, format!("no answer in {} s", deadline.as_secs()));
+    timeout(deadline, request).await.map_err(stalled)?
 }
 
 fn size_class(len: usize) -> usize {

@@ -7,7 +7,7 @@ use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::piece::ObjectName;
 
-use super::backend::{Answer, Created, Unsuitable};
+use super::backend::{Answer, Created, Unsuitable, classify};
 use super::name::{self, CONDITIONAL_PUT_CHECK, DATA, RECORDS};
 use super::{READ_DEADLINE, Store, compute, object, object_path, within};
 use crate::envelope::{self, Contents};
@@ -36,7 +36,7 @@ impl Store {
             if is_prepare && error.is::<Unsuitable>() {
                 StoreAnswer::Unsuitable(format!("the store {} can't be used: {error}", self.0.url))
             } else {
-                StoreAnswer::Failed(error.to_string())
+                StoreAnswer::Failed(classify(error))
             }
         })
     }
@@ -89,7 +89,7 @@ impl Store {
 
     async fn list_records(&self) -> Answer<Option<Vec<u64>>> {
         let Some(names) = within(READ_DEADLINE, self.0.backend.list(RECORDS)).await? else { return Ok(None) };
-        let mut sequences: Vec<u64> = names.iter().filter_map(|name| name::parse_record(name)).collect();
+        let mut sequences: Vec<u64> = names.iter().filter_map(|file| name::parse_record(&file.name)).collect();
         sequences.sort_unstable();
         sequences.dedup();
         Ok(Some(sequences))
@@ -134,10 +134,8 @@ impl Store {
 
     async fn list_objects(&self) -> Answer<StoreAnswer> {
         let names = within(READ_DEADLINE, self.0.backend.list(DATA)).await?.ok_or_else(|| missing(DATA))?;
-        let mut objects: Vec<ObjectName> = names.iter().filter_map(|name| name::parse_object(name)).collect();
-        objects.sort_unstable();
-        objects.dedup();
-        Ok(StoreAnswer::Objects(objects))
+        let objects = names.iter().filter_map(|file| Some((name::parse_object(&file.name)?, file.bytes)));
+        Ok(StoreAnswer::Objects(objects.collect()))
     }
 
     async fn read_object(&self, object: ObjectName) -> Answer<StoreAnswer> {

@@ -82,8 +82,8 @@ impl Deleter {
         }
     }
 
-    fn delete_objects(&self, cx: &mut Context, url: &str, listed: &[ObjectName]) {
-        let objects: Vec<_> = listed.iter().copied().filter(|object| is_released(&cx.committed, object)).collect();
+    fn delete_objects(&self, cx: &mut Context, url: &str, listed: &std::collections::BTreeMap<ObjectName, u64>) {
+        let objects: Vec<_> = listed.keys().copied().filter(|object| is_released(&cx.committed, object)).collect();
         if self.may_delete && !objects.is_empty() {
             cx.call_store(url, StoreRequest::Delete { records: Vec::new(), objects });
         }

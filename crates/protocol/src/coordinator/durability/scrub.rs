@@ -90,7 +90,9 @@ impl Scrub {
     pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer }: Answered) {
         let (sequence, record) = (self.fence.id.sequence, self.fence.clone());
         match (request, answer) {
-            (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => self.compare(cx, objects),
+            (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
+                self.compare(cx, objects.into_keys().collect())
+            }
             (StoreRequest::ListObjects, _) => self.compare(cx, Vec::new()),
             (StoreRequest::ReadObject(object), StoreAnswer::Pieces(found)) => self.check_pieces(cx, object, found),
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {

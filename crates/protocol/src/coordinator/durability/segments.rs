@@ -13,6 +13,7 @@ use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::message::{SaveOrder, Sink, ToHost};
 use crate::piece::Replicas;
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
+use crate::transfer::Failure;
 use crate::{HostId, Step, Time};
 
 /// Smaller parts would cost more requests than their parallel writing gains, and larger ones take too long to repeat.
@@ -152,7 +153,7 @@ impl SegmentWriter {
         }
     }
 
-    pub fn handle_saved(&mut self, cx: &mut Context, host: HostId, segment: u64, part: u32, error: Option<String>) {
+    pub fn handle_saved(&mut self, cx: &mut Context, host: HostId, segment: u64, part: u32, error: Option<Failure>) {
         let Some(writing) = self.writing.as_mut().filter(|writing| writing.segment.id == segment) else { return };
         let Some(writes) = writing.parts.get_mut(&part) else { return };
         let Some(error) = error else {
@@ -164,7 +165,7 @@ impl SegmentWriter {
         self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
         let has_store = cx.sink() == Sink::Store;
         match cx.fleet.get_mut(host) {
-            Some(peer) if has_store => peer.store = StoreAccess::Failed { at: cx.now, why: error },
+            Some(peer) if has_store => peer.store = StoreAccess::Failed { at: cx.now, why: error.message },
             Some(peer) => peer.beat.disk_failing = true,
             None => {}
         }

@@ -1,0 +1,95 @@
+//! Counters of the bytes that a host has moved, and when each last grew.
+
+use std::ops::Index;
+
+use serde::{Deserialize, Serialize};
+
+use super::STALL;
+use crate::Time;
+
+/// A kind of traffic that is counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Flow {
+    /// Everything that is put in the store.
+    Store,
+    /// Everything that is written to the host's disk.
+    Disk,
+    /// The slices of snapshots, which also count as one of the above.
+    Snapshot,
+    /// Everything that is downloaded, from any source.
+    Fetch,
+}
+
+impl Flow {
+    pub const ALL: [Self; 4] = [Self::Store, Self::Disk, Self::Snapshot, Self::Fetch];
+}
+
+/// The bytes of each [`Flow`] that a host has moved since it started. Bytes that are sent again count again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Moved([u64; Flow::ALL.len()]);
+
+impl Moved {
+    pub fn add(&mut self, flow: Flow, bytes: u64) {
+        self.0[flow as usize] = self[flow].wrapping_add(bytes);
+    }
+}
+
+impl Index<Flow> for Moved {
+    type Output = u64;
+
+    fn index(&self, flow: Flow) -> &u64 {
+        &self.0[flow as usize]
+    }
+}
+
+/// A host's counters as an observer has last seen them, and when it last saw each change.
+#[derive(Clone, Debug, Default)]
+pub struct Activity {
+    moved: Moved,
+    changed: [Time; Flow::ALL.len()],
+}
+
+impl Activity {
+    pub fn observe(&mut self, now: Time, moved: Moved) {
+        for flow in Flow::ALL {
+            if moved[flow] != self.moved[flow] {
+                self.changed[flow as usize] = now;
+            }
+        }
+        self.moved = moved;
+    }
+
+    pub fn moved(&self) -> Moved {
+        self.moved
+    }
+
+    /// When a byte of this flow was last seen to move. It is the clock's origin if none has.
+    pub fn last_moved(&self, flow: Flow) -> Time {
+        self.changed[flow as usize]
+    }
+
+    /// Whether work that began at `since` has gone for [`STALL`] without moving a byte of this flow.
+    pub fn has_stalled(&self, flow: Flow, since: Time, now: Time) -> bool {
+        now.saturating_sub(since.max(self.last_moved(flow))) >= STALL
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_byte_now_and_then_keeps_only_its_own_flow_from_stalling() {
+        let (mut activity, mut moved) = (Activity::default(), Moved::default());
+        for now in (1..100).map(|turn| STALL * turn / 2) {
+            assert!(!activity.has_stalled(Flow::Store, Time::ZERO, now));
+            moved.add(Flow::Store, 1);
+            activity.observe(now, moved);
+        }
+        let now = STALL * 50;
+        assert!(activity.has_stalled(Flow::Fetch, Time::ZERO, now));
+        assert!(!activity.has_stalled(Flow::Fetch, now - STALL / 2, now));
+        activity.observe(now, moved);
+        assert!(activity.has_stalled(Flow::Store, Time::ZERO, now + STALL / 2));
+    }
+}
