@@ -118,7 +118,7 @@ async fn a_full_store_lists_nothing_of_a_refused_put() {
     let store = Store::open(&format!("file://{}", dir.display())).unwrap();
     assert_eq!(store.answer(StoreRequest::Prepare).await, StoreAnswer::Done);
     assert!(store.put(object(1), vec![(shard(1), vec![0; 25 << 20].into())]).await.is_err());
-    assert_eq!(store.answer(StoreRequest::ListObjects).await, StoreAnswer::Objects(vec![]));
+    assert_eq!(store.answer(StoreRequest::ListObjects).await, StoreAnswer::Objects([].into()));
 }
 
 #[test]

@@ -55,6 +55,11 @@ fn s3_error(status: u16, code: &str) -> Result<HttpResponse, Failure> {
     Ok(hyper::Response::builder().status(status).body(format!("<Error><Code>{code}</Code></Error>").into())?)
 }
 
+/// The listing of the objects of these steps, each with one piece of `len` bytes.
+fn listing<const N: usize>(steps: [u64; N], len: u64) -> StoreAnswer {
+    Objects(steps.map(|step| (object(step), PIECE_HEADER_BYTES + len)).into())
+}
+
 /// A prepared store, and the folder where its files end up.
 struct Fixture {
     store: Store,
@@ -153,7 +158,7 @@ async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
     for Fixture { store, root, _dir } in both().await {
         assert_eq!(
             (store.answer(ListObjects).await, store.answer(ListRecords).await),
-            (Objects(vec![]), Records(vec![]))
+            (Objects([].into()), Records(vec![]))
         );
         for number in [100, 9, 10] {
             put(&store, number).await.unwrap();
@@ -161,7 +166,7 @@ async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
         }
         let foreign = ["data/notes.txt", "data/draft-0123456789abcdef", "records/7"].map(|name| root.join(name));
         foreign.iter().for_each(|path| std::fs::write(path, "not a piece").unwrap());
-        assert_eq!(store.answer(ListObjects).await, Objects([9, 10, 100].map(object).into()));
+        assert_eq!(store.answer(ListObjects).await, listing([9, 10, 100], 1));
         assert_eq!(store.answer(ListRecords).await, Records(vec![9, 10, 100]));
         let prefixes: Vec<_> =
             [9, 10].map(|step| object_file(&root, step).file_name().unwrap().as_encoded_bytes()[..4].to_vec()).into();
@@ -169,7 +174,7 @@ async fn only_our_own_names_are_listed_and_only_what_is_named_is_deleted() {
 
         for _retry in 0..2 {
             assert_eq!(store.answer(Delete { records: vec![7, 9], objects: vec![object(10)] }).await, Done);
-            assert_eq!(store.answer(ListObjects).await, Objects([9, 100].map(object).into()));
+            assert_eq!(store.answer(ListObjects).await, listing([9, 100], 1));
             assert_eq!(store.answer(ListRecords).await, Records(vec![10, 100]));
         }
         assert!(foreign.iter().all(|path| path.exists()));
@@ -182,9 +187,9 @@ async fn jobs_under_different_prefixes_of_a_bucket_are_apart() {
     let endpoint = format!("http://{}", serve_s3(dir.path()).await);
     let [ours, theirs] = ["bucket/job", "bucket/job2"].map(|place| s3(place, &endpoint, "secret"));
     put(&theirs, 1).await.unwrap();
-    assert_eq!(ours.answer(ListObjects).await, Objects(vec![]));
+    assert_eq!(ours.answer(ListObjects).await, Objects([].into()));
     assert_eq!(ours.answer(Delete { records: vec![], objects: vec![object(1)] }).await, Done);
-    assert_eq!(theirs.answer(ListObjects).await, Objects(vec![object(1)]));
+    assert_eq!(theirs.answer(ListObjects).await, listing([1], 1));
 }
 
 #[tokio::test]
@@ -216,7 +221,7 @@ async fn a_record_is_created_once_and_repaired_when_damaged() {
         for other in [record(5, 1), record(6, 0)] {
             assert!(matches!(store.check(Some(other.id), object(2)).await, Err(Error::OtherStore { .. })));
         }
-        assert_eq!(store.answer(ListObjects).await, Objects(vec![object(1)]));
+        assert_eq!(store.answer(ListObjects).await, listing([1], "probe".len() as u64));
 
         let [fourth, fifth] = [4, 5].map(|sequence| root.join(format!("records/{sequence:020}")));
         let mut flipped = std::fs::read(&fifth).unwrap();
@@ -337,9 +342,30 @@ async fn assert_unavailable(store: &Store) {
     let delete = Delete { records: vec![1], objects: vec![object(1)] };
     let requests = [GetRecord(1), create(1, 0), RepairRecord(record(1, 0)), ListObjects, ReadObject(object(1)), delete];
     for answer in join_all(requests.map(|request| store.answer(request))).await {
-        assert!(matches!(&answer, Failed(why) if !why.contains("secret")), "{answer:?}");
+        assert!(matches!(&answer, Failed(why) if !why.message.contains("secret")), "{answer:?}");
     }
     assert!(store.newest_record().await.is_err());
+}
+
+#[tokio::test]
+async fn slow_down_and_a_full_bucket_are_told_from_other_errors() {
+    use instep_protocol::transfer::FailureKind::{Full, Other, SlowDown};
+    let rows = [
+        (503, "SlowDown", SlowDown),
+        (429, "Any", SlowDown),
+        (507, "QuotaExceeded", Full),
+        (500, "InternalError", Other),
+    ];
+    let check = async |(status, code, kind)| {
+        let dir = tempfile::tempdir().unwrap();
+        let address = serve_s3_with(dir.path(), move |_, _| async move { s3_error(status, code) }).await;
+        let store = s3("bucket", &format!("http://{address}"), "secret");
+        for answer in join_all([ReadObject(object(1)), ListObjects, create(1, 0)].map(|it| store.answer(it))).await {
+            assert!(matches!(&answer, Failed(failure) if failure.kind == kind), "{code}: {answer:?}");
+        }
+        assert!(matches!(put(&store, 1).await, Err(Error::Store { cause, .. }) if cause.kind == kind));
+    };
+    join_all(rows.map(check)).await;
 }
 
 #[tokio::test]
