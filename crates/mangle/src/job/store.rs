@@ -37,7 +37,7 @@ impl Store {
                 self.records.insert(record.id.sequence, record);
                 Some(StoreAnswer::Done)
             }
-            StoreRequest::ListObjects => {
+            StoreRequest::ListObjects | StoreRequest::FindObjects(_) => {
                 let sizes = BTreeMap::from_iter(self.objects.iter().map(|(object, (_, bytes))| (*object, *bytes)));
                 mangler.pass(Channel::Saved, &sizes).map(StoreAnswer::Objects)
             }

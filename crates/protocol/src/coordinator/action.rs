@@ -81,6 +81,8 @@ pub enum StoreRequest {
     RepairRecord(Arc<CommitRecord>),
     /// Answered with `Objects`.
     ListObjects,
+    /// A listing of these objects alone, which takes no longer in a large store. Answered with `Objects`.
+    FindObjects(Vec<ObjectName>),
     /// Reads a whole object. Answered with `Pieces`, which is empty if there is no such object.
     ReadObject(ObjectName),
     /// Answered with `Done`.

@@ -259,6 +259,9 @@ impl World {
             StoreRequest::ListObjects => StoreAnswer::Objects(
                 contents.objects.iter().map(|(name, object)| (*name, size_of_object(object))).collect(),
             ),
+            StoreRequest::FindObjects(names) => StoreAnswer::Objects(
+                names.iter().filter_map(|name| Some((*name, size_of_object(contents.objects.get(name)?)))).collect(),
+            ),
             StoreRequest::ReadObject(name) => {
                 let sound = contents.objects.get(name).into_iter().flatten().filter(|stored| !stored.is_damaged);
                 StoreAnswer::Pieces(sound.map(|stored| stored.key).collect())

@@ -79,6 +79,14 @@ impl Backend {
         }
     }
 
+    /// The size of a file. `None` means that the folder is there and the file isn't.
+    pub async fn size(&self, path: &str) -> Answer<Option<u64>> {
+        match self {
+            Self::Directory(directory) => directory.size(path).await,
+            Self::Bucket(bucket) => bucket.size(path).await,
+        }
+    }
+
     /// `None` if the folder, or the bucket, doesn't exist.
     pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<Listed>>> {
         match self {

@@ -80,6 +80,21 @@ impl Bucket {
         }
     }
 
+    /// Reads the first byte. The answer to a HEAD has no body, so it can't tell a missing object from a missing bucket.
+    pub async fn size(&self, path: &str) -> Answer<Option<u64>> {
+        match self.s3.get_opts(&self.path(path), GetOptions::new().with_range(Some(0..1))).await {
+            Ok(object) => {
+                let size = object.meta.size;
+                // Only a connection whose answer has been read is used again.
+                object.bytes().await?;
+                Ok(Some(size))
+            }
+            Err(error) if has_code(&error, "NoSuchKey") => Ok(None),
+            Err(error) if has_code(&error, "InvalidRange") => Ok(Some(0)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// S3 lists in ascending order, and a new record sorts after all others. So however long the pages take, the listing
     /// ends with a record that was the newest at some time after it began.
     pub async fn list(&self, folder: &str) -> Answer<Option<Vec<Listed>>> {

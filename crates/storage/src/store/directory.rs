@@ -73,6 +73,15 @@ impl Directory {
         self.run(|root| Ok(create(root))).await?.map_err(unsuitable_if_lasting)
     }
 
+    pub async fn size(&self, path: &str) -> Answer<Option<u64>> {
+        let path = self.root.join(path);
+        self.run(move |_| match fs::metadata(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && folder_of(&path).is_dir() => Ok(None),
+            other => Ok(Some(other.doing("look up", &path)?.len())),
+        })
+        .await
+    }
+
     pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
         let path = self.root.join(path);
         self.run(move |root| {

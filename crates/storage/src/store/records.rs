@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::piece::ObjectName;
@@ -15,6 +16,8 @@ use crate::{Error, Result, unblock};
 
 /// A running job may delete its newest record between our listing and our read.
 const NEWEST_RECORD_TRIES: usize = 8;
+/// Objects that are looked up at a time. At 30 ms each, the 1,000 slices of a 15.8 GB snapshot take a second.
+const PARALLEL_FINDS: usize = 32;
 
 impl Store {
     /// Tries a request once. [`StoreRequest`] says what each means. A failure gives only its cause, not the store's name.
@@ -29,6 +32,7 @@ impl Store {
             StoreRequest::CreateRecord { sequence, record } => self.create_record(sequence, record).await,
             StoreRequest::RepairRecord(record) => self.repair_record(record).await,
             StoreRequest::ListObjects => self.list_objects().await,
+            StoreRequest::FindObjects(objects) => self.find_objects(objects).await,
             StoreRequest::ReadObject(object) => self.read_object(object).await,
             StoreRequest::Delete { records, objects } => within(READ_DEADLINE, self.delete(records, objects)).await,
         };
@@ -136,6 +140,15 @@ impl Store {
         let names = within(READ_DEADLINE, self.0.backend.list(DATA)).await?.ok_or_else(|| missing(DATA))?;
         let objects = names.iter().filter_map(|file| Some((name::parse_object(&file.name)?, file.bytes)));
         Ok(StoreAnswer::Objects(objects.collect()))
+    }
+
+    async fn find_objects(&self, objects: Vec<ObjectName>) -> Answer<StoreAnswer> {
+        let find = async |object: ObjectName| {
+            let size = within(READ_DEADLINE, self.0.backend.size(&object_path(&object))).await?;
+            Answer::Ok(size.map(|size| (object, size)))
+        };
+        let found: Vec<_> = stream::iter(objects).map(find).buffer_unordered(PARALLEL_FINDS).try_collect().await?;
+        Ok(StoreAnswer::Objects(found.into_iter().flatten().collect()))
     }
 
     async fn read_object(&self, object: ObjectName) -> Answer<StoreAnswer> {

@@ -12,7 +12,7 @@ use instep_protocol::coordinator::StoreAnswer::{
     self, Absent, Damaged, Done, Failed, Objects, Pieces, Record, Records, Taken, Unsuitable,
 };
 use instep_protocol::coordinator::StoreRequest::{
-    self, CreateRecord, Delete, GetRecord, ListObjects, ListRecords, Prepare, ReadObject, RepairRecord,
+    self, CreateRecord, Delete, FindObjects, GetRecord, ListObjects, ListRecords, Prepare, ReadObject, RepairRecord,
 };
 use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
 use instep_protocol::piece::{Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey};
@@ -150,6 +150,16 @@ async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() 
         }
         std::fs::copy(object_file(&root, 2), object_file(&root, 3)).unwrap();
         assert!(matches!(get(&store, 3).await, Err(Error::Corrupt { .. })));
+    }
+}
+
+#[tokio::test]
+async fn named_objects_are_found_with_the_sizes_that_a_listing_gives() {
+    for Fixture { store, _dir, .. } in both().await {
+        for number in [9, 10, 100] {
+            put(&store, number).await.unwrap();
+        }
+        assert_eq!(store.answer(FindObjects([9, 11, 100].map(object).into())).await, listing([9, 100], 1));
     }
 }
 

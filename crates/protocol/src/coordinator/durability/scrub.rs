@@ -68,7 +68,10 @@ impl Scrub {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         let Some(url) = cx.config.store.clone() else { return };
         let is_scrub = |request: &StoreRequest| {
-            !matches!(request, StoreRequest::CreateRecord { .. } | StoreRequest::ReadObject(_))
+            !matches!(
+                request,
+                StoreRequest::CreateRecord { .. } | StoreRequest::ReadObject(_) | StoreRequest::FindObjects(_)
+            )
         };
         if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(is_scrub) {
             self.listing = Some(cx.committed.clone());
