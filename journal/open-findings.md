@@ -14,6 +14,9 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## The user's loop
 
 ## PyTorch
+- The adapter can't see a `GradScaler` that the loop uses and `join` was not given. The optimizer then gets scaled gradients, as it
+  would in plain PyTorch without `scaler.step`.
+- Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
 

@@ -72,6 +72,48 @@ at zero, and so does any optimizer that writes through `.data`, as hand-written 
 AdamW's own step on that model takes 323 ms. The check runs before the commit and again when the loop goes on, because a
 change after the last commit would otherwise be saved in the last snapshot.
 
+## Habits from plain PyTorch
+An independent review wrote loops as people do, and found three that raised no error. A GAN's discriminator never trained. And
+two jobs committed steps that no replay could reproduce: one had left `scheduler.step()` in the loop, and one had `advance` inside
+`torch.autocast`. All members did the same, so their hashes agreed. We took each as a sample of a class, and looked for the rest.
+
+**What `apply` depends on.** Besides autocast, we found inference mode, the default type, the precision of matrix products and the
+random number generators.
+
+| option | verdict |
+| --- | --- |
+| Run `apply` on a thread of its own, which starts with no context | Set aside, on reasoning. It covers only what is local to a thread, loses the current device, and starts a second pool of OpenMP threads |
+| Raise an error if the loop is inside a context | Set aside: `advance` inside `autocast` is reasonable, and can simply work |
+| Leave each context, and make each setting the job's (chosen) | A new kind of context needs a new line. The contexts are left in the plain API too, since its state may be PyTorch's |
+
+The seed of a step's random numbers includes the first worker's own seed. With the step's number alone, every run of an optimizer
+that adds noise would have added the same noise.
+
+**Which gradients are sent.** A gradient was sent if its parameter had `requires_grad` at `advance`. Sending every gradient that
+exists mends the GAN, but not its last step: a worker with no samples has no gradient and still has the discriminator frozen, so it
+got a `MismatchError`.
+
+| option | verdict |
+| --- | --- |
+| Always send every parameter of the optimizer | A frozen backbone would cost its whole size in every step |
+| Each worker goes on sending what it has ever sent | A joiner doesn't know what the others have sent, if the two halves are trained in turn |
+| The state has the last step in which each parameter had a gradient, and all send those of the last 100 steps (chosen) | A parameter that is frozen for good costs its zeros for 100 more steps |
+
+**The guard** now covers every part of the state. An average of the weights that is given as `extra_state` and updated in the loop
+had the same effect as the scheduler, and so had `scaler.unscale_`. A check takes 1.8 ms on the model above, and 7.5 ms with such an average.
+Merely reading `optimizer.state[parameter]` adds an entry to it, so empty entries are left out of the saved state.
+
+**Edits through `.data`.** `p.grad.data.clamp_()` is in many tutorials. It was applied in a worker's first step, and was ignored from
+then on, because the gradient had already been sent. The guide listed that as a limit. Now a checksum is compared.
+
+| check, for 400 gradients of 210 MB, on one thread of a busy machine | time | misses |
+| --- | --- | --- |
+| a copy, compared at `advance` | 121 ms, and the memory | nothing |
+| a wrapping sum of the bits | not timed | by arithmetic: a change of sign or a doubling, if the length is a multiple of 512 |
+| the norm and the sum (chosen) | 48 ms at the hook, and 48 ms at `advance` | an edit that changes neither in 32-bit arithmetic, such as a new sign for a gradient whose sum is zero |
+
+AdamW's step took 309 ms in that run. `overlap=False` needs no checksum.
+
 ## The loader
 A `DataLoader` can't un-order a batch. Restarting it at each resize forks its processes again, so the sampler instead
 remembers what it ordered, and drains the batches that turn out wrong.

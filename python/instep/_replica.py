@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Protocol
 
 from . import _native, _state
+from ._context import ApplyContext
 from ._errors import StateMismatch, UnsupportedType
 from ._tensors import Array
 
@@ -41,6 +42,7 @@ class Replica:
             raise UnsupportedType(f"apply must be a function of one update, not {apply!r}")
         self._state = state
         self._apply = apply
+        self._context = ApplyContext()
         self.applied = 0
 
     def current(self) -> Any:
@@ -48,7 +50,8 @@ class Replica:
 
     def apply(self, update: Update) -> None:
         self.applied = update.step - 1
-        self._apply(update)
+        with self._context.entered():
+            self._apply(update)
         self.applied = update.step
 
     def restore(self, meta: str, sharing: str, names: list[str], arrays: list[Array]) -> None:
@@ -58,6 +61,7 @@ class Replica:
             raise StateMismatch("the job's state was not saved by a Python worker") from None
         in_place = isinstance(self._state, dict)
         by_name = dict(zip(names, arrays, strict=True))
-        restored = _state.restore(tree, sharing, by_name, self.current(), reuse_containers=in_place)
-        if not isinstance(self._state, dict):
-            self._state.load_state_dict(restored)
+        with self._context.entered():
+            restored = _state.restore(tree, sharing, by_name, self.current(), reuse_containers=in_place)
+            if not isinstance(self._state, dict):
+                self._state.load_state_dict(restored)

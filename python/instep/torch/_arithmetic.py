@@ -1,14 +1,16 @@
 """Keeps the optimizer's rounding the same on every worker, since replicas are compared bit for bit.
 
-Two things change it (journal/torch-adapter.md): the number of threads, which is made the job's, and the kernels that
-PyTorch and MKL choose for the CPU, which can only be chosen before they load, and so are checked.
+Three things change it (journal/torch-adapter.md). PyTorch's global settings, such as the number of threads, are made
+the job's during `apply`. So are its random numbers. The kernels that PyTorch and MKL choose for the CPU can only be
+chosen before they load, and so are checked.
 """
 
 import contextlib
 import hashlib
 import os
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Any, NamedTuple
 
 import torch
 
@@ -22,11 +24,40 @@ _SWITCHES = ("ATEN_CPU_CAPABILITY", "MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS")
 _OVERRIDE = "INSTEP_TORCH_ANY_KERNELS"
 
 
+class _Setting(NamedTuple):
+    """One of PyTorch's global settings, as a value that can be saved."""
+
+    read: Callable[[], Any]
+    write: Callable[[Any], object]
+
+
+def _settings() -> dict[str, _Setting]:
+    settings = {
+        "threads": _Setting(torch.get_num_threads, torch.set_num_threads),
+        "default type": _Setting(
+            lambda: str(torch.get_default_dtype()).removeprefix("torch."),
+            lambda name: torch.set_default_dtype(getattr(torch, name)),
+        ),
+    }
+    if not hasattr(torch.backends, "fp32_precision"):
+        precision = _Setting(torch.get_float32_matmul_precision, torch.set_float32_matmul_precision)
+        return settings | {"precision": precision}
+    # From PyTorch 2.9 on each backend has its own, and the older function fails if a program has used those.
+    for name in "cuda", "mkldnn":
+        matmul = getattr(torch.backends, name).matmul
+        read, write = partial(getattr, matmul, "fp32_precision"), partial(setattr, matmul, "fp32_precision")
+        settings[f"{name} precision"] = _Setting(read, write)
+    return settings
+
+
 class Arithmetic:
     """How the job's first worker rounds. It is part of the state, so every joiner receives it."""
 
     def __init__(self, device: torch.device) -> None:
-        self._ours = {"threads": torch.get_num_threads(), "probe": _probe(device), "setup": _setup(device)}
+        self._device = device
+        self._settings = _settings()
+        self._ours = {name: setting.read() for name, setting in self._settings.items()}
+        self._ours |= {"seed": str(torch.initial_seed()), "probe": _probe(device), "setup": _setup(device)}
         self._jobs: dict[str, Any] = self._ours
 
     def state_dict(self) -> dict[str, Any]:
@@ -42,16 +73,27 @@ class Arithmetic:
         self._jobs = state
 
     @contextlib.contextmanager
-    def as_the_job(self) -> Iterator[None]:
-        """Threads cut a tensor into pieces, which decides the order of a sum such as the gradient's norm."""
-        ours, jobs = torch.get_num_threads(), self._jobs["threads"]
-        if ours != jobs:
-            torch.set_num_threads(jobs)
-        try:
+    def as_the_job(self, step: int) -> Iterator[None]:
+        """Switches to the job's settings and to this step's random numbers, and afterwards back to the loop's own."""
+        with contextlib.ExitStack() as undo:
+            for name, setting in self._settings.items():
+                ours = setting.read()
+                if (jobs := self._jobs.get(name, ours)) != ours:
+                    setting.write(jobs)
+                    undo.callback(setting.write, ours)
+            digest = hashlib.blake2b(f"{self._jobs['seed']} {step}".encode(), digest_size=8).digest()
+            for generator in _generators(self._device):
+                undo.callback(generator.set_state, generator.get_state())
+                generator.manual_seed(int.from_bytes(digest, "little"))
             yield
-        finally:
-            if ours != jobs:
-                torch.set_num_threads(ours)
+
+
+def _generators(device: torch.device) -> list[torch.Generator]:
+    """Those that an optimizer draws from, for noise or for stochastic rounding."""
+    if device.type == "cpu":
+        return [torch.default_generator]
+    on_devices = getattr(getattr(torch, device.type, None), "default_generators", ())
+    return [torch.default_generator, *(each for each in on_devices if each.device == device)]
 
 
 def _probe(device: torch.device) -> str:

@@ -3,6 +3,8 @@
 A hook can't know that it is the last: micro-batches and checkpointing fire it again. So a gradient goes early when
 its hook has fired as often as in every earlier step of this many samples. One whose count has varied, or that the
 user edits, is sent last. If a gradient does change after it has gone, the attempt is aborted and done again.
+
+A gradient that exists is applied, as in plain PyTorch, even if the loop has frozen its parameter since.
 """
 
 from dataclasses import dataclass, field
@@ -12,7 +14,9 @@ import numpy as np
 import torch
 from torch.utils.hooks import RemovableHandle
 
+from .._errors import UsageError
 from .._step import Step
+from ._usage import Usage
 from ._wire import GRADIENT, USED
 
 
@@ -27,20 +31,29 @@ class _Gradient:
     firings: int = 0
     sent: bool = False
     last_seen: tuple[torch.Tensor, int] | None = None
+    checksum: torch.Tensor | None = None
+    """Taken at the last hook that sent the gradient or might have. A write through `.data` changes no version."""
 
     def edited(self) -> bool:
         """Whether anything but backward has written to the gradient since the last hook."""
         if self.last_seen is None:
             return False
         tensor, version = self.last_seen
-        return self.parameter.grad is not tensor or tensor._version != version
+        if self.parameter.grad is not tensor or tensor._version != version:
+            return True
+        return self.checksum is not None and not torch.equal(_checksum(tensor), self.checksum)
+
+    def is_cleared(self) -> bool:
+        tensor = self.parameter.grad
+        return tensor is None or (self.edited() and not tensor.to_dense().any())
 
 
 class Gradients:
     def __init__(
-        self, parameters: dict[str, torch.nn.Parameter], wire_dtype: torch.dtype | None, overlap: bool
+        self, parameters: dict[str, torch.nn.Parameter], usage: Usage, wire_dtype: torch.dtype | None, overlap: bool
     ) -> None:
         self._all = [_Gradient(GRADIENT + name, parameter) for name, parameter in parameters.items()]
+        self._usage = usage
         self._wire_dtype = wire_dtype
         self._overlap = overlap
         self._step: Step | None = None
@@ -50,7 +63,7 @@ class Gradients:
         self.discard()
         self._step = step
         for gradient in self._all:
-            if self._overlap and gradient.hook is None and gradient.parameter.requires_grad:
+            if gradient.hook is None and gradient.parameter.requires_grad:
                 hook = partial(self._on_gradient, gradient)
                 gradient.hook = gradient.parameter.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
 
@@ -59,7 +72,12 @@ class Gradients:
         self._step = None
         for gradient in self._all:
             gradient.parameter.grad = None
-            gradient.firings, gradient.sent, gradient.last_seen = 0, False, None
+            gradient.firings, gradient.sent = 0, False
+            gradient.last_seen = gradient.checksum = None
+
+    def has_any(self) -> bool:
+        """Whether the loop has left a gradient in any parameter."""
+        return any(gradient.parameter.grad is not None for gradient in self._all)
 
     def close(self) -> None:
         self.discard()
@@ -69,16 +87,30 @@ class Gradients:
 
     def finish(self, step: Step) -> None:
         """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
+        self._check_not_cleared()
         self._redoing = self._learn(len(step.samples))
         if self._redoing:
             step.abort()
         used = np.zeros(len(self._all), np.int32)
+        recent = self._usage.recent(step.number)
         for index, gradient in enumerate(self._all):
-            if gradient.parameter.requires_grad and not gradient.sent:
+            parameter = gradient.parameter
+            if not gradient.sent and (parameter.requires_grad or parameter.grad is not None or recent[index]):
                 self._send(step, gradient)
-            used[index] = gradient.parameter.requires_grad and _counts(step, gradient.parameter.grad)
+            used[index] = _counts(step, parameter.grad)
         step.submit(USED, used, "max")
         self.discard()
+
+    def _check_not_cleared(self) -> None:
+        """A loop that clears its gradients too early would never train. Later on, it may be dropping a bad batch."""
+        if self._usage.has_trained():
+            return
+        computed = [gradient for gradient in self._all if gradient.firings]
+        if computed and all(gradient.is_cleared() for gradient in computed):
+            raise UsageError(
+                "the gradients were cleared between backward() and advance(), so the model would not be trained\n"
+                "hint: take zero_grad() out of the loop; every step begins and ends without gradients"
+            )
 
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
         step = self._step
@@ -87,8 +119,10 @@ class Gradients:
         gradient.firings += 1
         gradient.last_seen = parameter.grad, parameter.grad._version
         # A redo takes no risk, since every member pays for an abort.
-        risky = gradient.unpredictable or self._redoing
-        if not risky and gradient.firings == gradient.usual.get(len(step.samples)):
+        may_go_early = self._overlap and not gradient.unpredictable and not self._redoing
+        usual = gradient.usual.get(len(step.samples))
+        gradient.checksum = _checksum(parameter.grad) if may_go_early and usual in (None, gradient.firings) else None
+        if may_go_early and gradient.firings == usual:
             gradient.sent = True
             self._send(step, gradient)
 
@@ -107,6 +141,13 @@ class Gradients:
         if tensor is None or not _counts(step, tensor):
             tensor = torch.zeros(parameter.shape, dtype=dtype)
         step.submit(gradient.name, tensor.detach().to_dense().to(dtype), "sample_mean")
+
+
+def _checksum(gradient: torch.Tensor) -> torch.Tensor:
+    """The bits of its norm, which scaling, clamping and masking change, and of its sum, which shows a new sign."""
+    values = gradient.detach().to_dense()
+    dtype = torch.promote_types(values.dtype, torch.float32)
+    return torch.stack([torch.linalg.vector_norm(values, dtype=dtype), values.sum(dtype=dtype)]).view(torch.uint8)
 
 
 def _counts(step: Step, gradient: torch.Tensor | None) -> bool:

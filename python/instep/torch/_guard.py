@@ -1,4 +1,4 @@
-"""Notices changes to the model or the optimizers that are made outside `apply`, which a replay would miss.
+"""Notices changes to the state that are made outside `apply`, which a replay would miss.
 
 Copying or hashing every parameter would be exact, and as slow as a step. Four cheap checks cover each other instead.
 
@@ -8,22 +8,31 @@ Copying or hashing every parameter would be exact, and as slow as a step. Four c
 | identities and addresses | `module.weight = ...` and `weight.data = ...` | writes in place |
 | a few elements of every parameter | writes to most elements, as an optimizer makes | sparse writes, such as a clamp |
 | a window that moves over all parameters | nothing, but in time any change that recurs | a single sparse write |
+
+Of an optimizer, it compares the settings, and the identities and version counters of its tensors. Of the schedulers,
+the scaler and the extra state, it compares every plain value and a few elements of every array.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
 
+import numpy as np
 import torch
+from torch.amp.grad_scaler import GradScaler
 
 from .._errors import UsageError
+from .._replica import Stateful
 
 _SAMPLED_ELEMENTS = 16
 _WINDOW_ELEMENTS = 1 << 16
 
 
 class Guard:
-    def __init__(self, model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer]) -> None:
+    def __init__(
+        self, model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer], parts: Mapping[str, Stateful]
+    ) -> None:
+        self._parts = parts
         self._model = model
         self._optimizers = optimizers
         self._places: dict[str, tuple[int, int]] | None = None
@@ -35,10 +44,13 @@ class Guard:
         self._parameters = dict(self._model.named_parameters())
         self._versions = [parameter._version for parameter in self._parameters.values()]
         self._settings = self._read_settings()
+        self._optimizer_states = self._read_optimizer_states()
+        self._part_values, samples = self._read_parts()
+        self._part_samples = _Samples(samples)
         if (places := self._read_places()) != self._places:
             self._places = places
             self._make_views()
-        self._sampled = [_bits(list(samples.values())) for samples in self._samples]
+        self._samples = _Samples(self._sample_views)
         window = next(self._windows, None)
         self._window = None if window is None else (*window, _bits([window[1]]))
 
@@ -47,15 +59,13 @@ class Guard:
         for (name, parameter), version in zip(self._parameters.items(), self._versions, strict=True):
             if parameter._version != version:
                 _complain(name)
-        for now, before in (self._read_places(), self._places or {}), (self._read_settings(), self._settings):
-            if now != before:
-                _complain(min(name for name, _ in now.items() ^ before.items()))
-        for samples, sampled in zip(self._samples, self._sampled, strict=True):
-            if not torch.equal(_bits(list(samples.values())), sampled):
-                pieces = torch.split(sampled, [sample.nbytes for sample in samples.values()])
-                for (name, sample), piece in zip(samples.items(), pieces, strict=True):
-                    if not torch.equal(_bits([sample]), piece):
-                        _complain(name)
+        _compare(self._read_places(), self._places or {})
+        _compare(self._read_settings(), self._settings)
+        self._samples.compare(self._sample_views)
+        _compare(self._read_optimizer_states(), self._optimizer_states)
+        values, samples = self._read_parts()
+        _compare(values, self._part_values)
+        self._part_samples.compare(samples)
         if self._window is not None:
             name, window, copied = self._window
             if not torch.equal(_bits([window]), copied):
@@ -76,14 +86,81 @@ class Guard:
                         settings[name] = repr(value)
         return settings
 
+    def _read_optimizer_states(self) -> dict[str, tuple[object, ...]]:
+        def describe(value: object) -> object:
+            if isinstance(value, torch.Tensor):
+                return id(value), value._version
+            return repr(value) if isinstance(value, int | float) else id(value)
+
+        return {
+            f"the state of optimizer {number}": tuple(
+                describe(value) for entry in optimizer.state.values() for value in _values_of(entry)
+            )
+            for number, optimizer in enumerate(self._optimizers)
+        }
+
+    def _read_parts(self) -> tuple[dict[str, object], dict[str, torch.Tensor]]:
+        """Their plain values, and views of a few elements of their tensors. `state_dict` may copy those."""
+        values: dict[str, object] = {}
+        samples = {}
+        for part_name, part in self._parts.items():
+            if isinstance(part, GradScaler):
+                # `unscale_` and `step` leave their mark only here. The gradients would be unscaled a second time.
+                values[part_name] = len(getattr(part, "_per_optimizer_states", ()))
+            for name, leaf in _leaves(part_name, part.state_dict()):
+                if isinstance(leaf, torch.Tensor):
+                    values[name] = leaf.dtype, leaf.shape, leaf.device
+                    if leaf.numel() and leaf.layout == torch.strided:
+                        samples[name] = _sample(_flat(leaf))
+                elif isinstance(leaf, np.ndarray):
+                    values[name] = leaf.flat[:: leaf.size // _SAMPLED_ELEMENTS | 1].tobytes()
+                else:
+                    values[name] = repr(leaf)
+        return values, samples
+
     def _make_views(self) -> None:
         flats = {name: _flat(parameter) for name, parameter in self._parameters.items() if parameter.numel()}
-        alike: dict[object, dict[str, torch.Tensor]] = defaultdict(dict)
-        for name, flat in flats.items():
-            # An odd stride, so that the samples of a matrix don't all fall in one column.
-            alike[flat.device, flat.dtype][name] = flat[:: len(flat) // _SAMPLED_ELEMENTS | 1]
-        self._samples = list(alike.values())
+        self._sample_views = {name: _sample(flat) for name, flat in flats.items()}
         self._windows = _windows(flats)
+
+
+class _Samples:
+    """Copies of small tensors. Those of one device and type are compared in one operation."""
+
+    def __init__(self, views: dict[str, torch.Tensor]) -> None:
+        self._groups: dict[object, list[str]] = defaultdict(list)
+        for name, view in views.items():
+            self._groups[view.device, view.dtype].append(name)
+        self._copies = [_bits([views[name] for name in names]) for names in self._groups.values()]
+
+    def compare(self, views: dict[str, torch.Tensor]) -> None:
+        for names, copy in zip(self._groups.values(), self._copies, strict=True):
+            if not torch.equal(_bits([views[name] for name in names]), copy):
+                for name, piece in zip(names, torch.split(copy, [views[name].nbytes for name in names]), strict=True):
+                    if not torch.equal(_bits([views[name]]), piece):
+                        _complain(name)
+
+
+def _compare(now: Mapping[str, object], before: Mapping[str, object]) -> None:
+    if now != before:
+        _complain(min(name for name, _ in now.items() ^ before.items()))
+
+
+def _values_of(entry: object) -> Iterable[object]:
+    return entry.values() if isinstance(entry, dict) else [entry]
+
+
+def _leaves(name: str, tree: object) -> Iterator[tuple[str, object]]:
+    if isinstance(tree, dict | list | tuple):
+        for key, value in tree.items() if isinstance(tree, dict) else enumerate(tree):
+            yield from _leaves(f"{name}/{key}", value)
+    else:
+        yield name, tree
+
+
+def _sample(flat: torch.Tensor) -> torch.Tensor:
+    # An odd stride, so that the samples of a matrix don't all fall in one column.
+    return flat[:: len(flat) // _SAMPLED_ELEMENTS | 1]
 
 
 def _flat(parameter: torch.Tensor) -> torch.Tensor:
@@ -110,6 +187,6 @@ def _bits(views: list[torch.Tensor]) -> torch.Tensor:
 def _complain(name: str) -> NoReturn:
     raise UsageError(
         f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"
-        "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() out of "
-        "the loop, and move other changes to on_apply="
+        "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() and the "
+        "scaler's unscale_() out of the loop, and move other changes to on_apply="
     )

@@ -1,6 +1,7 @@
 """`join` for PyTorch: the core's job and step, with the gradients and the optimizer taken care of."""
 
 import contextlib
+import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import torch
@@ -14,6 +15,11 @@ from .._replica import Stateful, Update
 from ._arithmetic import ADVICE
 from ._gradients import Gradients
 from ._training import Training
+
+_DROPPED = (
+    "the loop went on without advance() or commit(), so its gradients are dropped and the step is offered again. "
+    "To accumulate gradients, call backward() several times in one step. To give a step up on purpose, call abort()"
+)
 
 
 class Step:
@@ -138,6 +144,8 @@ class Job:
                 offered = Step(step, self._training, self._gradients)
                 yield offered
                 if not offered._submitted:
+                    if step.refusal is None and self._gradients.has_any():
+                        warnings.warn(_DROPPED, stacklevel=2)
                     # The loop has walked away from the step, and `on_commit` must not see what it left.
                     self._gradients.discard()
                     self._training.buffers.reset()
@@ -247,4 +255,4 @@ def join(
         on_commit=_guarded(on_commit, training) if callable(on_commit) else on_commit,
         on_resize=on_resize,
     )
-    return Job(job, training, Gradients(training.parameters, wire_dtype, overlap))
+    return Job(job, training, Gradients(training.parameters, training.usage, wire_dtype, overlap))

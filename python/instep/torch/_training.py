@@ -13,6 +13,7 @@ from ._arithmetic import Arithmetic
 from ._buffers import Buffers
 from ._freezing import Freezing
 from ._guard import Guard
+from ._usage import Usage
 from ._wire import GRADIENT, USED, tensor_like
 
 T = TypeVar("T")
@@ -38,6 +39,7 @@ class Training:
             raise UsageError("a scheduler belongs to an optimizer that was not given to join()")
         self.parameters = _optimized(model, optimizers)
         self.buffers = Buffers(model)
+        self.usage = Usage(len(self.parameters))
         self.grad_norm: float | None = None
         self.skipped = False
         self._model = model
@@ -52,15 +54,17 @@ class Training:
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
             scaler.scale(torch.zeros((), device=device))
+        users: dict[str, Stateful] = {**_by_name("scheduler", schedulers)}
+        users |= {} if scaler is None else {"scaler": scaler}
+        users |= {f"extra/{name}": part for name, part in extra_state.items()}
         self._parts: dict[str, Stateful] = {"arithmetic": self._arithmetic, "freezing": self._freezing}
-        self._parts |= _by_name("scheduler", schedulers)
-        self._parts |= {} if scaler is None else {"scaler": scaler}
-        self._parts |= {f"extra/{name}": part for name, part in extra_state.items()}
-        self.guard = Guard(model, optimizers)
+        self._parts |= {"usage": self.usage, **users}
+        self.guard = Guard(model, optimizers, users)
 
     def state_dict(self) -> dict[str, Any]:
-        parts: dict[str, Stateful] = {**self._optimizers, **self._parts}
-        return {"model": self.buffers.model_state()} | {name: part.state_dict() for name, part in parts.items()}
+        optimizers = {name: _save_optimizer(optimizer) for name, optimizer in self._optimizers.items()}
+        parts = {name: part.state_dict() for name, part in self._parts.items()}
+        return {"model": self.buffers.model_state()} | optimizers | parts
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if odd := state.keys() ^ {"model", *self._optimizers, *self._parts}:
@@ -76,10 +80,11 @@ class Training:
         self.guard.remember()
 
     def apply(self, update: Update) -> None:
-        with self._arithmetic.as_the_job():
+        with self._arithmetic.as_the_job(update.step):
             # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
             for (name, parameter), used in zip(self.parameters.items(), update[USED], strict=True):
                 parameter.grad = tensor_like(parameter, update[GRADIENT + name]) if used else None
+            self.usage.record(update.step, update[USED])
             self._optimize()
             if not self.skipped:
                 self.buffers.apply(update)
@@ -134,6 +139,13 @@ def _optimized(model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimize
             raise UsageError(f"{min(twice)} is in two optimizers; give each parameter to one")
         optimized |= own
     return optimized
+
+
+def _save_optimizer(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
+    """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash."""
+    saved = optimizer.state_dict()
+    entries = sorted(saved["state"].items(), key=lambda entry: str(entry[0]))
+    return saved | {"state": {key: entry for key, entry in entries if not isinstance(entry, dict) or entry}}
 
 
 def _load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> None:

@@ -1,0 +1,217 @@
+"""Habits from plain PyTorch. Each must train the model that plain PyTorch would, or fail before it has cost a step."""
+
+import contextlib
+import os
+import signal
+
+import numpy as np
+import pytest
+import torch
+from torch.nn.functional import softplus
+
+import instep
+import instep.torch
+from harness import log
+
+
+def weights(model):
+    return [parameter.tolist() for parameter in model.parameters()]
+
+
+class Adversaries:
+    """A GAN that leaves its discriminator frozen after the generator's loss."""
+
+    def __init__(self):
+        torch.manual_seed(0)
+        self.model = torch.nn.ModuleDict({"generator": torch.nn.Linear(3, 3), "critic": torch.nn.Linear(3, 1)})
+        self.optimizers = [torch.optim.SGD(half.parameters(), lr=0.1) for half in self.model.values()]
+
+    def backward(self, step):
+        fake = self.model.generator(torch.full((3,), float(step)))
+        self.model.critic.requires_grad_(True)
+        softplus(self.model.critic(fake.detach())).backward()
+        self.model.critic.requires_grad_(False)
+        softplus(-self.model.critic(fake)).backward()
+
+
+def train_adversaries():
+    gan = Adversaries()
+    # The last step has one sample, so the other worker computes nothing in it.
+    with instep.torch.join(gan.model, gan.optimizers, global_batch=2, samples=9) as job:
+        for step in job.steps():
+            if step.samples:
+                gan.backward(step.number)
+            step.advance()
+    log("trained", weights=weights(gan.model))
+
+
+def test_a_gradient_is_applied_although_its_parameter_was_frozen_afterwards(cluster):
+    cluster.run(train_adversaries, hosts=1, workers=2, patience=60)
+    gan = Adversaries()
+    for step in range(1, 6):
+        gan.backward(step)
+        for optimizer in gan.optimizers:
+            optimizer.step()
+            optimizer.zero_grad()
+    assert [event.weights for event in cluster.events("trained")] == [weights(gan.model)] * 2
+
+
+class Noisy(torch.optim.SGD):
+    """Its step depends on autocast, the default type and the random numbers, and it keeps a tensor that it has made."""
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"][:1]:
+            momentum = self.state[parameter].setdefault("momentum", torch.zeros_like(parameter))
+            momentum.add_(parameter.grad @ parameter.grad.T @ parameter.grad)
+            parameter.sub_(momentum / 7 + torch.randn(parameter.shape) / 7)
+
+
+@contextlib.contextmanager
+def every_context():
+    torch.set_default_dtype(torch.float64)
+    with torch.autocast("cpu", torch.bfloat16), torch.inference_mode():
+        yield
+    torch.set_default_dtype(torch.float32)
+
+
+def advance_inside_contexts_and_die(until):
+    model = torch.nn.Linear(3, 3, bias=False)
+    model.unused = torch.nn.Parameter(torch.zeros(1))
+    optimizer = Noisy(model.parameters())
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(until):
+            log("begins", step=step.number, weights=weights(model))
+            assert not optimizer.state[model.unused]
+            if step.number == 4 and until is None:
+                job.flush()
+                os.killpg(0, signal.SIGKILL)
+            model(torch.rand(3)).sum().backward()
+            with every_context() if step.number % 2 else contextlib.nullcontext():
+                step.advance()
+
+
+def test_a_step_that_was_applied_inside_the_loops_contexts_can_be_replayed(cluster):
+    first = cluster.host(advance_inside_contexts_and_die, args={"until": None})
+    first.wait()
+    cluster.finish(cluster.host(advance_inside_contexts_and_die, args={"until": 4}, dir=first.dir))
+    before, after = cluster.events("begins", step=4)
+    assert before.weights == after.weights
+
+
+def test_apply_leaves_the_loops_random_numbers_alone_and_draws_others_in_each_step():
+    model, drawn = torch.nn.Linear(3, 1), []
+    optimizer = torch.optim.SGD(model.parameters())
+    with instep.torch.join(model, optimizer, batch=1, on_apply=lambda _: drawn.append(torch.rand(()).item())) as job:
+        before = torch.get_rng_state()
+        assert all(step.advance() for step in job.steps(until=3))
+        assert torch.equal(torch.get_rng_state(), before) and len(set(drawn)) == 3
+
+
+def test_the_plain_api_applies_outside_autocast_too():
+    state = {"w": torch.full((2, 2), 1.001)}
+
+    def apply(_):
+        state["w"].copy_(state["w"] @ torch.eye(2))
+
+    with instep.join(state, apply, batch=1) as job, torch.autocast("cpu", torch.bfloat16):
+        for step in job.steps(until=1):
+            step.submit("w", np.zeros(1))
+            step.advance()
+    assert torch.equal(state["w"], torch.full((2, 2), 1.001))
+
+
+def test_autocast_around_the_whole_loop_computes_with_the_new_weights():
+    model = torch.nn.Linear(1, 1, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    outputs = []
+    with instep.torch.join(model, torch.optim.SGD([model.weight], lr=1), batch=1) as job, torch.autocast("cpu"):
+        for step in job.steps(until=3):
+            outputs.append(model(torch.ones(1)))
+            outputs[-1].backward()
+            step.advance()
+    assert [output.item() for output in outputs] == [0, -1, -2]
+
+
+class Run:
+    def __init__(self):
+        self.model = torch.nn.Linear(3, 1)
+        self.optimizer = torch.optim.Adam(self.model.parameters())
+        self.scheduler = torch.optim.lr_scheduler.StepLR(self.optimizer, 1000)
+        self.scaler = torch.amp.GradScaler("cpu")
+        self.average = torch.nn.Linear(3, 1)
+
+    def join(self):
+        parts = {"scheduler": self.scheduler, "scaler": self.scaler, "extra_state": {"average": self.average}}
+        return instep.torch.join(self.model, self.optimizer, batch=1, **parts)
+
+    def backward(self):
+        self.scaler.scale(self.model(torch.ones(3))).backward()
+
+
+CHANGES = {
+    "scheduler/": lambda run: run.scheduler.step(),
+    "scaler": lambda run: run.scaler.unscale_(run.optimizer),
+    "extra/average/weight": lambda run: run.average.weight.data.lerp_(run.model.weight.data, 0.01),
+    "the state of optimizer 0": lambda run: run.optimizer.state.clear(),
+}
+
+
+@pytest.mark.parametrize("name", CHANGES)
+def test_a_change_to_any_part_of_the_state_is_an_error_before_the_step_is_agreed(name):
+    run = Run()
+    with pytest.raises(instep.UsageError, match=f"^{name}.* was changed outside"), run.join() as job:
+        for step in job.steps(until=3):
+            run.backward()
+            if step.number == 2:
+                CHANGES[name](run)
+            step.advance()
+    assert job.applied == 1
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_clearing_the_gradients_before_advance_is_an_error(set_to_none):
+    run = Run()
+    with pytest.raises(instep.UsageError, match="zero_grad"), run.join() as job:
+        for step in job.steps(until=3):
+            run.backward()
+            run.optimizer.zero_grad(set_to_none)
+            step.advance()
+    assert job.applied == 0
+
+
+def test_a_later_batch_may_be_dropped_by_clearing_its_gradients():
+    run = Run()
+    with run.join() as job:
+        for step in job.steps(until=3):
+            run.backward()
+            if step.number == 2:
+                run.optimizer.zero_grad()
+            step.advance()
+    assert run.optimizer.state[run.model.weight]["step"] == 2
+
+
+def test_accumulating_gradients_over_several_turns_of_the_loop_gets_a_warning():
+    run = Run()
+    with pytest.warns(UserWarning, match="gradients are dropped"), run.join() as job:
+        for turn, step in enumerate(job.steps(until=1)):
+            run.backward()
+            if turn % 2:
+                step.advance()
+
+
+EDITS = {"clamp": (lambda data: data.clamp_(-2, 2), [-5, 5]), "reverse": (lambda data: data.neg_(), [6, -10])}
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_a_gradient_that_is_edited_through_data_counts_as_edited(edit):
+    change, expected = EDITS[edit]
+    model = torch.nn.Linear(2, 1, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    with instep.torch.join(model, torch.optim.SGD([model.weight], lr=1), batch=1) as job:
+        for step in job.steps(until=3):
+            # The clamp changes nothing in the first step.
+            model(torch.tensor([step.number, -1.0 if step.number == 1 else -4.5])).backward()
+            change(model.weight.grad.data)
+            step.advance()
+    assert model.weight.tolist() == [expected]
