@@ -11,11 +11,11 @@ use instep_protocol::message::{Answer, Command, Decision, Hello, ToHost, ToLeade
 use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Time, encode};
 
-use crate::Promise;
 use crate::ledger::{Call, Request};
-use crate::oracle::{HostKnowledge, LeaderKnowledge, broken};
+use crate::oracle::{HostKnowledge, LeaderKnowledge, broken_as};
 use crate::storage::{StoreCall, StoreId, is_fence};
 use crate::world::{Event, Pid, StoreMistake, World, trace};
+use crate::{Harm, Promise};
 
 pub enum Packet {
     Hello(Hello),
@@ -201,7 +201,11 @@ impl Control {
         let mut machines = hosts.iter().filter_map(|host| world.machine_of(*host));
         let has_it = machines.any(|machine| job.is_some() && world.storage.disks[machine].contents.job() == job);
         if has_it {
-            world.check(broken(Promise::Saved, format!("a host that has the job is turned away: {why}")));
+            world.check(broken_as(
+                Promise::Saved,
+                Harm::Hang,
+                format!("a host that has the job is turned away: {why}"),
+            ));
         }
     }
 

@@ -26,6 +26,6 @@ mod window;
 mod worker;
 mod world;
 
-pub use oracle::{Promise, Violation};
+pub use oracle::{Harm, Promise, Violation};
 pub use sweep::{Failure, Summary, Tally, run, sweep};
 pub use world::Verbosity;

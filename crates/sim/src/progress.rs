@@ -92,7 +92,7 @@ impl Cluster {
             if let Some((attempt, since)) = worker.awaits() {
                 let overdue =
                     *now > since.max(self.nemesis.troubled_until).max(self.progress.held_in_recovery) + BLAME_WITHIN;
-                demand!(!overdue || !oracle.has_culprit(attempt), Blame, "{} gets no error", name(&worker.id));
+                demand!(!overdue || !oracle.has_culprit(attempt), Blame as Hang, "{} gets no error", name(&worker.id));
             }
             let unnoticed = worker.user.drift_deadline(scenario).is_some_and(|last| worker.applied() > last);
             demand!(!unnoticed, Joiner, "the drift of {} has passed its window", name(&worker.id));

@@ -26,7 +26,11 @@ impl Oracle {
         let step = seen.step;
         seen.refused = true;
         let committed = self.log.get(step.0 as usize - 1).is_some_and(|applied| applied.attempt == attempt);
-        demand!(!committed, Saved, "a member is refused step {step}, which its attempt committed");
+        demand!(
+            !committed,
+            Saved as RefusedAttemptCommitted,
+            "a member is refused step {step}, which its attempt committed"
+        );
         Ok(())
     }
 

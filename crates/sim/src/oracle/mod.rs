@@ -12,6 +12,7 @@ mod saved;
 mod sums;
 mod survivors;
 mod takeovers;
+mod violation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,47 +32,10 @@ pub use self::records::{Answers, Authority};
 use self::saved::Loss;
 pub use self::saved::{Application, Applied};
 pub use self::takeovers::{HostKnowledge, LeaderKnowledge, rebuildable};
+pub(crate) use self::violation::demand;
+pub use self::violation::{Harm, Promise, Violation, broken, broken_as};
 use crate::scenario::Scenario;
 use crate::worker::{State, name};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Promise {
-    /// 1: one contribution from each member, and the same bits for all.
-    Sums,
-    /// 2: a reported step is saved, and no step or sample is applied twice or skipped.
-    Saved,
-    /// 3: a joiner has the survivors' state.
-    Joiner,
-    /// 4: a mismatch is an explicit error in bounded time.
-    Blame,
-    /// 5: nothing is mixed across epochs.
-    Epochs,
-    /// The job goes on once faults end.
-    Progress,
-    /// Nothing grows with the job's age.
-    Bounded,
-    /// A machine asked the impossible of its shell, or panicked.
-    Contract,
-}
-
-#[derive(Clone, Debug)]
-pub struct Violation {
-    pub promise: Promise,
-    pub what: String,
-}
-
-pub fn broken(promise: Promise, what: String) -> Result<(), Violation> {
-    Err(Violation { promise, what })
-}
-
-macro_rules! demand {
-    ($holds:expr, $promise:ident, $($text:tt)*) => {
-        if !$holds {
-            return Err($crate::Violation { promise: $crate::Promise::$promise, what: format!($($text)*) });
-        }
-    };
-}
-pub(crate) use demand;
 
 /// One worker's part in one attempt.
 #[derive(Clone)]
@@ -180,7 +144,7 @@ impl Oracle {
         if self.attempts[&first].members == *members {
             return Ok(());
         }
-        let judged = broken(Promise::Epochs, format!("epoch {epoch} has two memberships"));
+        let judged = broken_as(Promise::Epochs, Harm::ReusedEpoch, format!("epoch {epoch} has two memberships"));
         self.unless_forked(judged, |oracle| oracle.records.excuse_for_epoch(epoch, first, attempt))
     }
 

@@ -18,7 +18,7 @@ use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
 use rustc_hash::FxHashSet;
 
-use super::{Application, Oracle, Promise, Violation, broken, demand};
+use super::{Application, Harm, Oracle, Promise, Violation, broken_as, demand};
 use crate::storage::Storage;
 use crate::worker::{State, name};
 
@@ -83,7 +83,11 @@ impl Oracle {
     pub(super) fn check_follows(&mut self, worker: WorkerId, next: Position) -> Result<(), Violation> {
         let last = self.history(worker).last;
         let (who, step) = (name(&worker), next.step);
-        demand!(last == self.before(next), Saved, "{who} puts step {step} on top of {last:?}, of another history");
+        demand!(
+            last == self.before(next),
+            Saved as SecondHistory,
+            "{who} puts step {step} on top of {last:?}, of another history"
+        );
         Ok(())
     }
 
@@ -114,7 +118,11 @@ impl Oracle {
             self.agreed.insert(attempt, agreed);
         }
         let agreed = &self.agreed[&attempt];
-        demand!((agreed.epoch, agreed.update) == (epoch, update), Saved, "step {step} is applied in two ways");
+        demand!(
+            (agreed.epoch, agreed.update) == (epoch, update),
+            Saved as WrongAnswer,
+            "step {step} is applied in two ways"
+        );
         if agreed.is_reported {
             self.applies(now, application, storage)
         } else if waited || !agreed.is_advanced {
@@ -134,7 +142,7 @@ impl Oracle {
         demand!(seen.entrants.iter().all(Option::is_some), Sums, "step {step} is applied without a member");
         let entrants = || seen.entrants.iter().flatten();
         let is_whole = entrants().all(|entrant| entrant.tensors.len() == tensors.len());
-        demand!(is_whole, Blame, "step {step} is applied although its members' tensors differ");
+        demand!(is_whole, Blame as WrongAnswer, "step {step} is applied although its members' tensors differ");
 
         let mut states = entrants().filter_map(|entrant| entrant.state.as_ref());
         let before = self.agreed.get(&self.records.origin(attempt).parent).filter(|_| step > Step(1));
@@ -212,7 +220,13 @@ impl Oracle {
             let is_unchecked = !took_part && self.records.has_term_after(had.step);
             let has_cause =
                 is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.is_in_tie(worker, had.step);
-            demand!(has_cause, Progress, "{} reloads, and its step {} is not given up", name(&worker), had.step);
+            demand!(
+                has_cause,
+                Progress as NeedlessReload,
+                "{} reloads, and its step {} is not given up",
+                name(&worker),
+                had.step
+            );
         }
         let leads_to_it = |attempt: &AttemptId| {
             self.agreed.get(attempt).is_some_and(|agreed| agreed.step == step && agreed.after.as_ref() == Some(state))
@@ -240,18 +254,28 @@ impl Oracle {
     ) -> Result<(), Violation> {
         let (who, step) = (|| name(&worker), position.step);
         let is_applied = self.agreed.get(&position.attempt).is_some_and(|agreed| agreed.step == step);
-        demand!(is_applied, Saved, "{} has a receipt for step {step}, which nobody has applied", who());
+        demand!(is_applied, Saved as WrongReceipt, "{} has a receipt for step {step}, which nobody has applied", who());
         let is_first = self.history(worker).receipts.insert(position.attempt);
-        demand!(is_first, Saved, "{} has two receipts for step {step}", who());
+        demand!(is_first, Saved as WrongReceipt, "{} has two receipts for step {step}", who());
         self.report(now, Some(position), storage)?;
         while let Some((next, _)) = self.history(worker).owed.pop_front() {
             if next == position {
                 return Ok(());
             }
             let is_excused = self.may_be_given_up(next.attempt, next.step);
-            demand!(is_excused, Saved, "{} has a receipt for step {step}, and none for step {}", who(), next.step);
+            demand!(
+                is_excused,
+                Saved as WrongReceipt,
+                "{} has a receipt for step {step}, and none for step {}",
+                who(),
+                next.step
+            );
         }
-        broken(Promise::Saved, format!("{} has a receipt for step {step} that is not due to it", who()))
+        broken_as(
+            Promise::Saved,
+            Harm::WrongReceipt,
+            format!("{} has a receipt for step {step} that is not due to it", who()),
+        )
     }
 
     /// A worker's `committed()` has this value.
@@ -280,13 +304,22 @@ impl Oracle {
         let flushed = std::mem::replace(&mut history.flushed, history.last);
         let only_start = history.fences_at_start.filter(|_| applied.is_empty() && flushed.is_none());
         if is_whole {
-            applied.into_iter().try_for_each(|position| self.report(now, Some(position), storage))?;
+            let judged = applied.into_iter().try_for_each(|position| self.report(now, Some(position), storage));
+            // A flush that vouches for an unsaved step is a false flush, whichever check finds that.
+            judged.map_err(
+                |it| if it.harm == Harm::LostStep { Violation { harm: Harm::FalseFlush, ..it } } else { it },
+            )?;
         } else {
             // An operator may give up steps that were flushed already.
             let mut own = applied.into_iter().chain(flushed);
             let has_cause = own.any(|position| self.records.is_dropped(position.attempt, position.step))
                 || only_start.is_some_and(|fences| self.records.has_started_over_since(fences));
-            demand!(has_cause, Saved, "the flush of {} fails, and none of its steps is given up", name(&worker));
+            demand!(
+                has_cause,
+                Saved as FalseFlush,
+                "the flush of {} fails, and none of its steps is given up",
+                name(&worker)
+            );
         }
         self.check_nothing_owed(worker, "has flushed")
     }
@@ -310,9 +343,11 @@ impl Oracle {
 
     fn check_nothing_owed(&self, worker: WorkerId, event: &str) -> Result<(), Violation> {
         match self.oldest_owed(worker) {
-            Some((step, _)) => {
-                broken(Promise::Saved, format!("{} {event} with no receipt for step {step}", name(&worker)))
-            }
+            Some((step, _)) => broken_as(
+                Promise::Saved,
+                Harm::WrongReceipt,
+                format!("{} {event} with no receipt for step {step}", name(&worker)),
+            ),
             None => Ok(()),
         }
     }

@@ -9,7 +9,7 @@ use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, DiskId, Epoch, Step, Time};
 use rustc_hash::FxHashSet;
 
-use super::{Authority, Entrant, Oracle, Position, Promise, Violation, broken, demand};
+use super::{Authority, Entrant, Harm, Oracle, Position, Promise, Violation, broken, broken_as, demand};
 use crate::ledger::LedgerId;
 use crate::storage::{Storage, StoreId};
 
@@ -110,7 +110,11 @@ impl Oracle {
         };
         if first.attempt != attempt {
             let (one, other) = (first.attempt.index, attempt.index);
-            let judged = broken(Promise::Saved, format!("step {step} is committed by #{one} and again by #{other}"));
+            let judged = broken_as(
+                Promise::Saved,
+                Harm::SecondHistory,
+                format!("step {step} is committed by #{one} and again by #{other}"),
+            );
             return self.unless_forked(judged, |oracle| {
                 oracle
                     .records
@@ -118,7 +122,11 @@ impl Oracle {
                     .or_else(|| oracle.excuse_for_missing_a_loss(attempt))
             });
         }
-        demand!((first.epoch, first.update) == (epoch, update), Saved, "step {step} is applied in two ways");
+        demand!(
+            (first.epoch, first.update) == (epoch, update),
+            Saved as WrongAnswer,
+            "step {step} is applied in two ways"
+        );
         Ok(())
     }
 
@@ -175,8 +183,16 @@ impl Oracle {
     /// Judges a step that is applied for the first time, and returns how many members it had.
     fn admit(&mut self, application: &Application) -> Result<usize, Violation> {
         let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
-        demand!(step == self.applied().next() && step == seen.step, Saved, "step {step} is applied out of turn");
-        demand!(!seen.refused, Saved, "step {step} is committed by an attempt that a member was refused");
+        demand!(
+            step == self.applied().next() && step == seen.step,
+            Saved as WrongAnswer,
+            "step {step} is applied out of turn"
+        );
+        demand!(
+            !seen.refused,
+            Saved as RefusedAttemptCommitted,
+            "step {step} is committed by an attempt that a member was refused"
+        );
         let onward = self.log.last().is_none_or(|last| {
             last.epoch < epoch || (last.epoch == epoch && self.attempts[&last.attempt].members == seen.members)
         });
@@ -184,7 +200,7 @@ impl Oracle {
         let entrants: Vec<&Entrant> = seen.entrants.iter().flatten().collect();
         demand!(entrants.len() == seen.members.len(), Sums, "step {step} is committed without a member");
         let whole = entrants.iter().all(|entrant| entrant.tensors.len() == application.tensors.len());
-        demand!(whole, Blame, "step {step} is committed although its members' tensors differ");
+        demand!(whole, Blame as WrongAnswer, "step {step} is committed although its members' tensors differ");
 
         let mut states = entrants.iter().filter_map(|entrant| entrant.state.as_ref());
         let Some(mut state) = self.states.last().or(states.clone().next()).cloned() else {
@@ -201,14 +217,18 @@ impl Oracle {
         for sample in entrants.iter().flat_map(|entrant| entrant.samples.iter()) {
             let fresh =
                 self.consumed.insert(sample) && sample < seen.after.next.min(self.pace.limit.unwrap_or(u64::MAX));
-            demand!(fresh, Saved, "step {step} consumes sample {sample}, which is not to be had");
+            demand!(fresh, Saved as WrongAnswer, "step {step} consumes sample {sample}, which is not to be had");
         }
         let (after, cursor) = (self.consumed.len() as u64, &seen.after);
         let exact =
             after == cursor.next - cursor.owed.len() && !cursor.owed.iter().any(|owed| self.consumed.contains(&owed));
-        demand!(exact, Saved, "the cursor after step {step} is not what was consumed");
+        demand!(exact, Saved as WrongAnswer, "the cursor after step {step} is not what was consumed");
         let due = self.pace.global_batch.map(|batch| batch.min(self.pace.limit.unwrap_or(u64::MAX) - before));
-        demand!(due.is_none_or(|due| due == after - before), Saved, "step {step} is not of the global batch");
+        demand!(
+            due.is_none_or(|due| due == after - before),
+            Saved as WrongAnswer,
+            "step {step} is not of the global batch"
+        );
         Ok(entrants.len())
     }
 

@@ -56,7 +56,12 @@ impl World {
             // Hosts let go of a committed step's results. A fence that lacks one is judged by `records`.
             let is_open =
                 !oracle.records.is_dropped(position.attempt, step) && !oracle.records.is_recorded(position.attempt);
-            demand!(!continues_fence || !is_open, Progress, "step {step} is given up, though a{} holds it", host.boot);
+            demand!(
+                !continues_fence || !is_open,
+                Progress as NeedlessReload,
+                "step {step} is given up, though a{} holds it",
+                host.boot
+            );
         }
         Ok(())
     }

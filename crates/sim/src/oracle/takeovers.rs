@@ -140,7 +140,7 @@ impl World {
         if is_new_job && is_overtaken && stored_nothing && self.job != Some(record.job) {
             self.oracle.fork = Some("excused: two jobs met in an emptied store");
         } else if is_new_job {
-            demand!(!knew_a_job, Saved, "a job is created although another is in sight");
+            demand!(!knew_a_job, Saved as SecondHistory, "a job is created although another is in sight");
             self.count("jobs created");
             if is_stray {
                 self.oracle.fork = Some("excused: two jobs met in an emptied store");
@@ -202,7 +202,7 @@ impl World {
         if job == Some(FOREIGN_JOB) {
             return Ok(());
         }
-        demand!(job.is_none(), Saved, "a coordinator leaves the job in its ledger for another");
+        demand!(job.is_none(), Saved as SecondHistory, "a coordinator leaves the job in its ledger for another");
         let heard: BTreeSet<DiskId> =
             leader.heard_at_fence.iter().filter(|(_, host)| !host.has_left).map(|(disk, _)| *disk).collect();
         let ours = leader
@@ -215,8 +215,8 @@ impl World {
         let answers = Answers { heard, is_ledger_behind: true, ..Answers::default() };
         let is_there = ours.is_some_and(|record| answers.are_enough(&record.quorums, self.scenario.copies));
         let has_cause = authority == Authority::Store(FOREIGN_STORE) || !is_there;
-        demand!(has_cause, Saved, "another job is adopted although our hosts make a quorum");
-        self.count("excused: an empty ledger adopted the only job in sight");
+        demand!(has_cause, Saved as SecondHistory, "another job is adopted although our hosts make a quorum");
+        self.count("other jobs adopted by an empty ledger");
         Ok(())
     }
 

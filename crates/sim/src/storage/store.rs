@@ -327,7 +327,7 @@ impl World {
         for sequence in records {
             let was_fence =
                 contents.records.remove(sequence).is_some_and(|slot| is_fence(&slot.record) && !slot.is_stale);
-            demand!(!was_fence || !is_sound, Saved, "the fence at {sequence} is deleted");
+            demand!(!was_fence || !is_sound, Saved as SecondHistory, "the fence at {sequence} is deleted");
         }
         for name in objects {
             contents.objects.remove(name);

@@ -20,11 +20,11 @@ use self::process::Simulated;
 pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
-use crate::oracle::{Position, broken};
+use crate::oracle::{Position, broken, broken_as};
 use crate::scenario::Scenario;
 use crate::scenario::pick;
 use crate::world::{Event, Pid, World, ms, trace};
-use crate::{Promise, agent};
+use crate::{Harm, Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
 /// How long the library waits for the last snapshot.
@@ -248,7 +248,11 @@ impl Worker {
         let judged = world.oracle.ends_loop(world.now, self.id, rest == Rest::Ended, &world.storage);
         world.check(judged);
         if rest == Rest::Ended && !world.is_over() && !world.operator.has_accepted_a_loss {
-            world.check(broken(Promise::Saved, format!("{} finishes, and the job is not over", name(&self.id))));
+            world.check(broken_as(
+                Promise::Saved,
+                Harm::WrongAnswer,
+                format!("{} finishes, and the job is not over", name(&self.id)),
+            ));
         }
     }
 
