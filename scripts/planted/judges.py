@@ -35,7 +35,7 @@ def simulate(folder: Path, seeds: int, threads: int) -> Finding:
     output = log.read_text()
     if not (count := re.search(r"^(\d+) of \d+ seeds failed", output, re.MULTILINE)):
         return Finding(None, f"no verdict; see {log}")
-    oracles = Counter(re.findall(r"^--trace \d+: (\w+):", output, re.MULTILINE))
+    oracles = Counter(re.findall(r"^--trace \d+: ([a-z ]+):", output, re.MULTILINE))
     names = ", ".join(name for name, _ in oracles.most_common())
     return Finding(True, f"{count[1]} of {seeds} seeds: {names}") if oracles else Finding(False, "nothing")
 

@@ -11,7 +11,7 @@ use crate::oracle::broken;
 use crate::progress::Progress;
 use crate::worker::{self, Arena, SOCKET_DELAY, Worker};
 use crate::world::{Event, Pid, World, ms, trace};
-use crate::{Promise, Tally, Verbosity, Violation};
+use crate::{Mix, Promise, Verbosity, Violation};
 
 /// Every other limit is in virtual time, which a storm of messages can keep from passing.
 const MOST_EVENTS: u64 = 5_000_000;
@@ -27,8 +27,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(seed: u64, verbosity: Verbosity) -> Self {
-        let mut world = World::new(seed, verbosity);
+    pub fn new(seed: u64, mix: &Mix, verbosity: Verbosity) -> Self {
+        let mut world = World::new(seed, mix, verbosity);
         trace!(world, Story, "{:?}", world.scenario);
         trace!(world, Story, "{:?}", world.finishing);
         world.fleet_seats().for_each(|seat| world.within(ms(100), Event::Seat(seat)));
@@ -50,7 +50,7 @@ impl Cluster {
         Self { world, agents, workers, controls, nemesis, progress }
     }
 
-    pub fn run(mut self) -> Result<Tally, Violation> {
+    pub fn run(&mut self) -> Result<(), Violation> {
         let mut events = 0;
         while self.world.violation.is_none() && !self.progress.is_done && self.world.oracle.fork.is_none() {
             let event = self.world.next_event().expect("inspections never end");
@@ -67,7 +67,7 @@ impl Cluster {
                 .for_each(|it| trace!(self.world, Story, "c{}: {:?}", it.seat, it.machine.status()));
             self.agents.iter().flatten().for_each(|it| trace!(self.world, Messages, "{:?}", it.host));
         }
-        let World { mut tally, violation, oracle, now, .. } = self.world;
+        let World { tally, violation, oracle, now, .. } = &mut self.world;
         tally.add("events", events);
         tally.add("runs with over a tenth of the most events", u64::from(events > MOST_EVENTS / 10));
         tally.add("steps given up by an operator", oracle.steps_given_up);
@@ -77,8 +77,7 @@ impl Cluster {
         }
         tally.add("steps", oracle.applied().0);
         tally.add("virtual seconds", now.as_secs());
-        let faults = tally.of("faults");
-        violation.map_or(Ok(tally), |it| Err(Violation { what: format!("{} (after {faults} faults)", it.what), ..it }))
+        violation.take().map_or(Ok(()), Err)
     }
 
     pub fn dispatch(&mut self, event: Event) {

@@ -26,6 +26,8 @@ mod window;
 mod worker;
 mod world;
 
+pub use nemesis::Fault;
 pub use oracle::{Harm, Promise, Violation};
+pub use scenario::Mix;
 pub use sweep::{Failure, Summary, Tally, run, sweep};
 pub use world::Verbosity;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use instep_sim::{Verbosity, run, sweep};
+use instep_sim::{Fault, Mix, Verbosity, run, sweep};
 
 #[derive(Parser)]
 #[command(about = "Simulates whole clusters under faults, and checks the five promises")]
@@ -15,6 +15,15 @@ struct Args {
     /// The first of them.
     #[arg(long, default_value_t = 0)]
     from: u64,
+    /// Leave out second ledgers, stray runs, rollbacks of the store and changes of the store.
+    #[arg(long)]
+    everyday: bool,
+    /// Give every run exactly these kinds of fault, such as LedgerBack,Blackout.
+    #[arg(long, value_delimiter = ',', conflicts_with = "everyday")]
+    faults: Vec<Fault>,
+    /// List the seeds in which the oracle excused a second history.
+    #[arg(long)]
+    list_excused: bool,
     /// By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
@@ -31,15 +40,26 @@ struct Args {
 
 fn main() -> ExitCode {
     let (args, began) = (Args::parse(), Instant::now());
+    let mix = if args.everyday {
+        Mix::Everyday
+    } else if args.faults.is_empty() {
+        Mix::Full
+    } else {
+        Mix::Only(args.faults)
+    };
     let failures = match args.trace {
         Some(seed) => {
             let verbosity = if args.messages { Verbosity::Messages } else { Verbosity::Story };
-            run(seed, verbosity).err().into_iter().collect()
+            run(seed, &mix, verbosity).err().into_iter().collect()
         }
         None => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            let summary = sweep(args.from..args.from.saturating_add(args.seeds), args.threads.unwrap_or(cores));
+            let summary = sweep(args.from..args.from.saturating_add(args.seeds), &mix, args.threads.unwrap_or(cores));
             print!("{}", summary.tally);
+            if args.list_excused {
+                summary.excused.iter().for_each(|(seed, excuse)| println!("seed {seed}: {excuse}"));
+            }
+            summary.by_harm().for_each(|line| println!("{line}"));
             println!("{} of {} seeds failed, in {:.1?}", summary.failures.len(), args.seeds, began.elapsed());
             summary.failures
         }

@@ -14,6 +14,40 @@ use crate::world::ms;
 /// The longest fault of all. It outlasts every timeout in the protocol.
 pub const MINUTES: Duration = ms(180_000);
 
+/// The kinds of fault that a sweep brings on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Mix {
+    /// Each run has some of all kinds.
+    Full,
+    /// The same, without a second ledger, a stray run, a rollback of the store or a change of the store.
+    Everyday,
+    /// Every run has exactly these, which aims a sweep at one rule.
+    Only(Vec<Fault>),
+}
+
+impl Mix {
+    /// Leaves a scenario with this mix's faults.
+    pub(crate) fn apply(&self, scenario: &mut Scenario) {
+        match self {
+            Self::Full => {}
+            Self::Everyday => scenario.faults.retain(|fault| fault.is_everyday()),
+            Self::Only(faults) => scenario.faults.clone_from(faults),
+        }
+    }
+
+    /// The options that select it on the command line, each followed by a space.
+    pub(crate) fn options(&self) -> String {
+        match self {
+            Self::Full => String::new(),
+            Self::Everyday => "--everyday ".into(),
+            Self::Only(faults) => {
+                let names: Vec<String> = faults.iter().map(|fault| format!("{fault:?}")).collect();
+                format!("--faults {} ", names.join(","))
+            }
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// How many workers each machine runs.

@@ -14,7 +14,7 @@ use crate::nemesis::Sequel;
 use crate::net::Net;
 use crate::operator::Operator;
 use crate::oracle::{LeaderKnowledge, Oracle};
-use crate::scenario::Scenario;
+use crate::scenario::{Mix, Scenario};
 use crate::storage::{Put, Storage, StoreCall, StoreId};
 use crate::worker::Arena;
 use crate::{Tally, Violation, agent, control, worker};
@@ -131,9 +131,10 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64, verbosity: Verbosity) -> Self {
+    pub fn new(seed: u64, mix: &Mix, verbosity: Verbosity) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let scenario = Scenario::draw(&mut rng);
+        let mut scenario = Scenario::draw(&mut rng);
+        mix.apply(&mut scenario);
         Self::with(scenario, Finishing::draw(seed), rng, verbosity)
     }
 

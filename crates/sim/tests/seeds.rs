@@ -1,13 +1,13 @@
 //! A sample of the simulator's seeds. Its binary runs many more.
 
-use instep_sim::{Verbosity, run, sweep};
+use instep_sim::{Fault, Mix, Verbosity, run, sweep};
 
 const SEEDS_PER_CORE: u64 = 600;
 
 #[test]
 fn the_promises_hold_under_every_kind_of_fault() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = sweep(0..(SEEDS_PER_CORE * cores as u64).max(4_000), cores);
+    let summary = sweep(0..(SEEDS_PER_CORE * cores as u64).max(4_000), &Mix::Full, cores);
     let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
     assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
 
@@ -58,10 +58,28 @@ fn the_promises_hold_under_every_kind_of_fault() {
     }
 }
 
+/// Its seeds are others, since a seed that draws no rare fault gives the same run in both sweeps.
+#[test]
+fn the_promises_hold_under_everyday_faults() {
+    const FIRST: u64 = 1_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(FIRST..FIRST + (SEEDS_PER_CORE / 4 * cores as u64).max(1_000), &Mix::Everyday, cores);
+    let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+    for fault in Fault::ALL {
+        let times = summary.tally.of(&format!("fault: {fault:?}"));
+        assert_eq!(times > 0, fault.is_everyday(), "the sample had {fault:?} {times} times");
+    }
+}
+
 #[test]
 fn a_seed_gives_the_same_run_every_time() {
     for seed in 0..40 {
-        assert_eq!(run(seed, Verbosity::Silent).ok(), run(seed, Verbosity::Silent).ok(), "seed {seed}");
+        assert_eq!(
+            run(seed, &Mix::Full, Verbosity::Silent).ok(),
+            run(seed, &Mix::Full, Verbosity::Silent).ok(),
+            "seed {seed}"
+        );
     }
 }
 
@@ -92,7 +110,7 @@ fn seeds_that_found_rare_bugs_pass() {
         (2_055_506, "one term made two fences"),
     ];
     for (seed, story) in seeds {
-        run(seed, Verbosity::Silent).unwrap_or_else(|failure| panic!("{story}: {failure}"));
+        run(seed, &Mix::Full, Verbosity::Silent).unwrap_or_else(|failure| panic!("{story}: {failure}"));
     }
 }
 
@@ -106,7 +124,7 @@ fn rare_faults_of_steps_that_are_saved_behind_stay_fixed() {
         (7_036_991, "an evicted worker that had ignored the finish was never told to leave"),
     ];
     for (seed, reason) in seeds {
-        if let Err(failure) = run(seed, Verbosity::Silent) {
+        if let Err(failure) = run(seed, &Mix::Full, Verbosity::Silent) {
             panic!("{failure}\nIt last failed because {reason}.");
         }
     }

@@ -20,6 +20,7 @@ use crate::{agent, control};
 
 macro_rules! faults {
     ($($(#[$doc:meta])* $fault:ident,)*) => {
+        /// A kind of fault.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Fault { $($(#[$doc])* $fault,)* }
 
@@ -87,7 +88,21 @@ faults! {
     AcceptLoss,
 }
 
+impl std::str::FromStr for Fault {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let fault = Self::ALL.into_iter().find(|fault| format!("{fault:?}") == name);
+        fault.ok_or_else(|| format!("the faults are {:?}", Self::ALL))
+    }
+}
+
 impl Fault {
+    /// Whether the everyday sweep has it. A new kind of fault is an everyday one unless it is named here.
+    pub fn is_everyday(self) -> bool {
+        !matches!(self, Self::SecondLedger | Self::StrayRun | Self::StoreBack | Self::ChangeStore)
+    }
+
     fn is_momentary(self) -> bool {
         use Fault::*;
         let of_workers = matches!(self, KillWorker | NoticeWorker | Mistake | Abandon | Drift | Resize | Evict);
