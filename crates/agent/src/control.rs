@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use instep_net::{Frame, Listener, Outbox, Security};
-use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Round, Source, Team, Wanted, Write};
+use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
 use instep_protocol::local::{ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Greeting, Sink};
+use instep_protocol::message::{CopyId, Greeting, Sink};
 use instep_protocol::piece::{Buffer, Location, PieceKey};
 use instep_protocol::{AttemptId, Serial, Step};
 use instep_storage::Disk;
@@ -53,6 +53,8 @@ pub struct Control {
     fetcher: Fetcher,
     traffic: Traffic,
     fetches: Vec<(Buffer, Task)>,
+    /// Pieces that have been fetched for copying, until the machine has them written.
+    copies: BTreeMap<CopyId, Vec<Piece>>,
     security: Security,
     data: Handle,
 }
@@ -99,6 +101,7 @@ impl Control {
             open: None,
             plane: inbox,
             fetches: Vec::new(),
+            copies: BTreeMap::new(),
             desk,
             events,
             tidings,
@@ -230,6 +233,10 @@ impl Control {
                     self.machine.handle_fetched(now, &what, outcome);
                 }
             }
+            Event::CopyFetched(id, outcome) => {
+                let outcome = outcome.map(|pieces| drop(self.copies.insert(id, pieces)));
+                self.machine.handle_copy_fetched(id, outcome);
+            }
             Event::Starting(count) => self.machine.handle_starting(count),
             Event::Notice => self.machine.handle_notice(),
             Event::Departing => self.machine.handle_departing(),
@@ -258,6 +265,7 @@ impl Control {
             Action::SaveRecord(record) => self.disk_writer.save_record(record),
             Action::SavePromise(ballot) => self.disk_writer.save_promise(ballot),
             Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),
+            Action::FetchCopy { id, pieces, peers } => self.fetch_copy(id, pieces, peers),
             Action::Keep(keep) => self.keep(keep),
             Action::Trim { before } => self.disk_writer.trim(before),
             Action::ListPieces(link) => self.disk_writer.list_pieces(link),
@@ -299,9 +307,12 @@ impl Control {
         }
     }
 
-    fn write(&self, write: Write) {
+    fn write(&mut self, write: Write) {
         let Write { id, pieces, to_disk, to_store } = write;
-        let pieces: Option<Vec<Piece>> = pieces.into_iter().map(|(key, source)| self.piece(key, source)).collect();
+        let pieces: Option<Vec<Piece>> = match id {
+            WriteId::Copy(id) => self.copies.remove(&id),
+            _ => pieces.into_iter().map(|(key, source)| self.piece(key, source)).collect(),
+        };
         let Some(pieces) = pieces else {
             for sink in [to_disk.then_some(Sink::Disk), to_store.map(|_| Sink::Store)].into_iter().flatten() {
                 self.desk.post(Event::Written(id, sink, Err("the bytes are not in this host's memory".into())));
@@ -324,6 +335,7 @@ impl Control {
             Source::Slice { serial, place, len, hash } => {
                 Piece::lent(key, self.locals.get(&serial)?.arena.clone(), place, len, hash)
             }
+            Source::Fetched => None,
         }
     }
 
@@ -351,6 +363,13 @@ impl Control {
             desk.post(Event::Fetched(tokio::task::id(), what, outcome));
         });
         self.fetches.push((buffer, Task(task)));
+    }
+
+    fn fetch_copy(&self, id: CopyId, pieces: Vec<Location>, peers: Vec<HostInfo>) {
+        let mut fetcher = self.fetcher.clone();
+        fetcher.peers = Arc::new(peers);
+        let (shelf, desk) = (self.shelf.clone(), self.desk());
+        self.data.spawn(async move { desk.post(Event::CopyFetched(id, fetcher.copy(pieces, &shelf).await)) });
     }
 
     fn keep(&mut self, keep: Keep) {

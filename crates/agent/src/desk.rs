@@ -5,13 +5,14 @@ use instep_protocol::commit::RecordId;
 use instep_protocol::host::{Link, Wanted, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
-use instep_protocol::message::{Sink, ToHost};
+use instep_protocol::message::{CopyId, Sink, ToHost};
 use instep_protocol::piece::ObjectName;
 use instep_protocol::transfer::Failure;
 use instep_protocol::{AttemptId, HostId, Serial};
 use tokio::sync::mpsc;
 
 use crate::locals::Local;
+use crate::saver::Piece;
 
 pub enum Event {
     Linked(Link, Outbox),
@@ -37,6 +38,7 @@ pub enum Event {
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
     Fetched(tokio::task::Id, Wanted, Result<(), String>),
+    CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
     Notice,
     Departing,

@@ -97,7 +97,7 @@ impl DiskWriter {
     }
 
     pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
-        let is_log = matches!(id, WriteId::Part { .. });
+        let is_log = id.is_log();
         let lane = if is_log { &self.log } else { &self.slices };
         if lock(&lane.lagging_since).is_some_and(|since| since.elapsed() > MAX_LAG) {
             let error = format!("an earlier write to the disk has taken more than {} s", MAX_LAG.as_secs());

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::gate::Gate;
 use crate::lock;
 use crate::message::Purpose;
+use crate::saver::Piece;
 use crate::shelf::{Parts, Shelf};
 use crate::traffic::Traffic;
 
@@ -83,6 +84,20 @@ impl Fetcher {
 
     pub(crate) async fn snapshot(&self, slices: Vec<Location>, parts: Arc<Parts>) -> Result<(), String> {
         self.slices(slices, |index, bytes| fill(parts.clone(), index as usize, index, bytes).map(drop)).await
+    }
+
+    /// Gets pieces that are to be copied to this host's disk, in order. The error says which is missing.
+    pub(crate) async fn copy(&self, pieces: Vec<Location>, shelf: &Shelf) -> Result<Vec<Piece>, String> {
+        let one = |location: Location| async move {
+            let key = location.key;
+            let bytes = match shelf.shard(key) {
+                Some(bytes) => Some(bytes),
+                None => self.piece(&location).await,
+            };
+            let missing = || format!("piece {} of step {}", u64::from(key.index) + 1, key.step);
+            Ok(Piece { key, bytes: bytes.ok_or_else(missing)?, hash: None })
+        };
+        stream::iter(pieces).map(one).buffered(PARALLEL).try_collect().await
     }
 
     /// Fills the shards of a step that are not on the shelf yet.

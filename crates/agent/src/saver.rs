@@ -148,10 +148,7 @@ impl Destination {
     }
 
     async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) -> Result<(), Failure> {
-        let permits = match id {
-            WriteId::Part { .. } => &self.part_permits,
-            WriteId::Slice { .. } => &self.slice_permits,
-        };
+        let permits = if id.is_log() { &self.part_permits } else { &self.slice_permits };
         let queued = Instant::now();
         let permit = permits.acquire().await;
         // A failure also fails the puts that waited behind it, or an outage would make the queue grow without bound.

@@ -163,6 +163,7 @@ impl Site {
                 }
                 self.machine.handle_fetched(NOW, &what, Ok(()));
             }
+            Action::FetchCopy { id, .. } => self.machine.handle_copy_fetched(id, Ok(())),
             Action::Keep(keep) => {
                 self.results.retain(|&attempt| keep.covers(Buffer::Round { step: Step(0), attempt, round: 0 }));
             }

@@ -14,7 +14,7 @@ use crate::demand::Demand;
 use crate::lineage::Ballot;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
-use crate::piece::{ObjectName, Owner, PieceKey};
+use crate::piece::{ObjectName, Owner, PieceKey, PieceKind};
 use crate::plan::{Plan, StepProfile};
 use crate::record::{Entry, Record};
 use crate::saved::{Extent, Finishes, Segment};
@@ -128,6 +128,11 @@ pub enum ToLeader {
         sink: Sink,
         error: Option<Failure>,
     },
+    /// The answer to a [`CopyOrder`]: the pieces are synced on the host's disk, or with an error are not.
+    Copied {
+        id: CopyId,
+        error: Option<CopyError>,
+    },
     /// A worker waits for the agreed steps to be committed.
     Flush,
     /// This commit record is synced on the host's disk.
@@ -219,6 +224,8 @@ pub struct Heartbeat {
     /// The oldest state that a learner is catching up from.
     pub lease: Option<Step>,
     pub disk_failing: bool,
+    /// It was told to copy pieces, and neither their sources nor any member answers it.
+    pub is_cut_off: bool,
     /// The host has the results of this step, and of all uncommitted ones before it.
     pub holds: Option<AttemptId>,
     /// The bytes that it has saved and fetched so far.
@@ -329,6 +336,58 @@ pub struct SaveOrder {
     pub writes: Vec<(u32, Sink)>,
 }
 
+/// Tells a host to fetch one part of a segment or snapshot from other hosts, and to write it to its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopyOrder {
+    pub id: CopyId,
+    pub pieces: Vec<CopiedPiece>,
+    /// Hosts that have all of the pieces, in memory or on their disks.
+    pub sources: Vec<HostInfo>,
+}
+
+impl CopyOrder {
+    pub fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.len).fold(0, u64::saturating_add)
+    }
+}
+
+/// Names a part that is being copied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CopyId {
+    /// Shards are of a segment, and slices of a snapshot.
+    pub kind: PieceKind,
+    /// The id of that segment or snapshot.
+    pub of: u64,
+    pub part: u32,
+}
+
+/// One piece of a [`CopyOrder`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CopiedPiece {
+    pub key: PieceKey,
+    pub len: u64,
+    /// See [`crate::piece::Location::hash`].
+    pub hash: Option<u64>,
+}
+
+/// Why a host has no copy of a part.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CopyError {
+    /// No source gave it this piece.
+    Fetch(String),
+    /// Its disk failed.
+    Write(String),
+}
+
+impl std::fmt::Display for CopyError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Fetch(piece) => write!(formatter, "it can't fetch {piece}"),
+            Self::Write(error) => formatter.write_str(error),
+        }
+    }
+}
+
 /// A host's part in a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Order {
@@ -371,6 +430,7 @@ pub enum ToHost {
     /// The newest commit record in the ledger is committed, so its steps may be reported.
     Committed(RecordId),
     Save(SaveOrder),
+    Copy(CopyOrder),
     /// Use this store from now on. Read the fence, if the store has one yet, and write the probe.
     CheckStore {
         url: String,

@@ -150,6 +150,7 @@ impl Agent {
                     self.machine.handle_store_checked(probe, Ok(()));
                 }
                 Action::Fetch { what, .. } => self.machine.handle_fetched(now, &what, Ok(())),
+                Action::FetchCopy { id, .. } => self.machine.handle_copy_fetched(id, Ok(())),
                 Action::ListPieces(_) => outbox.push(ToLeader::Pieces(self.disk.pieces.iter().copied().collect())),
                 _ => {}
             }
@@ -167,7 +168,7 @@ impl Agent {
             // Only slices have their sizes compared with a listing.
             let len = |(_, source): &(PieceKey, Source)| match source {
                 Source::Slice { len, .. } => PIECE_HEADER_BYTES.saturating_add(*len),
-                Source::Shard { .. } => PIECE_HEADER_BYTES,
+                Source::Shard { .. } | Source::Fetched => PIECE_HEADER_BYTES,
             };
             store.objects.insert(object, (keys, write.pieces.iter().map(len).fold(0, u64::saturating_add)));
             self.machine.handle_written(write.id, Sink::Store, Ok(()));

@@ -35,7 +35,7 @@ pub struct Peer {
     pub applied: Option<Time>,
     /// When it asked to go.
     pub goodbye: Option<Time>,
-    /// It is given nothing to keep until then, since its disk or its way to the store held the job up.
+    /// Until then it is given only what no other host can take, since its disk or its way to the store held the job up.
     pub shunned_until: Time,
     pub store: StoreAccess,
 }
@@ -67,10 +67,6 @@ impl StoreAccess {
 impl Peer {
     pub fn info(&self) -> &HostInfo {
         &self.hello.host
-    }
-
-    pub fn can_keep(&self, now: Time) -> bool {
-        !self.beat.disk_failing && now >= self.shunned_until
     }
 
     pub fn can_write(&self, sink: Sink) -> bool {

@@ -130,7 +130,11 @@ impl Leader {
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));
             }
-            ToLeader::PartSaved { .. } | ToLeader::Flush | ToLeader::Witnessed(_) | ToLeader::StoreChecked { .. } => {
+            ToLeader::PartSaved { .. }
+            | ToLeader::Copied { .. }
+            | ToLeader::Flush
+            | ToLeader::Witnessed(_)
+            | ToLeader::StoreChecked { .. } => {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
@@ -239,9 +243,10 @@ impl Leader {
         let protection = Protection::of(cx);
         let idle = cx.record.finished || cx.record.membership.is_empty();
         let fetching = cx.fleet.awake(cx.now).any(|(peer, _)| peer.beat.lease.is_some());
-        let spare = protection.stored || if idle { !fetching } else { protection.copies >= protection.wanted };
+        let spare =
+            protection.stored || if idle { !fetching } else { protection.copies > 0 && !protection.lacks_copies };
         let is_committing = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
-        let writers = self.durability.segments.awaited();
+        let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
             // After a crash, a starting leader would wait for a witness that has left.

@@ -9,9 +9,9 @@ use crate::commit::{CommitRecord, RecordId};
 use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::{HostInfo, Membership};
-use crate::message::ToLeader;
+use crate::message::{CopyId, ToLeader};
 use crate::mismatch::Mismatch;
-use crate::piece::{Buffer, Location, ObjectName, PieceKey};
+use crate::piece::{Buffer, Location, ObjectName, PieceKey, PieceKind};
 use crate::saved::{AgreedStep, Extent, Manifest};
 use crate::tensor::Signature;
 use crate::{AttemptId, Rank, Serial, Step};
@@ -43,6 +43,13 @@ pub enum Action {
         what: Wanted,
         /// One for each shard or slice, in order. There are none for a step that has only just been agreed: the fetch
         /// then succeeds only if a member has passed on every shard already.
+        pieces: Vec<Location>,
+        peers: Vec<HostInfo>,
+    },
+    /// Get these pieces from this host's memory or from the peers, then call [`Host::handle_copy_fetched`]. If that
+    /// succeeds, keep them for the [`Write`] of [`WriteId::Copy`], which follows at once.
+    FetchCopy {
+        id: CopyId,
         pieces: Vec<Location>,
         peers: Vec<HostInfo>,
     },
@@ -127,6 +134,14 @@ pub struct Write {
 pub enum WriteId {
     Part { segment: u64, part: u32 },
     Slice { snapshot: u64, index: u32 },
+    Copy(CopyId),
+}
+
+impl WriteId {
+    /// Whether steps wait for it. Other writes are of a snapshot.
+    pub fn is_log(self) -> bool {
+        matches!(self, Self::Part { .. } | Self::Copy(CopyId { kind: PieceKind::Shard, .. }))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -135,6 +150,8 @@ pub enum Source {
     Shard { round: Buffer, shard: u32 },
     /// In a worker's arena. It counts as not saved unless it has this hash.
     Slice { serial: Serial, place: u64, len: u64, hash: u64 },
+    /// Among what [`Action::FetchCopy`] has brought for this write.
+    Fetched,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

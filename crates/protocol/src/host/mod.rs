@@ -7,6 +7,7 @@
 mod action;
 mod attempt;
 mod context;
+mod copying;
 mod disk;
 mod saving;
 mod segments;
@@ -24,6 +25,7 @@ pub use self::action::{Action, DiskContents, Keep, Link, Round, Source, Team, Wa
 pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
+use self::copying::Copying;
 use self::saving::Saving;
 use self::supply::Supply;
 use self::witness::Witness;
@@ -33,7 +35,9 @@ use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::lineage::Ballot;
 use crate::membership::HostInfo;
-use crate::message::{Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble};
+use crate::message::{
+    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble,
+};
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
 use crate::transfer::{Failure, Moved};
@@ -65,6 +69,7 @@ pub struct Host {
     leaving: bool,
     supply: Supply,
     saving: Option<Saving>,
+    copying: Copying,
     witness: Witness,
     /// The disk had pieces when the agent started.
     had_pieces: bool,
@@ -98,6 +103,7 @@ impl Host {
             leaving: false,
             supply: Supply::default(),
             saving: None,
+            copying: Copying::default(),
             had_pieces: disk.has_pieces,
             witness: Witness::new(disk),
             inquiry: None,
@@ -178,6 +184,7 @@ impl Host {
             }
             ToHost::Committed(id) if id == self.cx.record.commit.id => self.handle_committed(),
             ToHost::Save(order) => segments::save(&mut self.cx, &order),
+            ToHost::Copy(order) => self.copying.handle_order(&mut self.cx, order),
             ToHost::CheckStore { url, fence, probe } => {
                 self.cx.out.extend([Action::UseStore(Some(url)), Action::CheckStore { fence, probe }]);
             }
@@ -217,7 +224,10 @@ impl Host {
             ToHost::Order(order) => self.saving = Saving::begin(&mut self.cx, &self.workers, order),
             ToHost::Heal(serials) => self.for_workers(&serials, Worker::heal),
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
-            ToHost::MustReach(peer) => self.must_reach.push(peer),
+            ToHost::MustReach(peer) => {
+                self.copying.probe(&mut self.cx, vec![peer.clone()]);
+                self.must_reach.push(peer);
+            }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::Dismissed if self.departing => self.cx.out.push_back(Action::Exit(None)),
             ToHost::Dismissed | ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
@@ -341,17 +351,19 @@ impl Host {
 
     pub fn handle_peer_reached(&mut self, peer: HostId) {
         self.must_reach.retain(|other| other.id != peer);
+        self.copying.handle_peer_reached(&self.cx, peer);
     }
 
     /// A write is synced, or could not be.
     pub fn handle_written(&mut self, id: WriteId, sink: Sink, outcome: Result<(), Failure>) {
         if sink == Sink::Disk {
-            self.cx.disk.write_ended(id, outcome.is_ok());
+            self.cx.disk.write_ended(self.cx.now, id, outcome.is_ok());
         }
         match id {
             WriteId::Part { segment, part } => {
                 segments::handle_written(&mut self.cx, segment, part, sink, outcome.err())
             }
+            WriteId::Copy(id) => self.copying.handle_written(&mut self.cx, id, outcome.err().map(|it| it.message)),
             WriteId::Slice { snapshot, .. } => {
                 let saving = self.saving.take();
                 self.saving = saving.and_then(|it| it.handle_written(&mut self.cx, snapshot, sink, outcome.is_ok()));
@@ -383,6 +395,11 @@ impl Host {
         self.cx.now = self.clock.advance(now);
         self.supply.handle_fetched(&mut self.cx, what, outcome);
         self.tend_workers();
+    }
+
+    /// Answers [`Action::FetchCopy`]. `outcome` names the piece that could not be had.
+    pub fn handle_copy_fetched(&mut self, id: CopyId, outcome: Result<(), String>) {
+        self.copying.handle_fetched(&mut self.cx, id, outcome);
     }
 
     /// This many workers are launched or about to be, and have not attached.
@@ -422,6 +439,7 @@ impl Host {
     fn do_chores(&mut self) {
         self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
+        self.copying.do_chores(&mut self.cx);
         if self.cx.disk.needs_probe(self.cx.now) {
             self.cx.out.push_back(Action::ProbeDisk);
         }
@@ -448,6 +466,7 @@ impl Host {
             lease: self.supply.lease,
             holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
+            is_cut_off: self.copying.is_cut_off(&self.cx),
             moved: self.cx.activity.moved(),
             ..Heartbeat::default()
         };

@@ -1,5 +1,6 @@
 //! An agent process: the host's real machine in a model of its shell. This file has its links and its workers.
 
+mod copying;
 mod exchange;
 mod passing;
 mod pieces;
@@ -13,11 +14,12 @@ use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Wanted};
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{ToHost, ToLeader};
-use instep_protocol::piece::{Buffer, Location};
+use instep_protocol::piece::{Buffer, Location, PieceKey};
 use instep_protocol::saved::AgreedStep;
 use instep_protocol::transfer::Moved;
 use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
 
+use self::copying::CopyFetch;
 use self::exchange::{Chunk, Exchanging};
 use self::passing::PassedShard;
 use self::pieces::Held;
@@ -49,6 +51,10 @@ pub enum Input {
     Passed(PassedShard),
     /// That host asks for a step that is not saved yet.
     Asked(HostId, Arc<AgreedStep>),
+    /// That host asks for pieces that it is to copy, under a number of its own.
+    CopyAsked(HostId, u64, Vec<PieceKey>),
+    /// What one source has of them, or `None` when the time is up.
+    CopyServed(u64, Option<Vec<(PieceKey, Piece)>>),
     PeerTrouble(AttemptId, HostId),
     Written(u64),
     Fetched(Wanted, Vec<Location>, Vec<HostInfo>),
@@ -63,6 +69,7 @@ impl Input {
             Self::Tick => 0,
             Self::Attached(..) | Self::Said(..) | Self::Gone { .. } | Self::Notice => 1,
             Self::Chunk(_) | Self::Passed(_) | Self::Asked(..) | Self::PeerTrouble(..) => 2,
+            Self::CopyAsked(..) | Self::CopyServed(..) => 2,
             Self::Written(_) | Self::Fetched(..) | Self::Listed(_) => 3,
             Self::Link(connection, _) => 4 + connection,
         }
@@ -115,6 +122,9 @@ pub struct Agent {
     /// The shards of rounds that are not whole yet.
     passed: BTreeMap<Buffer, BTreeMap<u32, Piece>>,
     keep: Keep,
+    copy_fetches: BTreeMap<u64, CopyFetch>,
+    /// Pieces that have been fetched for copying, until the host has them written.
+    copied: BTreeMap<PieceKey, Piece>,
     unsynced: BTreeMap<u64, Unsynced>,
     writes: u64,
     moved: Moved,
@@ -159,6 +169,8 @@ impl Agent {
             buffers: BTreeMap::new(),
             passed: BTreeMap::new(),
             keep: Keep::default(),
+            copy_fetches: BTreeMap::new(),
+            copied: BTreeMap::new(),
             unsynced: BTreeMap::new(),
             writes: 0,
             moved: Moved::default(),
@@ -187,6 +199,8 @@ impl Agent {
             Input::Gone { serial, failed } => self.bury(world, serial, failed),
             Input::Chunk(chunk) => self.receive_chunk(world, chunk),
             Input::Asked(asker, step) => self.serve_from_memory(world, asker, &step),
+            Input::CopyAsked(asker, number, keys) => self.serve_copy(world, asker, number, &keys),
+            Input::CopyServed(number, pieces) => self.receive_copy(world, number, pieces),
             Input::Passed(shard) => self.receive_passed(shard),
             Input::PeerTrouble(attempt, peer) => self.host.handle_peer_trouble(attempt, peer),
             Input::Written(write) => self.finish_write(world, write),
@@ -373,6 +387,7 @@ impl Agent {
                 let delay = world.about(4 * world.scenario.latency);
                 world.after(delay, Event::Agent(self.pid, Input::Fetched(what, pieces, peers)));
             }
+            Action::FetchCopy { id, pieces, peers } => self.fetch_copy(world, id, pieces, &peers),
             Action::Keep(keep) => {
                 self.buffers.retain(|buffer, _| keep.covers(*buffer));
                 self.passed.retain(|buffer, _| keep.covers(*buffer));

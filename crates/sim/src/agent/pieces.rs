@@ -69,13 +69,14 @@ impl Agent {
         }
     }
 
-    fn read_source(&self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
+    fn read_source(&mut self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
         match *source {
             Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),
             Source::Slice { serial, place, len, hash } => {
                 let slice = world.arenas[self.workers[&serial].pid].slices.get(&place)?;
                 (part_hash(key.index.into(), slice) == hash).then(|| Piece { bytes: slice.clone(), len })
             }
+            Source::Fetched => self.copied.remove(&key),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::host::WriteId;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::piece::ObjectName;
 use instep_protocol::record::Item;
@@ -29,6 +30,8 @@ pub enum Request<'a> {
     Put { host: usize, name: ObjectName },
     /// A host's write of pieces to its disk.
     WritePieces { host: usize },
+    /// The same for pieces that it has fetched from other hosts, of the log or of a snapshot.
+    WriteCopy { host: usize, is_log: bool },
     /// A host's write of a commit record to its disk.
     WriteRecord { host: usize, record: &'a CommitRecord },
     /// A host's read of a snapshot or a step.
@@ -155,6 +158,7 @@ impl Script {
                 let host = world.homes[*pid];
                 match self.cluster.agents[*pid].as_ref()?.unsynced(*number)? {
                     Unsynced::Object(_, put) => Request::Put { host, name: put.name },
+                    Unsynced::Pieces(id @ WriteId::Copy(_), _) => Request::WriteCopy { host, is_log: id.is_log() },
                     Unsynced::Pieces(..) => Request::WritePieces { host },
                     Unsynced::Record(record) => Request::WriteRecord { host, record },
                     _ => return None,

@@ -1,4 +1,5 @@
 //! Scripted scenarios, in a file for each area. `instep_sim::script` says how to write one.
 
+mod copies;
 mod failover;
 mod membership;

@@ -1,21 +1,72 @@
-//! How many copies the snapshot and the log need, and how many are left.
+//! How many copies the snapshot and the log need without a store, and how many are left.
+//!
+//! Nothing is released until its replacement is as safe. A step is committed, and a snapshot replaces the one before,
+//! only when each part has `--copies` copies, or one on each *replica host* if those are fewer.
+//!
+//! | a host that | is a replica host |
+//! | --- | --- |
+//! | is a member or a spare | yes |
+//! | has a disk that is late | yes: it is waited for, unless enough others can take its share |
+//! | says that its disk fails or hangs | no, until it says otherwise |
+//! | is silent | no |
+//! | is no member, and can reach no host that has the pieces | no, until it reaches one |
+//! | is leaving a job that goes on | no |
+//! | has only just connected, and has no worker yet | no, so that a host in a crash loop holds nothing up |
+//!
+//! A copy that is lost later is replaced at once, by a new snapshot. New steps don't wait for that.
+
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::fleet::Peer;
 use crate::piece::Replicas;
 use crate::{HostId, Step, encoded_len};
 
 /// If snapshots keep failing, steps wait once the log's description has grown to this. No message's limit is near.
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
+/// A host whose workers have not started takes part after this long. One in a crash loop never does.
+const SETTLED: Duration = ms(2_000);
+
+/// Whether a host has a part in the job, so that it keeps copies and is a witness of commit records.
+pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
+    let has_workers = peer.roster.as_ref().is_some_and(|roster| !roster.alive.is_empty());
+    let is_settled = cx.since(peer.connected) >= SETTLED && peer.goodbye.is_none();
+    has_workers || is_settled || cx.record.commit.quorums.witnesses.contains(&peer.info().id.disk)
+}
+
+/// The hosts that can keep a copy now. See the table above.
+pub fn replica_hosts(cx: &Context) -> impl Iterator<Item = &Peer> {
+    cx.fleet.heard(cx.now).filter(|peer| {
+        let host = peer.info().id;
+        let is_cut_off = peer.beat.is_cut_off && cx.record.membership.crew(host).is_none();
+        // The later of two processes with one disk is not welcomed.
+        let is_welcome = cx.fleet.earlier_twin(cx.now, host).is_none();
+        !peer.beat.disk_failing && !is_cut_off && !cx.is_leaving_for_good(peer) && takes_part(cx, peer) && is_welcome
+    })
+}
+
+/// The rule: whether a part that is on the hosts `synced` has enough copies.
+fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterator<Item = &'a Peer>) -> bool {
+    let has_copy = |peer: &Peer| synced.contains(&peer.info().id);
+    !synced.is_empty() && (synced.len() >= copies as usize || replica_hosts.all(has_copy))
+}
+
+/// Whether a commit record may name a part that these hosts have synced.
+pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
+    let heard: Replicas = synced.iter().copied().filter(|host| cx.fleet.is_heard(cx.now, *host)).collect();
+    are_enough(cx.config.copies, &heard, replica_hosts(cx))
+}
 
 /// How well the committed steps are protected.
 #[derive(Clone, Copy, Debug)]
 pub struct Protection {
     /// The fewest reachable copies of any piece that is needed.
     pub copies: u32,
-    /// As many as the members could keep.
-    pub wanted: u32,
+    /// Some such piece has fewer than the rule asks for. A new snapshot is the repair.
+    pub lacks_copies: bool,
     /// The store has every such piece, as far as the scrub knows.
     pub stored: bool,
     /// The bytes that the log since the snapshot takes in a commit record.
@@ -25,30 +76,39 @@ pub struct Protection {
 impl Protection {
     pub fn of(cx: &Context) -> Self {
         let commit = &cx.record.commit;
-        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
-        let wanted = cx.config.copies.min(members.clone().filter(|peer| peer.can_keep(cx.now)).count() as u32);
         let log_description = commit.log_since_snapshot().map(encoded_len).sum();
         let Some(snapshot) = &commit.snapshot else {
-            return Self { copies: 0, wanted, stored: false, log_description };
+            return Self { copies: 0, lacks_copies: false, stored: false, log_description };
         };
-        let reachable =
-            members.chain(cx.fleet.awake(cx.now).map(|(peer, _)| peer)).filter(|peer| peer.goodbye.is_none());
-        let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
-        // A part without shards has no replica hosts.
-        let parts = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
-        let left = |replicas: &Replicas| replicas.iter().filter(|host| reachable.contains(host)).count() as u32;
-        let copies = snapshot.replicas.iter().chain(parts).map(left).min().unwrap_or(0);
+        let stored = commit.store.is_some() && cx.store_health.is_sound();
         // What was saved before an operator's decision may have been only a cache, or found by luck.
-        let copies = if snapshot.owner.generation == commit.id.generation { copies } else { 0 };
-        Self { copies, wanted, stored: commit.store.is_some() && cx.store_health.is_sound(), log_description }
+        if snapshot.owner.generation != commit.id.generation {
+            return Self { copies: 0, lacks_copies: true, stored, log_description };
+        }
+        // A silent member's copies count until it is removed, and those of a host that has said goodbye never do.
+        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        let stays = |peer: &&Peer| peer.goodbye.is_none();
+        let reachable = members.chain(cx.fleet.heard(cx.now)).filter(stays);
+        let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
+        let staying: Vec<&Peer> = replica_hosts(cx).filter(stays).take(cx.config.copies as usize).collect();
+
+        // A part without shards has no replica hosts.
+        let log = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
+        let (mut copies, mut lacks_copies) = (None::<u32>, false);
+        for replicas in snapshot.replicas.iter().chain(log) {
+            let left: Replicas = replicas.iter().copied().filter(|host| reachable.contains(host)).collect();
+            copies = Some(copies.unwrap_or(u32::MAX).min(left.len() as u32));
+            lacks_copies |= !are_enough(cx.config.copies, &left, staying.iter().copied());
+        }
+        Self { copies: copies.unwrap_or(0), lacks_copies, stored, log_description }
     }
 
     /// A step is committed only on top of what could be rebuilt. The first one also waits for the founder's
-    /// snapshot to be copied.
+    /// snapshot to be copied to the hosts that have come since.
     pub fn allows_commit(&self, cx: &Context) -> bool {
         let is_safe = match cx.record.commit.store {
             Some(_) => self.stored,
-            None => self.copies >= if cx.record.commit.step == Step(0) { self.wanted.max(1) } else { 1 },
+            None => self.copies > 0 && !(self.lacks_copies && cx.record.commit.step == Step(0)),
         };
         is_safe && !self.is_log_too_long()
     }
@@ -57,3 +117,6 @@ impl Protection {
         self.log_description > MOST_LOG_DESCRIPTION
     }
 }
+
+#[cfg(test)]
+mod tests;

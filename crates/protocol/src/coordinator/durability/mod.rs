@@ -4,16 +4,19 @@
 //! record. Only then is anybody told.
 
 mod copies;
+mod disk_copies;
 mod placement;
 mod records;
 mod retention;
 mod scrub;
 mod segments;
+mod snapshot_copies;
 mod snapshots;
 mod store_checks;
 mod store_move;
 mod window;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +27,7 @@ use self::retention::Deleter;
 use self::scrub::Scrub;
 pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
+use self::snapshot_copies::SnapshotCopies;
 pub use self::snapshots::Snapshots;
 use self::store_move::StoreMove;
 use self::window::Window;
@@ -34,6 +38,7 @@ use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitUpdate, ResultHash, StoreChange, Witnesses};
 use crate::message::{Answer, Sink, ToLeader};
+use crate::piece::PieceKind;
 use crate::record::Body;
 use crate::saved::AgreedStep;
 use crate::{HostId, Step, Time};
@@ -49,6 +54,7 @@ const MEMBER_SILENT: Duration = ms(3_000);
 pub struct Durability {
     pub segments: SegmentWriter,
     pub window: Window,
+    snapshot_copies: SnapshotCopies,
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
@@ -78,6 +84,7 @@ impl Durability {
         Self {
             segments,
             window,
+            snapshot_copies: SnapshotCopies::default(),
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
@@ -152,6 +159,7 @@ impl Durability {
     /// The host may have missed any order so far, or the leader its answer.
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
         self.segments.handle_reconnected(host);
+        self.snapshot_copies.handle_reconnected(host);
         store_checks::handle_reconnected(cx, host);
     }
 
@@ -165,6 +173,11 @@ impl Durability {
                 self.segments.handle_saved(cx, host, segment, part, error);
                 self.segments.advance(cx);
             }
+            ToLeader::Copied { id, error } if id.kind == PieceKind::Shard => {
+                self.segments.handle_copied(cx, host, id.of, id.part, error);
+                self.segments.advance(cx);
+            }
+            ToLeader::Copied { id, error } => self.snapshot_copies.handle_copied(cx, host, id, error),
             ToLeader::Flush => {
                 self.segments.awaited_step = self.segments.awaited_step.max(cx.record.agreed);
                 self.segments.advance(cx);
@@ -240,10 +253,18 @@ impl Durability {
         self.scrub.handle_tick(cx);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
-        let overdue = cx.fleet.ids().find(|host| self.records.is_overdue(cx, host.disk) && snapshots.involves(*host));
-        if let Some(host) = overdue {
+        self.snapshot_copies.advance(cx, snapshots);
+        let mut failing = cx.fleet.iter().filter(|peer| peer.beat.disk_failing).map(|peer| peer.info().id);
+        let stuck = failing.find(|host| cx.sink() == Sink::Disk && snapshots.involves(*host));
+        drop(failing);
+        if let Some(host) = stuck {
             snapshots.handle_stuck_writer(cx, host);
         }
+    }
+
+    /// The hosts whose writes are waited for.
+    pub fn writers(&self) -> BTreeSet<HostId> {
+        self.segments.awaited().into_iter().chain(self.snapshot_copies.awaited()).collect()
     }
 
     /// How long workers have been kept from catching up, because every host that has an unsaved step is silent.
@@ -300,7 +321,8 @@ impl Durability {
         let mut update = CommitUpdate::default();
         if self.records.may_have_data(cx) {
             update.segments = self.segments.ready(cx);
-            update.snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
+            let snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
+            update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let is_checked = cx.record.pending.iter().any(|step| step.finishes.commit);
             let is_safe = || update.snapshot.is_some() || is_checked || Protection::of(cx).allows_commit(cx);

@@ -11,19 +11,32 @@ use crate::piece::Replicas;
 pub struct Ring {
     /// Each with a number for its machine.
     hosts: Vec<(HostId, usize)>,
+    /// So many at the front are used first, and gone round. The rest are a fallback.
+    preferred: usize,
     machines: usize,
     next: usize,
 }
 
 impl Ring {
     pub fn new<'a>(hosts: impl Iterator<Item = &'a HostInfo>, start: u64) -> Self {
+        Self::with_fallback(hosts, std::iter::empty(), start)
+    }
+
+    /// A ring that uses the `fallback` only where the `preferred` hosts are too few, or on too few machines.
+    pub fn with_fallback<'a>(
+        preferred: impl Iterator<Item = &'a HostInfo>,
+        fallback: impl Iterator<Item = &'a HostInfo>,
+        start: u64,
+    ) -> Self {
         let mut machines = BTreeMap::new();
-        let number = |host: &'a HostInfo| {
+        let mut number = |host: &'a HostInfo| {
             let unused = machines.len();
             (host.id, *machines.entry(host.machine()).or_insert(unused))
         };
-        let hosts: Vec<_> = hosts.map(number).collect();
-        Self { next: (start % hosts.len().max(1) as u64) as usize, hosts, machines: machines.len() }
+        let mut hosts: Vec<_> = preferred.map(&mut number).collect();
+        let preferred = hosts.len();
+        hosts.extend(fallback.map(number));
+        Self { next: (start % hosts.len().max(1) as u64) as usize, hosts, preferred, machines: machines.len() }
     }
 
     pub fn len(&self) -> usize {
@@ -37,7 +50,8 @@ impl Ring {
 
     /// The hosts to add to those that are `taken`, to have `copies` in all as far as there are any.
     pub fn place_beside(&mut self, taken: Replicas, copies: usize) -> Replicas {
-        let onward = || self.hosts[self.next..].iter().chain(&self.hosts[..self.next]);
+        let (preferred, fallback) = self.hosts.split_at(self.preferred);
+        let onward = || rotated(preferred, self.next).chain(rotated(fallback, self.next));
         let machine_of =
             |taken: &HostId| self.hosts.iter().find(|(host, _)| host == taken).map(|(_, machine)| *machine);
         let mut machines: Vec<usize> = taken.iter().filter_map(machine_of).collect();
@@ -61,6 +75,11 @@ impl Ring {
     }
 }
 
+fn rotated<T>(items: &[T], first: usize) -> impl Iterator<Item = &T> {
+    let (before, after) = items.split_at(first % items.len().max(1));
+    after.iter().chain(before)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -81,5 +100,11 @@ mod tests {
             assert!(disks.len() == 3 && disks.contains(&3), "{disks:?}");
         }
         assert_eq!(Ring::new(hosts[..2].iter(), 7).place(3).len(), 2);
+
+        let mut ring = Ring::with_fallback(hosts[..2].iter(), hosts[2..].iter(), 0);
+        for _ in 0..8 {
+            let placed = ring.place(3);
+            assert!([0, 1, 3].iter().all(|index| placed.contains(&hosts[*index].id)), "{placed:?}");
+        }
     }
 }

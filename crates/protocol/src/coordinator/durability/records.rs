@@ -8,28 +8,23 @@
 //! A job that had no store and is given one has only its hosts to say so, should the ledger be lost. A leader may adopt
 //! a closing record that none of them synced, so it commits nothing in the store until they have synced its fence.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::copies::takes_part;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
 use crate::coordinator::fleet::Peer;
-use crate::coordinator::recovery::quorum::is_majority;
+use crate::coordinator::recovery::quorum::{fatal_losses, is_majority};
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
-use crate::{DiskId, Epoch, HostId, Time};
+use crate::{Epoch, HostId, Time};
 
 /// Epoch numbers are reserved in blocks of this size.
 const EPOCH_BLOCK: u64 = 100;
-/// A witness whose disk is this far behind the first to answer is left out, and stays out for a while.
+/// A witness whose disk is this far behind the first to answer is left out for a while, if the job can spare it.
 const LATE: Duration = ms(2_000);
 const SHUNNED: Duration = ms(30_000);
-/// One that is this far behind is left out even if fewer than `copies` remain. Its host may not call the disk hung for
-/// minutes, since it allows time for every byte of a snapshot that is queued there.
-const OVERDUE: Duration = ms(8_000);
-/// A host whose workers have not started becomes a witness after this long. One in a crash loop never does.
-const SETTLED: Duration = ms(2_000);
 /// After this long without another record, one more tells the hosts' disks that the last is committed.
 const IDLE: Duration = ms(500);
 
@@ -70,8 +65,6 @@ pub struct RecordWriter {
     /// The sets of witnesses that may be the last to have committed a record. A new set must overlap each.
     last_sets: Vec<Witnesses>,
     last_committed: Time,
-    /// The witnesses that were [`OVERDUE`], and until when they are left out.
-    overdue: BTreeMap<DiskId, Time>,
     /// This leader was out of touch for long enough to have been replaced, and has not begun a record since.
     was_out_of_touch: bool,
     /// The record in flight will show that it has not been replaced.
@@ -87,7 +80,6 @@ impl RecordWriter {
             flight: Flight::Appending,
             last_sets: cx.record.commit.quorums.all().cloned().collect(),
             last_committed: cx.now,
-            overdue: BTreeMap::new(),
             was_out_of_touch: false,
             is_proving: false,
             missing: None,
@@ -137,39 +129,24 @@ impl RecordWriter {
                 .filter(|it| awaited.contains(&it.info().id.disk))
                 .for_each(|it| it.shunned_until = until);
         }
-        if first_answer.is_some_and(|at| cx.since(at) >= OVERDUE) {
-            self.overdue.retain(|_, until| cx.now < *until);
-            self.overdue.extend(awaited.iter().map(|disk| (*disk, cx.now + SHUNNED)));
-        }
         // With none awaited, it is a fence that can't be committed, since it lacks the overlap.
         awaited.is_empty() || !awaited.is_subset(&self.witnesses(cx))
     }
 
-    /// The hosts that are there and have a part in the job. Slow ones are left out, unless that breaks the overlap or leaves
-    /// fewer than `copies`: a job that loses all of its witnesses needs an operator. Those that are overdue or leaving stay
-    /// only for the overlap.
+    /// The hosts that are there, have a part in the job, and have a disk that works. Those that were late are left out
+    /// only if the rest overlap the last set, are `copies` or more, and survive a blackout with as many disks lost. Those
+    /// that are leaving stay only for the overlap.
     fn witnesses(&self, cx: &Context) -> Witnesses {
-        let current = &cx.record.commit.quorums.witnesses;
-        let takes_part = |peer: &&Peer| {
-            let has_workers = peer.roster.as_ref().is_some_and(|roster| !roster.alive.is_empty());
-            let is_settled = cx.since(peer.connected) >= SETTLED && peer.goodbye.is_none();
-            has_workers || is_settled || current.contains(&peer.info().id.disk)
-        };
-        let able = || cx.fleet.heard(cx.now).filter(takes_part).filter(|peer| !peer.beat.disk_failing);
+        let able = || cx.fleet.heard(cx.now).filter(|peer| takes_part(cx, peer) && !peer.beat.disk_failing);
         let disk = |peer: &Peer| peer.info().id.disk;
         let staying = || able().filter(|peer| !cx.is_leaving_for_good(peer));
-        let quick: Witnesses = staying().filter(|peer| peer.can_keep(cx.now)).map(disk).collect();
-        if quick.len() >= cx.config.copies as usize && self.unmet(&quick).is_none() {
-            return quick;
-        }
-        let answering = staying().map(disk).filter(|disk| !self.is_overdue(cx, *disk)).collect();
-        let is_enough = |set: &Witnesses| !set.is_empty() && self.unmet(set).is_none();
-        let choices = [answering, staying().map(disk).collect()];
-        choices.into_iter().find(is_enough).unwrap_or_else(|| able().map(disk).collect())
-    }
-
-    pub fn is_overdue(&self, cx: &Context, disk: DiskId) -> bool {
-        self.overdue.get(&disk).is_some_and(|until| cx.now < *until)
+        let all: Witnesses = staying().map(disk).collect();
+        let punctual: Witnesses = staying().filter(|peer| cx.now >= peer.shunned_until).map(disk).collect();
+        let copies = cx.config.copies;
+        let is_as_safe =
+            punctual.len() >= copies as usize && fatal_losses(&punctual, copies) == fatal_losses(&all, copies);
+        let mut choices = is_as_safe.then_some(punctual).into_iter().chain([all]);
+        choices.find(|set| !set.is_empty() && self.unmet(set).is_none()).unwrap_or_else(|| able().map(disk).collect())
     }
 
     fn unmet(&self, witnesses: &Witnesses) -> Option<&Witnesses> {

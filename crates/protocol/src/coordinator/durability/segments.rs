@@ -1,17 +1,20 @@
 //! Saving the log: the leader groups steps into a segment, and has hosts write its parts from their memory.
 //!
 //! Every member host has all the results of a step, so a write that fails or stalls is simply given to another.
+//! Without a store, and with too few members, other hosts fetch their copies from the members.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::copies;
+use super::disk_copies::DiskCopies;
 use super::placement::Ring;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
-use crate::message::{SaveOrder, Sink, ToHost};
-use crate::piece::Replicas;
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
+use crate::piece::{PieceKind, Replicas};
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
 use crate::transfer::Failure;
 use crate::{HostId, Step, Time};
@@ -34,7 +37,7 @@ struct Uncommitted {
     holders: BTreeSet<HostId>,
 }
 
-/// One host's write of one part.
+/// One host's put of one part.
 #[derive(Clone, Copy, Debug)]
 struct PartWrite {
     host: HostId,
@@ -46,8 +49,10 @@ struct PartWrite {
 struct Writing {
     segment: Segment,
     holders: BTreeSet<HostId>,
-    /// The writes that count, for each part that has shards: to the store if there is one, and otherwise to disks.
+    /// With a store, the puts of each part that has shards.
     parts: BTreeMap<u32, Vec<PartWrite>>,
+    /// Without one, the copies of those parts.
+    copies: DiskCopies,
     failed: BTreeMap<HostId, Time>,
     late_after: Duration,
 }
@@ -143,17 +148,31 @@ impl SegmentWriter {
     /// The hosts whose writes are waited for.
     pub fn awaited(&self) -> BTreeSet<HostId> {
         let parts = self.writing.iter().flat_map(|writing| writing.parts.values());
-        parts.flatten().filter(|write| write.finished.is_none()).map(|write| write.host).collect()
+        let puts = parts.flatten().filter(|write| write.finished.is_none()).map(|write| write.host);
+        puts.chain(self.writing.iter().flat_map(|writing| writing.copies.awaited())).collect()
     }
 
     /// An order or its answer may have been lost with the host's old link.
     pub fn handle_reconnected(&mut self, host: HostId) {
+        self.writing.iter_mut().for_each(|writing| writing.copies.forget_orders(host));
         for writes in self.writing.iter_mut().flat_map(|writing| writing.parts.values_mut()) {
             writes.retain(|write| write.host != host || write.finished.is_some());
         }
     }
 
+    /// A host has synced its copy of a part, or could not.
+    pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, segment: u64, part: u32, error: Option<CopyError>) {
+        let Some(writing) = self.writing.as_mut().filter(|writing| writing.segment.id == segment) else { return };
+        writing.copies.handle_answer(cx, host, part, error.as_ref());
+        if let Some(error) = error {
+            self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
+        }
+    }
+
     pub fn handle_saved(&mut self, cx: &mut Context, host: HostId, segment: u64, part: u32, error: Option<Failure>) {
+        if cx.sink() == Sink::Disk {
+            return self.handle_copied(cx, host, segment, part, error.map(|error| CopyError::Write(error.message)));
+        }
         let Some(writing) = self.writing.as_mut().filter(|writing| writing.segment.id == segment) else { return };
         let Some(writes) = writing.parts.get_mut(&part) else { return };
         let Some(error) = error else {
@@ -163,11 +182,8 @@ impl SegmentWriter {
         writes.retain(|write| write.host != host);
         writing.failed.insert(host, cx.now);
         self.last_error = Some(format!("{}: {error}", cx.fleet.name(host)));
-        let has_store = cx.sink() == Sink::Store;
-        match cx.fleet.get_mut(host) {
-            Some(peer) if has_store => peer.store = StoreAccess::Failed { at: cx.now, why: error.message },
-            Some(peer) => peer.beat.disk_failing = true,
-            None => {}
+        if let Some(peer) = cx.fleet.get_mut(host) {
+            peer.store = StoreAccess::Failed { at: cx.now, why: error.message };
         }
     }
 
@@ -187,7 +203,11 @@ impl SegmentWriter {
                 self.writing = None;
                 return;
             }
-            if !writing.assign(cx, is_new) {
+            let is_saved = match cx.sink() {
+                Sink::Store => writing.assign_puts(cx, is_new),
+                Sink::Disk => writing.assign_copies(cx),
+            };
+            if !is_saved {
                 return;
             }
             self.saved.extend(self.writing.take().map(|writing| Arc::new(writing.segment)));
@@ -195,12 +215,14 @@ impl SegmentWriter {
         }
     }
 
-    /// A saved segment that loses every copy of a part before it is committed is saved again, with all after it.
+    /// A saved segment that no longer has enough copies before it is committed is saved again, with all after it.
     fn drop_lost(&mut self, cx: &Context) {
-        let is_lost =
-            |replicas: &Replicas| !replicas.is_empty() && !replicas.iter().any(|it| cx.fleet.is_heard(cx.now, *it));
+        if cx.sink() == Sink::Store {
+            return;
+        }
+        let is_lost = |replicas: &Replicas| !replicas.is_empty() && !copies::has_enough(cx, replicas);
         let first_lost = self.saved.iter().position(|segment| segment.replicas.iter().any(is_lost));
-        if let Some(first_lost) = first_lost.filter(|_| cx.sink() == Sink::Disk) {
+        if let Some(first_lost) = first_lost {
             self.saved.truncate(first_lost);
             self.writing = None;
         }
@@ -229,7 +251,15 @@ impl SegmentWriter {
         let parts: BTreeMap<_, _> = segment.layout().map(|placed| (placed.part, Vec::new())).collect();
         let copies = if cx.sink() == Sink::Disk { cx.config.copies.into() } else { 1 };
         let per_host = bytes / parts.len().min(holders.len()).max(1) as u64 * copies;
-        Some(Writing { segment, holders, parts, failed: BTreeMap::new(), late_after: LATE.0 + ms(per_host / LATE.1) })
+        let late_after = LATE.0 + ms(per_host / LATE.1);
+        let (parts, copies) = match cx.sink() {
+            Sink::Store => (parts, DiskCopies::default()),
+            Sink::Disk => {
+                let unwritten = parts.into_keys().map(|part| (part, Replicas::new()));
+                (BTreeMap::new(), DiskCopies::new(cx.now, unwritten, late_after, segment.id))
+            }
+        };
+        Some(Writing { segment, holders, parts, copies, failed: BTreeMap::new(), late_after })
     }
 }
 
@@ -245,11 +275,41 @@ impl Writing {
         Ring::new(peers.into_iter().map(Peer::info), self.segment.id)
     }
 
-    /// Orders the writes that are missing, and returns whether the segment is saved.
-    fn assign(&mut self, cx: &mut Context, is_new: bool) -> bool {
-        let sink = cx.sink();
+    /// Orders the copies that are missing, and returns whether the segment is saved.
+    fn assign_copies(&mut self, cx: &mut Context) -> bool {
+        let orders = self.copies.assign(cx, &self.holders);
+        let segment = (!orders.is_empty()).then(|| Arc::new(self.segment.clone()));
+        for ((host, parts), segment) in orders.into_iter().zip(segment.iter().cycle()) {
+            if self.holders.contains(&host) {
+                let writes = parts.into_iter().map(|part| (part, Sink::Disk)).collect();
+                cx.send(host, ToHost::Save(SaveOrder { segment: segment.clone(), writes }));
+            } else {
+                parts.into_iter().for_each(|part| cx.send(host, ToHost::Copy(self.copy_order(cx, part))));
+            }
+        }
+        if !self.copies.is_complete(cx) {
+            return false;
+        }
+        for (part, replicas) in self.copies.replicas(cx) {
+            self.segment.replicas[part as usize] = replicas;
+        }
+        true
+    }
+
+    fn copy_order(&self, cx: &Context, part: u32) -> CopyOrder {
+        let shards = self.segment.layout().filter(|placed| placed.part == part).map(|placed| placed.shard);
+        CopyOrder {
+            id: CopyId { kind: PieceKind::Shard, of: self.segment.id, part },
+            pieces: shards.map(|shard| CopiedPiece { key: shard.key, len: shard.len, hash: None }).collect(),
+            sources: self.copies.sources(cx, part, &self.holders),
+        }
+    }
+
+    /// Orders the puts that are missing, and returns whether the segment is saved.
+    fn assign_puts(&mut self, cx: &mut Context, is_new: bool) -> bool {
+        let sink = Sink::Store;
         let mut orders: BTreeMap<HostId, Vec<(u32, Sink)>> = BTreeMap::new();
-        if is_new && sink == Sink::Store {
+        if is_new {
             let mut caches = self.ring(cx, |peer| !peer.beat.disk_failing);
             for &part in self.parts.keys() {
                 let replicas = caches.place(cx.config.copies);
@@ -259,19 +319,13 @@ impl Writing {
         }
         let (mut parts, mut ring) = (std::mem::take(&mut self.parts), None);
         for (&part, writes) in &mut parts {
-            let wanted = match sink {
-                Sink::Store => self.review_puts(cx, writes),
-                Sink::Disk => self.review_copies(cx, writes),
-            };
+            let wanted = self.review_puts(cx, writes);
             if writes.len() < wanted {
                 let ring = ring.get_or_insert_with(|| self.ring(cx, |peer| peer.can_write(sink)));
                 for host in ring.place_beside(writes.iter().map(|write| write.host).collect(), wanted) {
                     orders.entry(host).or_default().push((part, sink));
                     writes.push(PartWrite { host, since: cx.now, finished: None });
                 }
-            }
-            if sink == Sink::Disk {
-                self.segment.replicas[part as usize] = writes.iter().map(|write| write.host).collect();
             }
         }
         self.parts = parts;
@@ -297,23 +351,6 @@ impl Writing {
         // Each further host waits longer, so that a store which is slow from load is not given ever more.
         let patience = self.late_after * writes.len() as u32;
         writes.len() + usize::from(writes.iter().all(|write| cx.since(write.since) >= patience))
-    }
-
-    /// Copies on hosts that are lost, failing, or far behind the others are replaced. Returns how many are wanted.
-    fn review_copies(&self, cx: &mut Context, writes: &mut Vec<PartWrite>) -> usize {
-        let first_finished = writes.iter().filter_map(|write| write.finished).min();
-        let is_late = |write: &mut PartWrite| {
-            let behind = first_finished.map(|first| cx.since(first.max(write.since)));
-            write.finished.is_none() && behind.is_some_and(|behind| behind >= self.late_after)
-        };
-        for write in writes.extract_if(.., is_late).collect::<Vec<_>>() {
-            shun(cx, write.host);
-        }
-        writes.retain(|write| {
-            let is_failing = cx.fleet.get(write.host).is_none_or(|peer| peer.beat.disk_failing);
-            cx.fleet.is_heard(cx.now, write.host) && (write.finished.is_some() || !is_failing)
-        });
-        cx.config.copies.max(1) as usize
     }
 }
 

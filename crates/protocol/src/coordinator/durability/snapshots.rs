@@ -119,9 +119,7 @@ impl Snapshots {
     }
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
-        // Another snapshot from the same few hosts would be no better than the last.
-        let lacks_copies = || protection.copies < protection.wanted && (protection.copies as usize) < sources(cx).len();
-        (cx.record.commit.store.is_none() && lacks_copies())
+        (cx.record.commit.store.is_none() && protection.lacks_copies)
             || !cx.store_health.damaged.is_empty()
             || protection.is_log_too_long()
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
@@ -282,6 +280,11 @@ impl Snapshots {
     /// Drops the snapshot that is being taken, without counting that as a failure.
     pub fn cancel(&mut self) {
         self.taking = None;
+    }
+
+    /// The snapshot that its writers have saved, and that no commit record names yet.
+    pub fn saved(&self) -> Option<&Manifest> {
+        self.taking.as_ref().filter(|taking| taking.writers.is_empty()).map(|taking| &taking.manifest)
     }
 
     /// Whether a snapshot is saved, and may be named by a record that commits the steps up to `step`.

@@ -38,8 +38,13 @@ pub fn shortfall(set: &Witnesses, copies: u32, heard: &Heard) -> usize {
     if is_majority(set, &heard.uninterrupted) {
         return least;
     }
-    let k = (copies as usize).min(set.len().div_ceil(2)).max(1);
+    let k = fatal_losses(set, copies);
     away.saturating_sub(k - 1).max(least)
+}
+
+/// The k of that table: the fewest hosts of `set` whose loss in a blackout leaves no quorum.
+pub fn fatal_losses(set: &Witnesses, copies: u32) -> usize {
+    (copies as usize).min(set.len().div_ceil(2)).max(1)
 }
 
 pub fn is_majority(set: &Witnesses, disks: &BTreeSet<DiskId>) -> bool {

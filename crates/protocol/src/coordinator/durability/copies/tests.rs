@@ -1,0 +1,75 @@
+use std::sync::Arc;
+
+use super::*;
+use crate::DiskId;
+use crate::coordinator::{Config, Coordinator};
+use crate::membership::{Crew, HostInfo, Member, Membership};
+use crate::message::{Hello, Roster};
+use crate::saved::Manifest;
+
+fn host(disk: DiskId) -> HostId {
+    HostId { disk, boot: 0 }
+}
+
+/// A job with `--copies 3`, whose host 1 is the member. The others are spares.
+fn job(hosts: DiskId) -> Context {
+    let mut cx = Coordinator::new(Config { copies: 3, ..Config::default() }).cx;
+    cx.now = ms(10_000);
+    let info = |disk| HostInfo { id: host(disk), ..HostInfo::default() };
+    for disk in 1..=hosts {
+        cx.fleet.connect(cx.now, Hello { host: info(disk), job: None, has_unknown_data: false });
+        cx.fleet.get_mut(host(disk)).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
+    }
+    let crews = vec![Crew { host: info(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    cx.record.membership = Arc::new(Membership { crews, ..Membership::default() });
+    cx
+}
+
+#[test]
+fn each_row_of_the_table() {
+    type Change = fn(&mut Peer);
+    let rows: [(&str, Change, bool); 7] = [
+        ("a spare", |_| {}, true),
+        ("late", |peer| peer.shunned_until = ms(40_000), true),
+        ("failing", |peer| peer.beat.disk_failing = true, false),
+        ("silent", |peer| peer.heard = ms(9_000), false),
+        ("cut off", |peer| peer.beat.is_cut_off = true, false),
+        ("leaving", |peer| peer.goodbye = Some(ms(10_000)), false),
+        ("just connected", |peer| peer.roster = None, false),
+    ];
+    for (what, change, counts) in rows {
+        let mut cx = job(2);
+        change(cx.fleet.get_mut(host(2)).unwrap());
+        assert_eq!(has_enough(&cx, &[host(1)]), !counts, "{what}");
+    }
+}
+
+#[test]
+fn a_part_needs_all_its_copies_or_one_on_each_replica_host() {
+    let rows: [(DiskId, &[DiskId], bool); 6] = [
+        (0, &[], false),
+        (1, &[1], true),
+        (2, &[1, 2], true),
+        (5, &[1, 2], false),
+        (5, &[2, 3, 4], true),
+        (5, &[1, 2, 9], false),
+    ];
+    for (hosts, synced, is_enough) in rows {
+        let synced: Replicas = synced.iter().copied().map(host).collect();
+        assert_eq!(has_enough(&job(hosts), &synced), is_enough, "{synced:?} of {hosts}");
+    }
+}
+
+#[test]
+fn a_lost_copy_calls_for_a_repair_and_holds_no_step_back() {
+    let mut cx = job(4);
+    let commit = Arc::make_mut(&mut cx.record.commit);
+    let snapshot = Manifest { replicas: vec![[1, 2, 3].map(host).into()], ..Manifest::default() };
+    (commit.snapshot, commit.step) = (Some(Arc::new(snapshot)), Step(1));
+    assert!(!Protection::of(&cx).lacks_copies);
+    cx.fleet.remove(host(3));
+    let protection = Protection::of(&cx);
+    assert!(protection.copies == 2 && protection.lacks_copies && protection.allows_commit(&cx));
+    cx.fleet.remove(host(4));
+    assert!(!Protection::of(&cx).lacks_copies);
+}

@@ -1,0 +1,172 @@
+//! Getting the parts of one segment or snapshot onto as many disks as [`copies`] asks for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::copies;
+use super::placement::Ring;
+use crate::clock::ms;
+use crate::coordinator::Context;
+use crate::coordinator::fleet::Peer;
+use crate::membership::HostInfo;
+use crate::message::CopyError;
+use crate::piece::Replicas;
+use crate::{HostId, Time};
+
+/// How long a host whose copy failed is given no other.
+const AFTER_FAILURE: Duration = ms(500);
+/// How long a host that was late is given copies only where no other host can take them.
+const SHUNNED: Duration = ms(30_000);
+/// A host that fetches a part is told of at least this many sources, if there are as many.
+const SOURCES: usize = 3;
+
+/// One host's write of one part.
+#[derive(Clone, Copy, Debug)]
+struct PartCopy {
+    host: HostId,
+    ordered: Time,
+    synced: Option<Time>,
+}
+
+/// Who has been told to write which part, and who has synced it.
+#[derive(Clone, Debug, Default)]
+pub struct DiskCopies {
+    parts: BTreeMap<u32, Vec<PartCopy>>,
+    failed: BTreeMap<HostId, Time>,
+    /// A copy is late when it is this far behind the first of its part.
+    late_after: Duration,
+    /// Where placing begins, so that the work is spread.
+    start: u64,
+}
+
+/// The replica hosts that may be given a copy now. Those that have the bytes in memory come first in each ring.
+struct Candidates {
+    punctual: Ring,
+    all: Ring,
+}
+
+impl DiskCopies {
+    /// Each part comes with the hosts that have synced it already.
+    pub fn new(now: Time, parts: impl Iterator<Item = (u32, Replicas)>, late_after: Duration, start: u64) -> Self {
+        let copy = |host| PartCopy { host, ordered: now, synced: Some(now) };
+        let parts = parts.map(|(part, hosts)| (part, hosts.into_iter().map(copy).collect())).collect();
+        Self { parts, failed: BTreeMap::new(), late_after, start }
+    }
+
+    /// The hosts that have synced each part, as far as they are heard.
+    pub fn replicas(&self, cx: &Context) -> impl Iterator<Item = (u32, Replicas)> {
+        self.parts.iter().map(|(part, copies)| (*part, synced(cx, copies)))
+    }
+
+    pub fn is_complete(&self, cx: &Context) -> bool {
+        self.replicas(cx).all(|(_, synced)| copies::has_enough(cx, &synced))
+    }
+
+    /// Whether some part has been synced by no host that passes the test.
+    pub fn has_lost_a_part(&self, is_there: impl Fn(HostId) -> bool) -> bool {
+        self.parts.values().any(|copies| !copies.iter().any(|copy| copy.synced.is_some() && is_there(copy.host)))
+    }
+
+    /// The hosts whose writes are waited for.
+    pub fn awaited(&self) -> impl Iterator<Item = HostId> {
+        self.parts.values().flatten().filter(|copy| copy.synced.is_none()).map(|copy| copy.host)
+    }
+
+    /// Forgets the host's unanswered orders, so that they are given anew.
+    pub fn forget_orders(&mut self, host: HostId) {
+        for copies in self.parts.values_mut() {
+            copies.retain(|copy| copy.host != host || copy.synced.is_some());
+        }
+    }
+
+    pub fn handle_answer(&mut self, cx: &mut Context, host: HostId, part: u32, error: Option<&CopyError>) {
+        let Some(copies) = self.parts.get_mut(&part) else { return };
+        let Some(error) = error else {
+            let ordered = copies.iter_mut().filter(|copy| copy.host == host);
+            return ordered.for_each(|copy| copy.synced = copy.synced.or(Some(cx.now)));
+        };
+        copies.retain(|copy| copy.host != host || copy.synced.is_some());
+        self.failed.insert(host, cx.now);
+        if let (CopyError::Write(_), Some(peer)) = (error, cx.fleet.get_mut(host)) {
+            peer.beat.disk_failing = true;
+        }
+    }
+
+    /// Chooses hosts for the copies that are missing or late, and returns the parts that each must be told to write.
+    /// `holders` have all parts in memory.
+    pub fn assign(&mut self, cx: &mut Context, holders: &BTreeSet<HostId>) -> BTreeMap<HostId, Vec<u32>> {
+        let mut orders: BTreeMap<HostId, Vec<u32>> = BTreeMap::new();
+        let (mut parts, mut candidates) = (std::mem::take(&mut self.parts), None);
+        for (&part, copies) in &mut parts {
+            copies.retain(|copy| copy.synced.is_some() || may_still_sync(cx, copy.host));
+            let late = self.shun_late(cx, copies);
+            let taken: Replicas = copies.iter().map(|it| it.host).filter(|it| cx.fleet.is_heard(cx.now, *it)).collect();
+            // A late copy still counts if it arrives, so its host stays and another is asked as well.
+            let wanted = cx.config.copies.max(1) as usize + late;
+            if taken.len() >= wanted {
+                continue;
+            }
+            let Candidates { punctual, all } = candidates.get_or_insert_with(|| self.candidates(cx, holders));
+            let mut added = punctual.place_beside(taken.clone(), wanted);
+            added.extend(all.place_beside(taken.iter().chain(&added).copied().collect(), wanted));
+            for host in added {
+                orders.entry(host).or_default().push(part);
+                copies.push(PartCopy { host, ordered: cx.now, synced: None });
+            }
+        }
+        self.parts = parts;
+        orders
+    }
+
+    /// Returns how many of the part's copies are late.
+    fn shun_late(&self, cx: &mut Context, copies: &[PartCopy]) -> usize {
+        let Some(first) = copies.iter().filter_map(|copy| copy.synced).min() else { return 0 };
+        let mut late = 0;
+        for copy in copies.iter().filter(|copy| copy.synced.is_none()) {
+            if cx.since(first.max(copy.ordered)) >= self.late_after
+                && let Some(peer) = cx.fleet.get_mut(copy.host)
+            {
+                peer.shunned_until = cx.now + SHUNNED;
+                late += 1;
+            }
+        }
+        late
+    }
+
+    fn candidates(&self, cx: &Context, holders: &BTreeSet<HostId>) -> Candidates {
+        let mut peers: Vec<&Peer> = copies::replica_hosts(cx).collect();
+        if peers.is_empty() {
+            // A copy on a host that is leaving is better than none.
+            peers.extend(holders.iter().filter(|host| may_still_sync(cx, **host)).filter_map(|it| cx.fleet.get(*it)));
+        }
+        peers.retain(|peer| self.failed.get(&peer.info().id).is_none_or(|at| cx.since(*at) >= AFTER_FAILURE));
+        let ring = |peers: &[&Peer]| {
+            let (first, others): (Vec<_>, Vec<_>) =
+                peers.iter().map(|peer| peer.info()).partition(|host| holders.contains(&host.id));
+            Ring::with_fallback(first.into_iter(), others.into_iter(), self.start)
+        };
+        let all = ring(&peers);
+        peers.retain(|peer| cx.now >= peer.shunned_until);
+        Candidates { punctual: ring(&peers), all }
+    }
+
+    /// The hosts that a part can be fetched from: those that have synced it, and a few of the `holders`.
+    pub fn sources(&self, cx: &Context, part: u32, holders: &BTreeSet<HostId>) -> Vec<HostInfo> {
+        let mut hosts = self.parts.get(&part).map(|copies| synced(cx, copies)).unwrap_or_default();
+        let turn = (self.start % holders.len().max(1) as u64) as usize + part as usize;
+        let onward = holders.iter().cycle().skip(turn % holders.len().max(1)).take(holders.len());
+        let others = onward.filter(|host| !hosts.contains(host) && cx.fleet.is_heard(cx.now, **host));
+        let others: Replicas = others.take(SOURCES.max(cx.config.copies as usize)).copied().collect();
+        hosts.extend(others);
+        hosts.into_iter().filter_map(|host| Some(cx.fleet.get(host)?.info().clone())).collect()
+    }
+}
+
+fn synced(cx: &Context, copies: &[PartCopy]) -> Replicas {
+    let synced = copies.iter().filter(|copy| copy.synced.is_some()).map(|copy| copy.host);
+    synced.filter(|host| cx.fleet.is_heard(cx.now, *host)).collect()
+}
+
+fn may_still_sync(cx: &Context, host: HostId) -> bool {
+    cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| !peer.beat.disk_failing)
+}

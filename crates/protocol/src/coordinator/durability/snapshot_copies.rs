@@ -1,0 +1,120 @@
+//! Giving a new snapshot its copies, without a store.
+//!
+//! Only members have the state, so they save a snapshot with as many copies as they can. If that is fewer than
+//! [`super::copies`] asks for, other hosts copy the slices from their disks. Until then no commit record names the
+//! snapshot, and so the one before it is not released.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::disk_copies::DiskCopies;
+use super::snapshots::Snapshots;
+use crate::clock::ms;
+use crate::commit::NewSnapshot;
+use crate::coordinator::Context;
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, ToHost};
+use crate::piece::PieceKind;
+use crate::saved::Manifest;
+use crate::{HostId, Time};
+
+/// A copy is late after this long, and a millisecond for every so many bytes that a host may have to copy.
+const LATE: (Duration, u64) = (ms(1_500), 20_000);
+/// A slice is lost once every host that has it has been silent for this long.
+const SILENT: Duration = ms(1_000);
+/// A slice counts as unreadable once a host has failed to fetch it for this long. If the network were the cause, the
+/// host would have said that it is cut off, and would not have been asked again.
+const UNREADABLE: Duration = ms(3_000);
+
+#[derive(Clone, Debug)]
+struct Spreading {
+    snapshot: u64,
+    copies: DiskCopies,
+    /// When each host first failed to fetch each part.
+    failures: BTreeMap<(HostId, u32), Time>,
+    /// Why the snapshot can't be completed.
+    damage: Option<String>,
+}
+
+/// The copies of the snapshot that is saved and not yet in a commit record, if there is one.
+#[derive(Clone, Debug, Default)]
+pub struct SnapshotCopies(Option<Spreading>);
+
+impl SnapshotCopies {
+    /// Orders the copies that are missing, or gives the snapshot up if it has lost a slice.
+    pub fn advance(&mut self, cx: &mut Context, snapshots: &mut Snapshots) {
+        let Some(manifest) = snapshots.saved().filter(|_| cx.sink() == Sink::Disk) else {
+            self.0 = None;
+            return;
+        };
+        self.0.take_if(|spreading| spreading.snapshot != manifest.id);
+        let spreading = self.0.get_or_insert_with(|| Spreading::begin(cx, manifest));
+        let is_there = |host| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < SILENT);
+        if spreading.copies.has_lost_a_part(is_there) {
+            snapshots.give_up(cx, "every host that had one of its slices was lost".into());
+        } else if let Some(damage) = spreading.damage.take() {
+            snapshots.give_up(cx, damage);
+        } else {
+            spreading.order_copies(cx, manifest);
+        }
+    }
+
+    /// The snapshot as a commit record may name it, once it has enough copies.
+    pub fn complete(&self, cx: &Context, mut new: NewSnapshot) -> Option<NewSnapshot> {
+        if cx.sink() == Sink::Disk {
+            // A snapshot that its own writers gave enough copies doesn't wait for the next `advance`.
+            let begun = self.0.as_ref().filter(|spreading| spreading.snapshot == new.manifest.id);
+            let copies = match begun {
+                Some(spreading) => &spreading.copies,
+                None => &Spreading::begin(cx, &new.manifest).copies,
+            };
+            copies.is_complete(cx).then_some(())?;
+            Arc::make_mut(&mut new.manifest).replicas = copies.replicas(cx).map(|(_, hosts)| hosts).collect();
+        }
+        Some(new)
+    }
+
+    /// The hosts whose copies are waited for.
+    pub fn awaited(&self) -> BTreeSet<HostId> {
+        self.0.iter().flat_map(|spreading| spreading.copies.awaited()).collect()
+    }
+
+    /// An order or its answer may have been lost with the host's old link.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.0.iter_mut().for_each(|spreading| spreading.copies.forget_orders(host));
+    }
+
+    pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
+        let Some(spreading) = self.0.as_mut().filter(|spreading| spreading.snapshot == id.of) else { return };
+        spreading.copies.handle_answer(cx, host, id.part, error.as_ref());
+        let Some(CopyError::Fetch(missing)) = error else { return };
+        if cx.fleet.get(host).is_none_or(|peer| peer.beat.is_cut_off) {
+            spreading.failures.retain(|(other, _), _| *other != host);
+        } else if cx.since(*spreading.failures.entry((host, id.part)).or_insert(cx.now)) >= UNREADABLE {
+            spreading.damage = Some(format!("{} could not copy {missing}", cx.fleet.name(host)));
+        }
+    }
+}
+
+impl Spreading {
+    fn begin(cx: &Context, manifest: &Manifest) -> Self {
+        let parts = (0..).zip(manifest.replicas.iter().cloned());
+        let copies = DiskCopies::new(cx.now, parts, LATE.0 + ms(manifest.bytes / LATE.1), manifest.id);
+        Self { snapshot: manifest.id, copies, failures: BTreeMap::new(), damage: None }
+    }
+
+    fn order_copies(&mut self, cx: &mut Context, manifest: &Manifest) {
+        let no_holders = BTreeSet::new();
+        for (host, parts) in self.copies.assign(cx, &no_holders) {
+            for part in parts {
+                let slices = manifest.locations().skip(part as usize).step_by(manifest.replicas.len());
+                let order = CopyOrder {
+                    id: CopyId { kind: PieceKind::Slice, of: manifest.id, part },
+                    pieces: slices.map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash }).collect(),
+                    sources: self.copies.sources(cx, part, &no_holders),
+                };
+                cx.send(host, ToHost::Copy(order));
+            }
+        }
+    }
+}

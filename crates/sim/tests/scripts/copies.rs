@@ -1,0 +1,118 @@
+//! The copies of the log and of snapshots on the hosts' disks, in a job without a store.
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::ToHost;
+use instep_protocol::piece::PieceKind;
+use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+
+/// The fewest disks, among those of these hosts, that have a piece which the newest commit record needs.
+fn fewest_copies(job: &Script, hosts: impl Iterator<Item = usize> + Clone) -> usize {
+    let copies = |key| hosts.clone().filter(|host| job.disk(*host).pieces.contains_key(&key)).count();
+    job.ledger().commit.needed().map(|location| copies(location.key)).min().unwrap_or(0)
+}
+
+/// Everything loses power, these disks are lost, and the job must go on without its operator.
+fn survive_blackout(job: &mut Script, lost: &[usize]) {
+    job.black_out();
+    lost.iter().for_each(|host| job.lose_disk(*host));
+    job.settle();
+}
+
+#[test]
+fn a_blackout_that_loses_fewer_than_k_disks_is_survived_however_few_hosts_are_members() {
+    let rows: [(usize, usize, &[usize]); 5] =
+        [(1, 2, &[0]), (1, 4, &[0, 1]), (1, 4, &[0, 4]), (2, 3, &[0, 1]), (3, 2, &[1, 2])];
+    for (hosts, spares, lost) in rows {
+        for finish in [Finish::Commit, Finish::Advance] {
+            Setup { hosts, spares, finish, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
+                job.run_for(secs(2));
+                let first = job.snapshot();
+                job.expect_throughout(secs(5), "there are three copies", |job| {
+                    fewest_copies(job, 0..hosts + spares) >= 3
+                });
+                assert!(job.snapshot() > first);
+                survive_blackout(job, lost);
+            });
+        }
+    }
+}
+
+#[test]
+fn disks_that_are_late_keep_their_copies_and_stay_witnesses() {
+    for (hosts, lost) in [(3, &[0][..]), (5, &[0, 4])] {
+        Setup { hosts, state_bytes: 64, ..Setup::default() }.play(|job| {
+            job.run_for(secs(2));
+            let stalls = [1, 2].map(|host| job.stall_disk(host));
+            job.expect_throughout(ms(4_500), "there are three copies", |job| fewest_copies(job, 0..hosts) >= 3);
+            stalls.into_iter().for_each(|stall| job.end(stall));
+            job.expect_throughout(secs(6), "there are three copies", |job| fewest_copies(job, 0..hosts) >= 3);
+            survive_blackout(job, lost);
+        });
+    }
+}
+
+#[test]
+fn disks_that_hang_are_left_out_and_count_again_as_soon_as_they_answer() {
+    // With so large a state, a snapshot's backlog would excuse a disk for minutes.
+    for state_bytes in [64, 12 << 30] {
+        Setup { state_bytes, ..Setup::default() }.play(|job| {
+            let stalls = [1, 2].map(|host| job.stall_disk(host));
+            let before = job.committed();
+            job.expect_within(secs(15), "the job goes on", |job| job.committed() > before + 3);
+            stalls.into_iter().for_each(|stall| job.end(stall));
+            job.expect_within(secs(2), "there are three copies", |job| fewest_copies(job, 0..3) == 3);
+            job.run_steps(2);
+            job.black_out();
+            job.lose_disk(0);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_lost_copy_is_replaced_on_a_spare_while_steps_go_on_and_the_old_snapshot_stays() {
+    Setup { hosts: 1, spares: 3, copies: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        let snapshot = job.ledger().commit.snapshot.clone().unwrap();
+        let spare = (1..4).find(|host| snapshot.replicas[0].iter().any(|it| it.disk == job.disk_id(*host))).unwrap();
+        let of_snapshot = job.hold(|request| matches!(request, Request::WriteCopy { is_log: false, .. }));
+        job.lose_disk(spare);
+        job.expect_within(secs(1), "a new snapshot is being copied", |job| job.is_holding(of_snapshot));
+        let before = job.committed();
+        job.expect_throughout(secs(1), "the old snapshot stays", |job| job.snapshot() == Some(snapshot.step.0));
+        assert!(job.committed() > before + 3);
+        job.release(of_snapshot);
+        job.expect_within(secs(1), "there are two copies", |job| fewest_copies(job, 0..4) >= 2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_spare_that_cannot_reach_the_member_is_left_out_until_it_can() {
+    Setup { hosts: 1, spares: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        let cut = job.cut(&[Node::Host(2)], &[Node::Host(0), Node::Host(1)]);
+        let before = job.committed();
+        job.expect_within(secs(15), "the job goes on at its pace", |job| job.committed() > before + 80);
+        assert_eq!(job.status().copies, 2);
+        job.end(cut);
+        job.expect_within(secs(2), "there are three copies", |job| fewest_copies(job, 0..3) == 3);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_snapshot_whose_only_copy_cannot_be_read_is_taken_again() {
+    Setup { hosts: 1, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        let order = job.intercept("the order to copy a snapshot", |request| {
+            matches!(request, Request::ToHost { message: ToHost::Copy(order), .. } if order.id.kind == PieceKind::Slice)
+        });
+        let old = job.snapshot().unwrap();
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.kind != PieceKind::Slice || key.step.0 == old));
+        job.release(order);
+        job.expect_within(secs(10), "there is a new snapshot", |job| job.snapshot() > Some(old));
+        assert_eq!(fewest_copies(job, 0..2), 2);
+        job.settle();
+    });
+}
