@@ -55,7 +55,9 @@ fn agreed_steps_do_not_share_a_segment_with_one_that_may_wait_for_their_commit()
 #[test]
 fn a_host_that_has_fetched_the_steps_saves_them_if_no_member_can() {
     let (mut cx, mut durability) = job();
+    (cx.config.store, cx.data_store) = (Some("s3://store".into()), Some("s3://store".into()));
     cx.fleet.get_mut(host(1).id).unwrap().beat.disk_failing = true;
+    cx.fleet.get_mut(host(2).id).unwrap().store = crate::coordinator::fleet::StoreAccess::Verified;
     for (held, expected) in [(1, vec![]), (2, vec![(2, 2)])] {
         durability.segments.advance(&mut cx);
         cx.fleet.get_mut(host(2).id).unwrap().beat.holds = Some(step(held).attempt);
@@ -63,6 +65,16 @@ fn a_host_that_has_fetched_the_steps_saves_them_if_no_member_can() {
         durability.segments.advance(&mut cx);
         assert_eq!(orders(&mut cx), expected);
     }
+}
+
+#[test]
+fn without_a_store_a_host_is_told_to_fetch_the_steps_if_no_member_can_save_them() {
+    let (mut cx, mut durability) = job();
+    cx.fleet.get_mut(host(1).id).unwrap().beat.disk_failing = true;
+    durability.segments.advance(&mut cx);
+    let [Action::Send(to, ToHost::Copy(order))] = cx.out.make_contiguous() else { panic!("{:?}", cx.out) };
+    assert_eq!((&to[..], &order.sources[..]), (&[host(2).id][..], &[host(1)][..]));
+    assert_eq!(Vec::from_iter(order.pieces.iter().map(|piece| piece.key.step)), [Step(1), Step(2)]);
 }
 
 #[test]
