@@ -171,7 +171,7 @@ impl Ending {
     pub fn rest(self) -> Rest {
         match self {
             Self::Finished | Self::Stopped => Rest::Ended,
-            Self::Preempted => Rest::Noticed,
+            Self::Preempted => Rest::Left,
         }
     }
 }

@@ -240,7 +240,7 @@ pub enum Rest {
     /// Its loop has ended. When all members' have, the job is finished.
     Ended,
     /// It was told to leave. The job goes on with others, if there are any.
-    Noticed,
+    Left,
 }
 
 /// A host's workers, sent whenever it changes.

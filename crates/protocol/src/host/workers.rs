@@ -112,7 +112,7 @@ impl Worker {
     }
 
     fn is_done(&self) -> bool {
-        matches!(self.rest, Some(Rest::Ended | Rest::Noticed))
+        matches!(self.rest, Some(Rest::Ended | Rest::Left))
     }
 
     /// Tells the worker which of the steps up to `step` are committed. It never hears of a step that it is not given,

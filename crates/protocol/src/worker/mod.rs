@@ -197,7 +197,7 @@ impl<B> Worker<B> {
 
     /// Whether the agent has been told that the worker's loop has ended.
     pub fn has_ended(&self) -> bool {
-        matches!(self.presence, Presence::Resting(Rest::Ended | Rest::Noticed))
+        matches!(self.presence, Presence::Resting(Rest::Ended | Rest::Left))
     }
 
     /// Waits until the state is the job's newest snapshot, or the worker is to leave.
@@ -259,7 +259,7 @@ impl<B> Worker<B> {
 
     /// Tells the agent that the worker leaves for good. Flush first, and wait with [`Self::poll_released`] next.
     pub fn leave<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
-        let rest = if process.has_notice() { Rest::Noticed } else { Rest::Ended };
+        let rest = if process.has_notice() { Rest::Left } else { Rest::Ended };
         self.rest(process, rest)
     }
 

@@ -377,9 +377,9 @@ fn a_notice_ends_the_loop_for_good_after_the_step_in_hand() {
     assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
     script.hear([committed(5), apply(1, 5, SOUND), ToWorker::Open(start(2, 6))]);
     assert_eq!(script.commit(), Ok(Poll::Ready(Some(1))));
-    assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
-    script.expect(&["send last close #1", "send Noticed", "apply 5", "send Rest(Noticed)"]);
-    assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Noticed)));
+    assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Left)));
+    script.expect(&["send last close #1", "send Noticed", "apply 5", "send Rest(Left)"]);
+    assert_eq!(script.next_step(None), Ok(Next::Ended(Rest::Left)));
 }
 
 #[test]

@@ -164,8 +164,8 @@ fn the_end_of_the_loop_offers_steps_again_that_are_given_up() {
 fn a_worker_with_notice_leaves_with_a_warning_if_its_steps_are_given_up() {
     let mut script = Script::ahead();
     assert_eq!(script.hear([end(Ending::Preempted)]).next_step(None), Ok(Next::Pending));
-    assert_eq!(script.hear([given_up(4)]).next_step(None), Ok(Next::Ended(Rest::Noticed)));
-    script.expect(&["send Flush", "warn of 6", "send Rest(Noticed)"]);
+    assert_eq!(script.hear([given_up(4)]).next_step(None), Ok(Next::Ended(Rest::Left)));
+    script.expect(&["send Flush", "warn of 6", "send Rest(Left)"]);
 }
 
 #[test]
