@@ -386,8 +386,7 @@ fn a_notice_ends_the_loop_for_good_after_the_step_in_hand() {
 fn a_loop_that_has_ended_helps_with_the_last_snapshot_and_may_start_again() {
     let mut script = Script::default();
     assert_eq!(script.hear([committed(4), load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
-    let finish = ToWorker::End { ending: Ending::Finished, unless_bound: true };
-    script.hear([apply(1, 5, SOUND), chore(4), finish, ToWorker::Released]);
+    script.hear([apply(1, 5, SOUND), chore(4), ToWorker::Released]);
     assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
     assert!(script.worker.has_ended());
     assert_eq!(script.next_step(None), Ok(Next::Pending));
