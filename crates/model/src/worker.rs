@@ -60,7 +60,7 @@ impl Worker {
     /// Runs the user's loop up to its next call of `commit`, and returns what it sends.
     pub fn hear(&mut self, message: ToWorker<Buffer>, flaw: Option<Flaw>, facts: &mut Vec<Fact>) -> Vec<ToAgent> {
         // The search decides where the loop ends.
-        if !matches!(message, ToWorker::End { .. }) {
+        if !matches!(message, ToWorker::End(_)) {
             self.machine.receive(message);
         }
         let mut process = Modelled { memory: &mut self.memory, flaw, facts, sent: Vec::new() };
@@ -98,6 +98,8 @@ impl Process for Modelled<'_> {
     fn note_holdup(&mut self, _: Holdup) {}
 
     fn note_given_up(&mut self, _: Step) {}
+
+    fn note_missed_end(&mut self, _: Step, _: Step) {}
 
     fn note_drift(&mut self, step: Step) {
         unreachable!("the step after {step} was not the next to be replayed");

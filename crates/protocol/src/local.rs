@@ -61,6 +61,8 @@ pub enum ToAgent {
         attempt: AttemptId,
         hashes: Hashes,
     },
+    /// Its loop goes further than the finished job did, so it waits for the state.
+    Resume,
 }
 
 /// How a worker ends a step.
@@ -145,23 +147,37 @@ pub enum ToWorker<B> {
     Forgotten(AttemptId),
     Chore(Chore),
     Holdup(Holdup),
-    /// End the loop. `unless_bound`: the others have ended theirs, but one with steps to go may stay.
-    End {
-        ending: Ending,
-        unless_bound: bool,
-    },
+    /// End the loop.
+    End(Ending),
+    /// The job has finished, and its state can't be fetched. Answered with [`ToAgent::Resume`] by a loop that goes further.
+    MissedEnd(JobEnd),
     /// The job needs nothing more from a worker that rests.
     Released,
     /// The job can't use it, for this reason.
     Incompatible(String),
 }
 
+/// Where a job has finished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct JobEnd {
+    pub last: Step,
+    /// No further step can run, since the samples are consumed or an operator has stopped the job.
+    pub is_over: bool,
+}
+
+impl JobEnd {
+    /// Whether a loop that ends after step `until` would compute further steps.
+    pub fn is_before(self, until: Option<Step>) -> bool {
+        !self.is_over && until.is_none_or(|until| until > self.last)
+    }
+}
+
 /// Why a worker's loop ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ending {
-    /// Its last step is committed, the samples are consumed, or the other members have finished.
+    /// It has the job's state after its loop's last step, or after the last sample.
     Finished,
-    /// An operator has stopped the job.
+    /// An operator has stopped the job, or the job has finished and this worker can't get its state.
     Stopped,
     /// This worker was told to leave, by a notice or by an operator.
     Preempted,
@@ -199,7 +215,8 @@ impl<B> ToWorker<B> {
             Self::Forgotten(attempt) => ToWorker::Forgotten(attempt),
             Self::Chore(chore) => ToWorker::Chore(chore),
             Self::Holdup(holdup) => ToWorker::Holdup(holdup),
-            Self::End { ending, unless_bound } => ToWorker::End { ending, unless_bound },
+            Self::End(ending) => ToWorker::End(ending),
+            Self::MissedEnd(end) => ToWorker::MissedEnd(end),
             Self::Committed(step) => ToWorker::Committed(step),
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::Released => ToWorker::Released,

@@ -237,9 +237,9 @@ pub struct Heartbeat {
 pub enum Rest {
     /// It has other work, and will be back.
     Aside,
-    /// Its loop has ended. When all members' have, the job is finished.
+    /// Its loop has reached its last step, the last sample or an operator's `stop`. It may begin another.
     Ended,
-    /// It was told to leave. The job goes on with others, if there are any.
+    /// It leaves before the end of its loop. The job goes on with others, if there are any.
     Left,
 }
 
@@ -263,6 +263,8 @@ pub struct Roster {
     pub founder: Option<(Serial, u64)>,
     /// Workers that are no members and wait for the commit of their state, each with the last step in it.
     pub flushing: Vec<(Serial, Step)>,
+    /// A worker wants further steps of a finished job, whose state it can't fetch.
+    pub is_resuming: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

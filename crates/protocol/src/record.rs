@@ -63,7 +63,7 @@ pub enum Body {
     },
     /// The next commit record. With a store it is already there; without one, its witnesses have yet to sync it.
     Commit(Box<CommitUpdate>),
-    /// Every member has ended its loop, and the last snapshot is of the last step.
+    /// The members have reached the end of their loop, and the last snapshot is of the last step.
     Finish,
 }
 
@@ -155,6 +155,7 @@ pub struct Record {
     /// Why the attempt before this one was void, unless for a proposal or a new leader.
     pub cause: Option<Cause>,
     pub stopped: bool,
+    /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
 }
 
@@ -166,6 +167,16 @@ impl Record {
     /// No further step will run, whoever joins.
     pub fn is_over(&self) -> bool {
         self.stopped || self.cursor.is_exhausted(self.pace)
+    }
+
+    /// The job has finished, and not just one loop of members that may begin another.
+    pub fn has_finished(&self) -> bool {
+        self.finished && (self.is_over() || self.membership.is_empty())
+    }
+
+    /// The job has finished without a store, so it is in order that no running host has its state.
+    pub fn has_left_state_on_hosts(&self) -> bool {
+        self.finished && self.commit.store.is_none()
     }
 
     pub fn can_step(&self) -> bool {

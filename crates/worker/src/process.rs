@@ -107,6 +107,15 @@ impl<R: Replica> Process for RealProcess<R> {
         ));
     }
 
+    fn note_missed_end(&mut self, last: Step, applied: Step) {
+        tell_user(&format!(
+            "warning: the job has finished at step {last}, and the hosts that have its state have left. Worker {} has \
+             applied only {applied} steps, so its state is not the job's result\nhint: unless its loop goes beyond step \
+             {last}, that ends as \"stopped\". To get the result, run the job again on the hosts that finished it",
+            self.name
+        ));
+    }
+
     fn load(&mut self, snapshot: Snapshot<Pinned>) -> Result<(), Error> {
         // The agent takes the state for loaded and would go on from it, so after a failure this worker is out.
         self.restore(snapshot).inspect_err(|_| self.link.close())

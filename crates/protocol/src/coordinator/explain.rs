@@ -44,7 +44,7 @@ impl Coordinator {
             survives: survives(&self.cx, protection),
             copies: protection.copies,
             stored: protection.stored,
-            finished: record.finished,
+            finished: record.has_finished(),
             phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
                 None => Phase::Idle,
                 Some(_)
@@ -84,6 +84,9 @@ impl Coordinator {
                 Some(trouble) => Some(Holdup { reason: store_trouble(&trouble), data_lost: false }),
                 None => Some(recovery.holdup.clone()),
             },
+            Role::Leading(leader) if !needs_state(cx) => {
+                awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false })
+            }
             Role::Leading(leader) => {
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
                 match missing.filter(|_| !Leader::has_state(cx)) {
@@ -124,6 +127,11 @@ pub fn why_unprotected(cx: &Context) -> &'static str {
     } else {
         "the store, to list what it holds"
     }
+}
+
+/// A job that has finished lacks nothing when its hosts take their disks away, until a worker wants further steps.
+fn needs_state(cx: &Context) -> bool {
+    !cx.record.has_left_state_on_hosts() || cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_resuming)
 }
 
 /// Hosts are here, but none has the state, and none is among the last that committed a step.

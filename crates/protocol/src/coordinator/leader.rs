@@ -8,6 +8,7 @@ use super::Context;
 use super::admission::{self, Admission};
 use super::culprits::{Consequences, Culprits};
 use super::durability::{Durability, Protection, Snapshots};
+use super::finish;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
@@ -375,7 +376,7 @@ impl Leader {
                 return None;
             }
         }
-        if !cx.record.finished && rests.iter().all(|(_, rest)| *rest == Rest::Ended) {
+        if !cx.record.finished && finish::is_finished_by(&cx.record, rests.iter().map(|(_, rest)| *rest)) {
             return Some(Body::Finish);
         }
         let leave = rests.iter().map(|(worker, _)| *worker).collect();

@@ -10,6 +10,7 @@ mod culprits;
 mod decisions;
 mod durability;
 mod explain;
+mod finish;
 mod first_step;
 mod fleet;
 mod handover;

@@ -9,6 +9,7 @@ mod attempt;
 mod context;
 mod copying;
 mod disk;
+mod missed_end;
 mod saving;
 mod segments;
 mod state_checks;
@@ -169,7 +170,6 @@ impl Host {
             _ if !leads => {}
             ToHost::Ping { leading: false } => self.handle_unlinked(link),
             ToHost::Entry(entry) => {
-                let was_finished = self.cx.record.finished;
                 if self.cx.record.apply(&entry).is_err() {
                     // It can only be a leader that has gone back without a new welcome.
                     self.cx.send(ToLeader::Ahead);
@@ -180,7 +180,7 @@ impl Host {
                     Body::Commit(_) => self.witness.follow(&mut self.cx),
                     _ => {}
                 }
-                self.follow_record(was_finished);
+                self.follow_record();
             }
             ToHost::Committed(id) if id == self.cx.record.commit.id => self.handle_committed(),
             ToHost::Save(order) => segments::save(&mut self.cx, &order),
@@ -291,8 +291,7 @@ impl Host {
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
-        // A job that had finished before this host first heard of it is one that the host has come to resume.
-        self.follow_record(old.finished || old.job.is_none());
+        self.follow_record();
         self.send_heartbeat();
     }
 
@@ -305,12 +304,9 @@ impl Host {
         self.tend_workers();
     }
 
-    fn follow_record(&mut self, was_finished: bool) {
+    fn follow_record(&mut self) {
         if self.begun != self.cx.record.attempt {
             self.next_attempt();
-        }
-        if self.cx.record.finished && !was_finished {
-            self.workers.values_mut().for_each(Worker::note_finish);
         }
         self.tend_workers();
     }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Scribble};
+use super::missed_end::MissedEnd;
 use super::state_checks::{self, StateChecks};
 use super::supply::{self, Feed};
 use super::{Action, Context, Host};
 use crate::audit::SavedHash;
 use crate::clock::ms;
 use crate::lineage::Shared;
-use crate::local::{Crews, Ending, Introduction, ToAgent, ToWorker};
+use crate::local::{Crews, Ending, Introduction, JobEnd, ToAgent, ToWorker};
 use crate::membership::Member;
 use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
 use crate::piece::Buffer;
@@ -53,8 +54,7 @@ pub struct Worker {
     /// It is to leave at the next boundary; and has been told to end its loop.
     pub going: bool,
     ended: bool,
-    /// The members finished the job while it was catching up.
-    missed_finish: bool,
+    missed_end: MissedEnd,
     /// It has been told that it has drifted too often.
     given_up: bool,
 }
@@ -88,10 +88,6 @@ impl Worker {
     pub fn forget_state(&mut self) {
         self.has_lost_initial_state |= self.sent.is_some();
         (self.sent, self.candidate) = (None, false);
-    }
-
-    pub fn note_finish(&mut self) {
-        self.missed_finish = !self.is_done();
     }
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
@@ -145,9 +141,16 @@ impl Worker {
         }
     }
 
+    /// The worker is in a loop again, if it was resting.
+    fn stop_resting(&mut self) {
+        if self.rest.take().is_some() {
+            (self.released, self.ended) = (false, false);
+        }
+    }
+
     fn end(&mut self, cx: &mut Context, serial: Serial, ending: Ending) {
         if !std::mem::replace(&mut self.ended, true) {
-            cx.tell(serial, ToWorker::End { ending, unless_bound: false });
+            cx.tell(serial, ToWorker::End(ending));
         }
     }
 }
@@ -223,10 +226,12 @@ impl Host {
                     self.saving.take().and_then(|saving| saving.handle_copied(cx, serial, snapshot, place, copied));
             }
             ToAgent::Reached(step) => {
-                if worker.rest.take().is_some() {
-                    (worker.released, worker.ended) = (false, false);
-                }
+                worker.stop_resting();
                 (worker.reached, worker.present) = (step, true);
+            }
+            ToAgent::Resume => {
+                worker.stop_resting();
+                worker.missed_end.handle_resume();
             }
             ToAgent::Hashed { attempt, hashes } => {
                 worker.checks.handle_hashed(cx.now, attempt, hashes);
@@ -467,8 +472,11 @@ impl Host {
             worker.end(cx, serial, Ending::Finished);
         } else if current && cx.record.stopped {
             worker.end(cx, serial, Ending::Stopped);
-        } else if current && std::mem::take(&mut worker.missed_finish) && cx.record.finished {
-            cx.tell(serial, ToWorker::End { ending: Ending::Finished, unless_bound: true });
+        }
+        let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();
+        if worker.missed_end.update(cx, worker.sent, is_in_loop && worker.sent <= Some(worker.reached)) {
+            let is_over = cx.record.stopped || cx.record.cursor.is_exhausted(worker.introduction.pace);
+            cx.tell(serial, ToWorker::MissedEnd(JobEnd { last: cx.record.agreed, is_over }));
         }
     }
 
@@ -506,6 +514,7 @@ impl Host {
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.flushing_at()?))).collect();
         Roster {
             flushing,
+            is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),

@@ -25,7 +25,7 @@ pub use self::process::{AuditTask, Process, Snapshot, StepResults};
 pub use self::receipts::Receipt;
 use self::receipts::Receipts;
 use self::replica::Replica;
-use crate::local::{AttemptStart, Ending, ToAgent, ToWorker};
+use crate::local::{AttemptStart, Ending, JobEnd, ToAgent, ToWorker};
 use crate::message::Rest;
 use crate::{Step, WorkerId};
 
@@ -88,6 +88,10 @@ pub struct Worker<B> {
     /// Why the last loop ended, until another begins.
     ended: Option<Ending>,
     notice_reported: bool,
+    /// The job has finished, and its state can't be had.
+    missed_end: Option<JobEnd>,
+    /// The agent has been told since then that the loop goes further than the job did.
+    resume_reported: bool,
 }
 
 impl<B> Default for Worker<B> {
@@ -105,6 +109,8 @@ impl<B> Default for Worker<B> {
             ending: None,
             ended: None,
             notice_reported: false,
+            missed_end: None,
+            resume_reported: false,
         }
     }
 }
@@ -130,14 +136,14 @@ impl<B> Worker<B> {
         }
         self.attempt.iter_mut().for_each(|attempt| attempt.give_up_after(kept));
         self.ending.take_if(|ending| *ending != Ending::Preempted);
-        (self.offer, self.flush_reported) = (None, None);
+        (self.offer, self.flush_reported, self.missed_end) = (None, None, None);
         self.inbox.retain_mut(|message| match message {
             ToWorker::Apply { step, attempt, .. } if Some(*step) > kept => {
                 *message = ToWorker::Void { attempt: *attempt, mismatch: None };
                 true
             }
             ToWorker::Load { step, .. } => Some(*step) <= kept,
-            ToWorker::Chore(_) | ToWorker::End { ending: Ending::Finished | Ending::Stopped, .. } => false,
+            ToWorker::Chore(_) | ToWorker::MissedEnd(_) | ToWorker::End(Ending::Finished | Ending::Stopped) => false,
             _ => true,
         });
     }
@@ -200,9 +206,9 @@ impl<B> Worker<B> {
         matches!(self.presence, Presence::Resting(Rest::Ended | Rest::Left))
     }
 
-    /// Waits until the state is the job's newest snapshot, or the worker is to leave.
+    /// Waits until the state is the job's newest snapshot, the worker is to leave, or it has missed the job's end.
     pub fn poll_join<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
-        while self.replica.is_initial() && self.ending.is_none() && !process.has_notice() {
+        while self.replica.is_initial() && self.ending.is_none() && self.missed_end.is_none() && !process.has_notice() {
             let Some(message) = self.inbox.pop_front() else { return Ok(Poll::Pending) };
             self.handle_between_steps(process, message)?;
         }
@@ -221,16 +227,15 @@ impl<B> Worker<B> {
         assert!(self.attempt.is_none(), "the last attempt has not ended");
         self.until = until;
         self.ended = None;
-        let done = !self.replica.is_wrong() && until.is_some_and(|until| self.applied() >= until);
+        let is_the_jobs = !self.replica.is_wrong() && !self.replica.is_initial();
+        let done = is_the_jobs && until.is_some_and(|until| self.applied() >= until);
         if let Some(ending) = self.ending.or(done.then_some(Ending::Finished)) {
             if self.poll_committed(process)?.is_pending() {
                 return Ok(Next::Pending);
             }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
             self.ending = self.ending.filter(|ending| *ending == Ending::Preempted);
-            self.ended = Some(if done { Ending::Finished } else { ending });
-            self.rest(process, ending.rest())?;
-            return Ok(Next::Ended(ending.rest()));
+            return self.end_loop(process, if done { Ending::Finished } else { ending }, ending.rest());
         }
         if let Some(message) = self.inbox.pop_front() {
             self.handle_between_steps(process, message)?;
@@ -243,6 +248,8 @@ impl<B> Worker<B> {
             self.begin(process, start, None)?;
         } else if process.has_notice() {
             self.ending = Some(Ending::Preempted);
+        } else if let Some(end) = self.missed_end {
+            return self.poll_missed_end(process, end);
         } else {
             // The next attempt may be long in coming.
             self.replica.audit_result(process)?;
@@ -251,16 +258,38 @@ impl<B> Worker<B> {
         Ok(if self.attempt.is_some() { Next::Step } else { Next::Progress })
     }
 
+    fn end_loop<P: Process<Buffer = B>>(
+        &mut self,
+        process: &mut P,
+        ending: Ending,
+        rest: Rest,
+    ) -> Result<Next, P::Error> {
+        self.ended = Some(ending);
+        self.rest(process, rest)?;
+        Ok(Next::Ended(rest))
+    }
+
+    /// A loop that has no step left to compute ends without the job's state. Any other waits for it.
+    fn poll_missed_end<P: Process<Buffer = B>>(&mut self, process: &mut P, end: JobEnd) -> Result<Next, P::Error> {
+        if end.is_before(self.until) {
+            if !std::mem::replace(&mut self.resume_reported, true) {
+                self.presence = Presence::InLoop;
+                process.send(ToAgent::Resume)?;
+            }
+            return Ok(Next::Pending);
+        }
+        self.end_loop(process, Ending::Stopped, Rest::Left)
+    }
+
     /// Tells the agent that the worker takes no part in steps until it polls for one again. Flush first.
     pub fn rest<P: Process<Buffer = B>>(&mut self, process: &mut P, rest: Rest) -> Result<(), P::Error> {
         self.presence = Presence::Resting(rest);
         process.send(ToAgent::Rest(rest))
     }
 
-    /// Tells the agent that the worker leaves for good. Flush first, and wait with [`Self::poll_released`] next.
+    /// Tells the agent that the worker leaves before the end of a loop. Flush first, and wait with [`Self::poll_released`] next.
     pub fn leave<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
-        let rest = if process.has_notice() { Rest::Left } else { Rest::Ended };
-        self.rest(process, rest)
+        self.rest(process, Rest::Left)
     }
 
     /// Helps with the last snapshot until the job needs nothing more from a worker whose loop has ended.
@@ -269,8 +298,6 @@ impl<B> Worker<B> {
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
         let is_due =
             |message: &ToWorker<B>| matches!(message, ToWorker::Released | ToWorker::Chore(_) | ToWorker::Holdup(_));
-        // The others' finish concerned the loop that has just ended, and must not end a later one.
-        self.inbox.retain(|message| !matches!(message, ToWorker::End { unless_bound: true, .. }));
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
             if matches!(message, ToWorker::Released) {
                 return Ok(Poll::Ready(()));
@@ -291,6 +318,9 @@ impl<B> Worker<B> {
         message: ToWorker<B>,
     ) -> Result<(), P::Error> {
         self.presence.note(&message);
+        if matches!(message, ToWorker::Load { .. } | ToWorker::Apply { .. }) {
+            self.missed_end = None;
+        }
         match message {
             ToWorker::Load { step, model, image, healing } => {
                 self.offer = None;
@@ -335,10 +365,13 @@ impl<B> Worker<B> {
         match message {
             ToWorker::Chore(chore) => self.replica.add_chore(process, chore)?,
             ToWorker::Holdup(holdup) => process.note_holdup(holdup),
-            ToWorker::End { unless_bound: true, .. } if self.until.is_some_and(|until| until > self.applied()) => {}
             // The user would take a wrong state for the job's result. The host says this again after the next load.
-            ToWorker::End { ending: Ending::Finished | Ending::Stopped, .. } if self.replica.is_wrong() => {}
-            ToWorker::End { ending, .. } => self.ending = Some(ending),
+            ToWorker::End(Ending::Finished | Ending::Stopped) if self.replica.is_wrong() => {}
+            ToWorker::End(ending) => self.ending = Some(ending),
+            ToWorker::MissedEnd(end) => {
+                (self.missed_end, self.resume_reported) = (Some(end), false);
+                process.note_missed_end(end.last, self.applied());
+            }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}

@@ -64,6 +64,9 @@ pub trait Process {
     /// The state after `applied` has steps that the job has given up, and will be loaded again if the loop goes on.
     fn note_given_up(&mut self, applied: Step);
 
+    /// The job has finished at step `last`, and that state can't be had. The worker keeps the state after `applied`.
+    fn note_missed_end(&mut self, last: Step, applied: Step);
+
     fn load(&mut self, snapshot: Snapshot<Self::Buffer>) -> Result<(), Self::Error>;
 
     fn apply(&mut self, results: StepResults<Self::Buffer>) -> Result<(), Self::Error>;

@@ -1,6 +1,7 @@
 //! Scripts of messages and calls, each beside the effects that it must have.
 
 mod advance;
+mod ending;
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -60,6 +61,10 @@ impl Process for Recorder {
 
     fn note_given_up(&mut self, step: Step) {
         self.effects.push(format!("warn of {step}"));
+    }
+
+    fn note_missed_end(&mut self, last: Step, applied: Step) {
+        self.effects.push(format!("warn that it has {applied} of {last}"));
     }
 
     fn note_drift(&mut self, step: Step) {
@@ -337,7 +342,7 @@ fn a_replay_hashes_the_whole_state_only_where_it_is_told_to_and_at_the_end_of_th
 fn a_wrong_result_of_the_last_replayed_step_is_neither_copied_nor_computed_on_nor_handed_to_the_user() {
     let mut script = Script::default();
     let wrong = apply_with(1, 5, SavedHash::After(!SOUND), true);
-    let end = ToWorker::End { ending: Ending::Finished, unless_bound: false };
+    let end = ToWorker::End(Ending::Finished);
     script.hear([load(4, false), chore(5), wrong, ToWorker::Open(start(2, 6)), end]);
     assert_eq!(script.next_step(Some(5)), Ok(Next::Pending));
     script.expect(&["load 4", "replay 5", "drift after 5", "send Drifted", "send reached 5"]);

@@ -112,6 +112,11 @@ impl Process for Simulated<'_> {
 
     fn note_holdup(&mut self, _: Holdup) {}
 
+    fn note_missed_end(&mut self, last: Step, applied: Step) {
+        trace!(self.world, Story, "{} has step {applied}, and can't get the last step, {last}", name(&self.id));
+        self.world.count("ends missed");
+    }
+
     fn note_drift(&mut self, step: Step) {
         trace!(self.world, Story, "{} distrusts its state after step {step}", name(&self.id));
     }

@@ -40,7 +40,7 @@ fn given_up(kept: u64) -> ToWorker<Key> {
 }
 
 fn end(ending: Ending) -> ToWorker<Key> {
-    ToWorker::End { ending, unless_bound: false }
+    ToWorker::End(ending)
 }
 
 #[test]
