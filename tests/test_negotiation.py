@@ -34,9 +34,12 @@ def end_with(code):
 
 
 @pytest.mark.parametrize("code", [0, 1])
-def test_only_a_clean_exit_from_with_finishes_the_job(cluster, code):
+def test_only_a_clean_exit_from_with_saves_the_last_step_and_no_exit_finishes_the_job(cluster, code):
+    cluster.coordinator()
     host = cluster.host(end_with, args={"code": code})
-    assert (host.wait() == 0) == ("finished at step 1" in host.output()) == (code == 0)
+    assert (host.wait() == 0) == (code == 0)
+    status = cluster.status()
+    assert (status["committed"], status["snapshot"], status["finished"]) == (1, int(code == 0), False)
 
 
 def test_hosts_keep_trying_until_their_coordinator_is_there(cluster):
