@@ -65,6 +65,8 @@ pub struct Scenario {
     pub limits: Limits,
     pub pace: Pace,
     pub until: Option<Step>,
+    /// The program has two loops, and the first ends at this step.
+    pub first_loop: Option<Step>,
 
     pub compute: Duration,
     pub latency: Duration,
@@ -123,6 +125,7 @@ impl Scenario {
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit },
             until: (ending == 1).then_some(Step(steps)),
+            first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             tuning: Tuning {

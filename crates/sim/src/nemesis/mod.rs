@@ -294,6 +294,8 @@ impl Cluster {
         match fault {
             Fault::KillWorker => self.end_worker(pid, true),
             Fault::PauseWorker => pause(&mut world.arenas[pid].paused_until, world.now, until),
+            // Its program has a signal handler of its own.
+            Fault::NoticeWorker if pid.is_multiple_of(3) => worker.user.whim = Some(Whim::Leave),
             Fault::NoticeWorker => {
                 worker.user.noticed = true;
                 world.after(ms(1), Event::Worker(pid, worker::Input::Poke));

@@ -341,6 +341,11 @@ impl Oracle {
         self.check_nothing_owed(worker, "ends its loop")
     }
 
+    /// A worker begins another loop.
+    pub fn begins_loop(&mut self, worker: WorkerId) {
+        self.history(worker).has_left_loop = false;
+    }
+
     fn check_nothing_owed(&self, worker: WorkerId, event: &str) -> Result<(), Violation> {
         match self.oldest_owed(worker) {
             Some((step, _)) => broken_as(

@@ -45,6 +45,10 @@ pub struct Setup {
     pub finish: Finish,
     /// The job's last step, if it has one.
     pub last_step: Option<u64>,
+    /// The `samples` of `join`.
+    pub samples: Option<u64>,
+    /// The program has two loops, and the first ends at this step.
+    pub first_loop: Option<u64>,
     /// What a step's computation usually takes.
     pub compute: Duration,
     /// What a request to the store usually takes, on top of the network's millisecond.
@@ -76,6 +80,8 @@ impl Default for Setup {
             copies: 3,
             finish: Finish::Commit,
             last_step: None,
+            samples: None,
+            first_loop: None,
             compute: ms(100),
             store_delay: Duration::ZERO,
             disk_delay: Duration::ZERO,
@@ -143,8 +149,9 @@ impl Setup {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },
             },
-            pace: Pace::default(),
+            pace: Pace { limit: self.samples, ..Pace::default() },
             until: self.last_step.map(Step),
+            first_loop: self.first_loop.map(Step),
             compute: self.compute,
             latency: ms(1),
             tuning: instep_reduce::Tuning { direct_up_to: 48, intake: 4096, links: 1, window: 2 },

@@ -1,5 +1,6 @@
 //! A worker process: the worker's real machine, driven by a model of the user's loop.
 
+mod ending;
 mod process;
 mod script;
 mod state;
@@ -16,6 +17,7 @@ use instep_protocol::tensor::Key;
 use instep_protocol::worker::{self, Error, Next};
 use instep_protocol::{AttemptId, Step, Time, WorkerId, encode};
 
+pub use self::ending::Loop;
 use self::process::Simulated;
 pub use self::script::Mistake;
 use self::script::Move;
@@ -23,19 +25,18 @@ pub use self::state::{Arena, State};
 use crate::oracle::{Position, broken, broken_as};
 use crate::scenario::Scenario;
 use crate::scenario::pick;
-use crate::world::{Event, Pid, World, ms, trace};
+use crate::world::{Event, Pid, World, trace};
 use crate::{Harm, Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
-/// How long the library waits for the last snapshot.
-const LONGEST_REST: Duration = ms(30_000);
 
 pub enum Input {
     Told(ToWorker<Bytes>),
     Wake,
     /// Look again, since a signal has come.
     Poke,
-    RestedEnough,
+    /// The library's wait at the end of this loop is over.
+    RestedEnough(Loop),
 }
 
 /// What the user does next time, other than a plain step.
@@ -46,13 +47,15 @@ pub enum Whim {
     Dawdle(Duration),
     Abandon,
     Aside(Duration),
+    /// Leave after the step, by `break` or `sys.exit(0)`.
+    Leave,
 }
 
 /// A call of `flush` that has not returned.
 pub struct Flush {
     pub since: Time,
-    /// The worker then steps aside for this long.
-    aside: Option<Duration>,
+    /// The worker then steps aside, or leaves.
+    then: Option<Whim>,
 }
 
 pub struct Worker {
@@ -60,6 +63,7 @@ pub struct Worker {
     pub id: WorkerId,
     pub user: User,
     pub flush: Option<Flush>,
+    in_loop: Loop,
     resting: bool,
     /// Whether it failed, once it has exited.
     pub exit: Option<bool>,
@@ -165,7 +169,8 @@ impl Worker {
             hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
         };
-        Self { machine: worker::Worker::default(), id, user, flush: None, resting: false, exit: None }
+        let in_loop = if world.scenario.first_loop.is_some() { Loop::First } else { Loop::Last };
+        Self { machine: worker::Worker::default(), id, user, in_loop, flush: None, resting: false, exit: None }
     }
 
     pub fn agent(&self) -> Pid {
@@ -194,10 +199,11 @@ impl Worker {
             }
             Input::Wake => self.user.busy = false,
             Input::Poke => {}
-            Input::RestedEnough => {
+            Input::RestedEnough(after) if after == self.in_loop => {
                 world.count("rests that timed out");
-                self.exit = Some(false);
+                self.go_on_after_loop(world);
             }
+            Input::RestedEnough(_) => {}
         }
         while !self.user.busy && self.exit.is_none() {
             let polled = match self.machine.attempt() {
@@ -234,8 +240,14 @@ impl Worker {
         self.read_receipts(world);
         let judged = world.oracle.flushes(world.now, self.id, is_whole, &world.storage);
         world.check(judged);
-        if let Some(time) = self.flush.take().and_then(|flush| flush.aside) {
-            let process = &mut Simulated::new(self.id, &mut self.user, world);
+        let then = self.flush.take().and_then(|flush| flush.then);
+        let process = &mut Simulated::new(self.id, &mut self.user, world);
+        if let Some(Whim::Leave) = then {
+            self.machine.leave(process)?;
+            world.count("workers that left in the middle of a loop");
+            self.in_loop = Loop::Last;
+            self.begin_rest(world);
+        } else if let Some(Whim::Aside(time)) = then {
             self.machine.rest(process, Rest::Aside)?;
             process.world.aside_until = process.world.aside_until.max(process.world.now + time);
             process.work(time);
@@ -271,7 +283,7 @@ impl Worker {
     }
 
     fn next_step(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
-        let until = world.scenario.until;
+        let until = self.in_loop.until(&world.scenario);
         match self.machine.poll_next_step(&mut Simulated::new(self.id, &mut self.user, world), until)? {
             Next::Progress | Next::Step => {}
             Next::Pending => return Ok(Poll::Pending),
@@ -281,8 +293,7 @@ impl Worker {
                         .check(broken(Promise::Joiner, format!("{} ends its loop with a wrong state", name(&self.id))));
                 }
                 self.judge_end_of_loop(world, rest);
-                self.resting = true;
-                world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough));
+                self.begin_rest(world);
             }
         }
         Ok(Poll::Ready(()))
@@ -290,7 +301,9 @@ impl Worker {
 
     fn await_release(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
         let released = self.machine.poll_released(&mut Simulated::new(self.id, &mut self.user, world))?;
-        self.exit = released.is_ready().then_some(false);
+        if released.is_ready() {
+            self.go_on_after_loop(world);
+        }
         Ok(released)
     }
 
@@ -353,12 +366,9 @@ impl Worker {
         if polled.is_pending() {
             process.user.step.script.push_front(next);
         } else if machine.attempt().is_none() {
-            let aside = match process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_))) {
-                Some(Whim::Aside(time)) => Some(time),
-                _ => None,
-            };
-            if aside.is_some() || world.finishing.flushes_now() {
-                self.flush = Some(Flush { since: world.now, aside });
+            let then = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_) | Whim::Leave));
+            if then.is_some() || world.finishing.flushes_now() {
+                self.flush = Some(Flush { since: world.now, then });
             }
         }
         Ok(polled)
