@@ -137,6 +137,16 @@ RESHAPE = [
     )
 ]
 
+# Every worker that has the state is told to finish when the members end a loop.
+SPARE_FINISHES = [
+    Edit(
+        WORKERS,
+        "current && cx.record.cursor.is_exhausted(worker.introduction.pace)",
+        "current && (cx.record.finished || cx.record.cursor.is_exhausted(worker.introduction.pace))",
+    )
+]
+LEAVING_FINISHES = [Edit("protocol/src/coordinator/finish.rs", "rest == Rest::Ended)", "rest != Rest::Aside)")]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
@@ -161,4 +171,6 @@ BUGS = [
     Bug("joiner-behind", BEHIND, "churn"),
     Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),
     Bug("reshape", RESHAPE, "churn"),
+    Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
+    Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

@@ -87,7 +87,16 @@ impl Cluster {
         if awaited.any(|(attempt, _)| self.world.oracle.has_culprit(attempt)) && self.is_held_in_recovery() {
             self.progress.held_in_recovery = self.world.now;
         }
-        let World { now, oracle, scenario, .. } = &self.world;
+        let is_finished = self.world.ledgers[LedgerId::FLEET.0].state.finished;
+        let World { now, oracle, scenario, operator, .. } = &self.world;
+        let may_be_finished = self.world.is_over()
+            || operator.has_accepted_a_loss
+            || scenario.first_loop.is_some_and(|until| oracle.applied() >= until);
+        demand!(
+            !is_finished || may_be_finished,
+            Saved as WrongAnswer,
+            "the job is called finished, and no loop has reached its end"
+        );
         for worker in self.workers.iter().flatten() {
             if let Some((attempt, since)) = worker.awaits() {
                 let overdue =

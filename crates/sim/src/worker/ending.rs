@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use instep_protocol::Step;
 use instep_protocol::local::Ending;
+use instep_protocol::message::Rest;
 
 use super::process::Simulated;
-use super::{Input, Worker};
+use super::{Input, Worker, name};
+use crate::Violation;
+use crate::oracle::demand;
 use crate::scenario::Scenario;
 use crate::world::{Event, World, ms};
 
@@ -30,6 +33,35 @@ impl Loop {
 }
 
 impl Worker {
+    /// Whether `job.outcome` is true. An operator who accepts a loss may take the job back from its end.
+    pub(super) fn judge_outcome(&self, world: &mut World, rest: Rest) -> Result<(), Violation> {
+        let (who, applied, until) = (name(&self.id), self.applied(), self.in_loop.until(&world.scenario));
+        let (newest, may_be_behind) = (world.oracle.applied(), world.operator.has_accepted_a_loss);
+        let is_exhausted = world.scenario.pace.limit == Some(world.oracle.samples());
+        let has_reached = |step: Step| until.is_some_and(|until| step >= until) || (is_exhausted && step == newest);
+        match self.machine.ended() {
+            Some(Ending::Finished) => {
+                world.count("loops finished");
+                let is_true = has_reached(applied) || (may_be_behind && world.scenario.pace.limit.is_some());
+                demand!(is_true, Saved as WrongAnswer, "{who} finishes at step {applied}, which is not its loop's end");
+            }
+            Some(Ending::Stopped) if rest == Rest::Ended => {
+                demand!(
+                    world.operator.has_stopped,
+                    Saved as WrongAnswer,
+                    "{who} stops, and no operator has stopped the job"
+                );
+            }
+            Some(Ending::Stopped) => {
+                world.count("loops stopped without the job's state");
+                let has_no_step_left = has_reached(newest) || world.operator.has_stopped || may_be_behind;
+                demand!(has_no_step_left, Progress, "{who} stops at step {applied}, and its loop has steps to compute");
+            }
+            Some(Ending::Preempted) | None => {}
+        }
+        Ok(())
+    }
+
     pub(super) fn begin_rest(&mut self, world: &mut World) {
         self.resting = true;
         world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough(self.in_loop)));

@@ -22,11 +22,11 @@ use self::process::Simulated;
 pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
-use crate::oracle::{Position, broken, broken_as};
+use crate::oracle::{Position, broken};
 use crate::scenario::Scenario;
 use crate::scenario::pick;
 use crate::world::{Event, Pid, World, trace};
-use crate::{Harm, Promise, agent};
+use crate::{Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
 
@@ -259,13 +259,8 @@ impl Worker {
         self.read_receipts(world);
         let judged = world.oracle.ends_loop(world.now, self.id, rest == Rest::Ended, &world.storage);
         world.check(judged);
-        if rest == Rest::Ended && !world.is_over() && !world.operator.has_accepted_a_loss {
-            world.check(broken_as(
-                Promise::Saved,
-                Harm::WrongAnswer,
-                format!("{} finishes, and the job is not over", name(&self.id)),
-            ));
-        }
+        let judged = self.judge_outcome(world, rest);
+        world.check(judged);
     }
 
     /// An error that the user's loop doesn't catch.
