@@ -169,11 +169,6 @@ impl Record {
         self.stopped || self.cursor.is_exhausted(self.pace)
     }
 
-    /// The job has finished, and not just one loop of members that may begin another.
-    pub fn has_finished(&self) -> bool {
-        self.finished && (self.is_over() || self.membership.is_empty())
-    }
-
     /// The job has finished without a store, so it is in order that no running host has its state.
     pub fn has_left_state_on_hosts(&self) -> bool {
         self.finished && self.commit.store.is_none()

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::durability::Protection;
 use super::leader::Leader;
-use super::{Context, Coordinator, Role, liveness};
+use super::{Context, Coordinator, Role, finish, liveness};
 use crate::clock::ms;
 use crate::commit::Witnesses;
 use crate::message::{Holdup, Stage};
@@ -44,7 +44,7 @@ impl Coordinator {
             survives: survives(&self.cx, protection),
             copies: protection.copies,
             stored: protection.stored,
-            finished: record.has_finished(),
+            finished: finish::has_finished(&self.cx),
             phase: match leader.and_then(|leader| leader.negotiation.as_ref()) {
                 None => Phase::Idle,
                 Some(_)
@@ -84,9 +84,7 @@ impl Coordinator {
                 Some(trouble) => Some(Holdup { reason: store_trouble(&trouble), data_lost: false }),
                 None => Some(recovery.holdup.clone()),
             },
-            Role::Leading(leader) if !needs_state(cx) => {
-                awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false })
-            }
+            Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
             Role::Leading(leader) => {
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
                 match missing.filter(|_| !Leader::has_state(cx)) {
@@ -129,11 +127,6 @@ pub fn why_unprotected(cx: &Context) -> &'static str {
     }
 }
 
-/// A job that has finished lacks nothing when its hosts take their disks away, until a worker wants further steps.
-fn needs_state(cx: &Context) -> bool {
-    !cx.record.has_left_state_on_hosts() || cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_resuming)
-}
-
 /// Hosts are here, but none has the state, and none is among the last that committed a step.
 fn are_all_lost(cx: &Context, leader: &Leader) -> bool {
     let has_hosts = cx.fleet.heard(cx.now).next().is_some();
@@ -149,7 +142,7 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if let Some(reason) = is_stalled.then(|| leader.durability.holdup(cx)).flatten() {
         return Some(reason);
     }
-    if record.finished || record.is_over() {
+    if finish::is_at_an_end(cx) || record.is_over() {
         return None;
     }
     let Some(negotiation) = &leader.negotiation else {

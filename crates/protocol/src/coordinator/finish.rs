@@ -1,5 +1,6 @@
-//! Whether members that all rest have finished the job, or have only left it. See journal/end-of-a-loop.md.
+//! When a job has finished, and when its members have only left it. See journal/end-of-a-loop.md.
 
+use super::Context;
 use crate::message::Rest;
 use crate::record::Record;
 
@@ -7,6 +8,22 @@ use crate::record::Record;
 /// by a notice, a `break` or `sys.exit`, leave the job to whoever comes next.
 pub fn is_finished_by(record: &Record, mut rests: impl Iterator<Item = Rest>) -> bool {
     record.cursor.is_exhausted(record.pace) || rests.any(|rest| rest == Rest::Ended)
+}
+
+/// Whether the members have reached the end of a loop, and no other worker is ready to go further.
+pub fn is_at_an_end(cx: &Context) -> bool {
+    cx.record.finished && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
+}
+
+/// Whether `status` calls the job finished. While samples are left, members that stay may begin another loop.
+pub fn has_finished(cx: &Context) -> bool {
+    (cx.record.finished && cx.record.is_over()) || (is_at_an_end(cx) && cx.record.membership.is_empty())
+}
+
+/// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.
+pub fn needs_its_hosts(cx: &Context) -> bool {
+    let is_resumed = || !is_at_an_end(cx) || cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_resuming);
+    !cx.record.has_left_state_on_hosts() || is_resumed()
 }
 
 #[cfg(test)]
