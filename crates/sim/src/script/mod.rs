@@ -23,6 +23,7 @@ mod data;
 mod faults;
 mod requests;
 mod setup;
+mod users;
 
 use std::time::Duration;
 

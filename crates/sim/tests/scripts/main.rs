@@ -3,3 +3,4 @@
 mod copies;
 mod failover;
 mod membership;
+mod users_loop;
