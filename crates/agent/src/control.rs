@@ -367,6 +367,7 @@ impl Control {
 
     fn fetch_copy(&self, id: CopyId, pieces: Vec<Location>, peers: Vec<HostInfo>) {
         let mut fetcher = self.fetcher.clone();
+        fetcher.store = self.uploader.store();
         fetcher.peers = Arc::new(peers);
         let (shelf, desk) = (self.shelf.clone(), self.desk());
         self.data.spawn(async move { desk.post(Event::CopyFetched(id, fetcher.copy(pieces, &shelf).await)) });

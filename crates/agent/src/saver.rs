@@ -128,7 +128,7 @@ impl Uploader {
         });
     }
 
-    pub fn check(&self, fence: Option<RecordId>, probe: ObjectName) {
+    pub fn check(&self, fence: RecordId, probe: ObjectName) {
         let (store, desk) = (self.store.clone(), self.desk.clone());
         self.data.spawn(async move {
             let outcome = async { store?.store.check(fence, probe).await.map_err(|error| error.to_string()) }.await;

@@ -228,6 +228,9 @@ impl CommitRecord {
         if let StoreChange::Move(store) = &update.store {
             next.store.clone_from(store);
             next.is_closing = true;
+            // The part of the log that is kept only for learners stays behind.
+            next.keep_from = next.snapshot.as_ref().map_or(next.keep_from, |snapshot| snapshot.step);
+            next.log.retain(|segment| segment.last > next.keep_from);
             next.id.generation = self.id.generation.next();
         }
         next

@@ -370,6 +370,15 @@ pub struct CopiedPiece {
     pub len: u64,
     /// See [`crate::piece::Location::hash`].
     pub hash: Option<u64>,
+    /// Its place in the store, if it may be read from there too.
+    pub stored: Option<StoredAt>,
+}
+
+/// Where a piece's header starts in the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredAt {
+    pub object: ObjectName,
+    pub offset: u64,
 }
 
 /// Why a host has no copy of a part.
@@ -433,10 +442,9 @@ pub enum ToHost {
     Committed(RecordId),
     Save(SaveOrder),
     Copy(CopyOrder),
-    /// Use this store from now on. Read the fence, if the store has one yet, and write the probe.
+    /// Read the fence in the job's store, and write the probe.
     CheckStore {
-        url: String,
-        fence: Option<RecordId>,
+        fence: RecordId,
         probe: ObjectName,
     },
     /// The attempt that the next entry opens follows the plan with this id. The plan is left out if the host has it.

@@ -41,7 +41,7 @@ impl Store {
                 let sizes = BTreeMap::from_iter(self.objects.iter().map(|(object, (_, bytes))| (*object, *bytes)));
                 mangler.pass(Channel::Saved, &sizes).map(StoreAnswer::Objects)
             }
-            StoreRequest::ReadObject(object) => {
+            StoreRequest::ReadObject(object) | StoreRequest::CopyObject { object, .. } => {
                 let (pieces, _) = self.objects.get(&object).cloned().unwrap_or_default();
                 mangler.pass(Channel::Saved, &pieces).map(StoreAnswer::Pieces)
             }

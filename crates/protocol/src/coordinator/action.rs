@@ -85,6 +85,9 @@ pub enum StoreRequest {
     FindObjects(Vec<ObjectName>),
     /// Reads a whole object. Answered with `Pieces`, which is empty if there is no such object.
     ReadObject(ObjectName),
+    /// Reads a whole object from the store with the URL `from`, and puts it into this one under the same name. Answered
+    /// like `ReadObject`, once the copy is durable.
+    CopyObject { from: String, object: ObjectName },
     /// Answered with `Done`.
     Delete { records: Vec<u64>, objects: Vec<ObjectName> },
 }

@@ -27,9 +27,6 @@ pub struct Context {
     pub record: Record,
     /// The newest record that this term has committed. It is blank until the term's fence is committed.
     pub committed: Arc<CommitRecord>,
-    /// The store that hosts write to. It is the job's, unless the job `is_moving` to this one.
-    pub data_store: Option<String>,
-    pub is_moving: bool,
     pub store_health: StoreHealth,
     pub store_calls: StoreCalls,
     /// The nonce of the last fence that this process sent to a store, which a ledger may have lost.
@@ -53,7 +50,7 @@ pub struct Restart {
 impl Context {
     /// The writes that count. With a store, host disks are only a cache.
     pub fn sink(&self) -> Sink {
-        if self.data_store.is_some() { Sink::Store } else { Sink::Disk }
+        if self.config.store.is_some() { Sink::Store } else { Sink::Disk }
     }
 
     /// Sends a request, and repeats it until it has an answer that is not a failure.
@@ -71,6 +68,11 @@ impl Context {
     pub fn is_leaving_for_good(&self, peer: &Peer) -> bool {
         let Record { membership, finished, .. } = &self.record;
         peer.goodbye.is_some() && !finished && !membership.is_empty() && membership.crew(peer.info().id).is_none()
+    }
+
+    /// What is wrong with the job's own store. During `instep store` there are also requests to another.
+    pub fn own_store_trouble(&self) -> Option<String> {
+        self.store_calls.trouble_with(self.now, |url| Some(url) == self.config.store.as_deref())
     }
 
     /// Says why, if no host can write to the store and some have failed to.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use super::durability::Protection;
 use super::{Coordinator, Restart, Role};
 use crate::Time;
 use crate::clock::ms;
@@ -65,8 +66,9 @@ impl Coordinator {
             return Answer::Waiting("another operator's command, which is under way".into());
         }
         let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
-        let is_moving = leader.is_some_and(|leader| leader.durability.is_moving());
-        let is_store_failing = cx.store_calls.trouble(cx.now).is_some();
+        let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());
+        let is_store_failing = cx.own_store_trouble().is_some();
+        let mut awaited = "the leader";
         let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
         let answer = match (&decision.kind, cx.record.job, committed) {
             (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
@@ -86,7 +88,10 @@ impl Coordinator {
                 let flag = committed.store.as_ref().map_or("without --store".into(), |it| format!("with --store {it}"));
                 let store = committed.store.as_ref().map_or("no store".into(), |it| format!("the store {it}"));
                 let done = format!("The job has {store}. From now on, start every coordinator {flag}, standbys too.");
-                (!is_moving && !is_store_failing).then_some(Answer::Done(done))
+                // The operator may destroy the old place as soon as the command returns.
+                let is_filled = committed.snapshot.is_none() || Protection::of(cx).allows_commit(cx);
+                awaited = "running members, to save a snapshot in the new place";
+                (is_filled && !is_changing && !is_store_failing).then_some(Answer::Done(done))
             }
             (DecisionKind::Recover, ..) if leader.is_some_and(|leader| leader.has_all_it_needs(cx)) => {
                 let step = cx.committed.step;
@@ -102,19 +107,18 @@ impl Coordinator {
             cx.decisions.conclude(decision.id, answer.clone());
             return answer;
         }
-        // Only recovery can begin a store again in the same place.
-        let refills_store =
-            decision.accept_data_loss && matches!(&decision.kind, DecisionKind::Store(Some(url)) if is_ours(url));
+        // Only recovery can go on without a closing record, in another place or in the same one.
+        let may_give_up_store = decision.accept_data_loss && matches!(decision.kind, DecisionKind::Store(_));
         let is_new = cx.decisions.current.replace((decision.clone(), cx.now)).is_none();
         if is_new && leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
             // After a mere question the job must need no more hosts than before it.
             let why = "an operator has asked what can be recovered".into();
             cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
-        } else if leader.is_some() && refills_store && is_store_failing && !is_moving && !is_carried_out {
+        } else if leader.is_some() && may_give_up_store && is_store_failing && !is_carried_out {
             cx.decisions.allow_giving_up_store();
             self.step_down("an operator has given up what the store held".into());
         }
         let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));
-        Answer::Waiting(reason.unwrap_or_else(|| "the leader".into()))
+        Answer::Waiting(reason.unwrap_or_else(|| awaited.into()))
     }
 }

@@ -192,7 +192,7 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
-        if cx.record.commit.snapshot.is_none() && !self.durability.is_moving() {
+        if cx.record.commit.snapshot.is_none() {
             self.snapshots.found(cx);
         }
         if cx.since(self.last_chores) >= ms(50) {
@@ -411,10 +411,6 @@ impl Leader {
                 }
                 self.time_step(cx, step);
                 self.culprits.handle_commit();
-                // This step was on its way to the ledger when steps were paused. Its results are in the old place.
-                if cx.is_moving {
-                    self.snapshots.cancel();
-                }
                 self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
             }
             Body::Commit(update) if update.snapshot.is_some() => self.snapshots.handle_recorded(cx.now),

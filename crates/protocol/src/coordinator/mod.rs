@@ -304,7 +304,6 @@ impl Coordinator {
         cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
         cx.fleet.begin_term(cx.now);
         cx.config.store.clone_from(&start.store);
-        cx.data_store.clone_from(&start.store);
         self.remembered = None;
         self.role = Role::Leading(Box::new(Leader::new(cx, start, began)));
         self.welcome(self.cx.fleet.ids().collect(), false);
@@ -323,7 +322,7 @@ impl Coordinator {
         if reconnected {
             hosts.iter().for_each(|host| leader.handle_reconnected(cx, *host));
         }
-        let welcome = ToHost::Welcome { record: Box::new(cx.record.clone()), store: cx.data_store.clone() };
+        let welcome = ToHost::Welcome { record: Box::new(cx.record.clone()), store: cx.config.store.clone() };
         cx.out.push_back(Action::Send(hosts.clone(), welcome));
         if cx.committed.id == cx.record.commit.id {
             cx.out.push_back(Action::Send(hosts, ToHost::Committed(cx.committed.id)));
@@ -337,7 +336,7 @@ impl Coordinator {
         }
         self.role = Role::Standby(Watch::default());
         self.cx.store_calls.abandon();
-        (self.cx.committed, self.cx.store_health, self.cx.is_moving, self.cx.restart) = Default::default();
+        (self.cx.committed, self.cx.store_health, self.cx.restart) = Default::default();
     }
 
     /// Appends whatever is due, if the ledger is free.

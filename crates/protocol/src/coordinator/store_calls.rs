@@ -100,9 +100,18 @@ impl StoreCalls {
 
     /// What is wrong with the store, if a request has been failing or hanging for a while.
     pub fn trouble(&self, now: Time) -> Option<String> {
+        self.trouble_with(now, |_| true)
+    }
+
+    /// The same, for the stores whose URLs are picked.
+    pub fn trouble_with(&self, now: Time, is_picked: impl Fn(&str) -> bool) -> Option<String> {
         // A large object may rightly take long to read.
-        let is_slow = |call: &&Call| call.failure.is_some() || !matches!(call.request, StoreRequest::ReadObject(_));
-        let call = self.calls.values().find(is_slow).filter(|call| now.saturating_sub(call.since) > SLOW)?;
+        let is_slow = |call: &&Call| {
+            call.failure.is_some()
+                || !matches!(call.request, StoreRequest::ReadObject(_) | StoreRequest::CopyObject { .. })
+        };
+        let mut calls = self.calls.values().filter(|call| is_picked(&call.url));
+        let call = calls.find(is_slow).filter(|call| now.saturating_sub(call.since) > SLOW)?;
         let why = call.failure.as_ref().map_or("it doesn't answer", |(error, _)| &error.message);
         Some(format!("the store {}: {why}", store_name(&call.url)))
     }

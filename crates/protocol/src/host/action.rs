@@ -71,7 +71,7 @@ pub enum Action {
     /// Check that the store has a record with this id at its sequence number, and write the probe object, whose one
     /// piece has the key [`ObjectName::probe_key`]. Then call [`Host::handle_store_checked`].
     CheckStore {
-        fence: Option<RecordId>,
+        fence: RecordId,
         probe: ObjectName,
     },
     /// Something that the host's operator should read.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::{Action, Context, Source, Write, WriteId};
 use crate::clock::ms;
 use crate::membership::HostInfo;
-use crate::message::{CopyError, CopyId, CopyOrder, ToLeader};
+use crate::message::{CopyError, CopyId, CopyOrder, StoredAt, ToLeader};
 use crate::piece::{Location, Replicas};
 use crate::{HostId, Time};
 
@@ -63,9 +63,16 @@ impl Copying {
                 continue;
             }
             let replicas: Replicas = order.sources.iter().map(|source| source.id).collect();
-            let pieces = order.pieces.iter().map(|piece| Location {
-                hash: piece.hash,
-                ..Location::in_memory(piece.key, piece.len, replicas.clone())
+            let pieces = order.pieces.iter().map(|piece| {
+                let StoredAt { object, offset } = piece.stored.unwrap_or_default();
+                Location {
+                    key: piece.key,
+                    len: piece.len,
+                    hash: piece.hash,
+                    replicas: replicas.clone(),
+                    object,
+                    offset,
+                }
             });
             cx.out.push_back(Action::FetchCopy {
                 id: order.id,
@@ -106,6 +113,8 @@ impl Copying {
     /// Begins to probe these hosts, in place of any others.
     pub fn probe(&mut self, cx: &mut Context, hosts: Vec<HostInfo>) {
         match &mut self.probing {
+            // The pieces were to come from the store.
+            _ if hosts.is_empty() => {}
             Some(probing) => probing.hosts = hosts,
             None => {
                 self.probing = Some(Probing { hosts, since: cx.now });
@@ -147,7 +156,7 @@ mod tests {
     use crate::piece::{ObjectName, PieceKind};
 
     fn order(kind: PieceKind, of: u64, part: u32) -> CopyOrder {
-        let piece = CopiedPiece { key: ObjectName::default().probe_key(), len: MOST_BYTES, hash: None };
+        let piece = CopiedPiece { key: ObjectName::default().probe_key(), len: MOST_BYTES, hash: None, stored: None };
         let source = HostInfo { id: HostId { disk: 7, boot: 0 }, ..HostInfo::default() };
         CopyOrder { id: CopyId { kind, of, part }, pieces: vec![piece], sources: vec![source] }
     }

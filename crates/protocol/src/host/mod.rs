@@ -185,9 +185,7 @@ impl Host {
             ToHost::Committed(id) if id == self.cx.record.commit.id => self.handle_committed(),
             ToHost::Save(order) => segments::save(&mut self.cx, &order),
             ToHost::Copy(order) => self.copying.handle_order(&mut self.cx, order),
-            ToHost::CheckStore { url, fence, probe } => {
-                self.cx.out.extend([Action::UseStore(Some(url)), Action::CheckStore { fence, probe }]);
-            }
+            ToHost::CheckStore { fence, probe } => self.cx.out.push_back(Action::CheckStore { fence, probe }),
             ToHost::Plan { attempt, id, plan } => {
                 self.plan = plan.map(|plan| Arc::new(KnownPlan::new(plan))).or(self.plan.take());
                 self.planned = Some((attempt, id));

@@ -36,7 +36,9 @@ impl Agent {
             }
         }
         world.after(GIVE_UP, Event::Agent(self.pid, Input::CopyServed(number, None)));
-        let found = keys.iter().filter_map(|key| Some((*key, self.shard_in_memory(*key)?))).collect();
+        let saved = |location: &Location| location.is_saved().then(|| self.find(world, location, &[])).flatten();
+        let at_hand = |location: &Location| self.shard_in_memory(location.key).or_else(|| saved(location));
+        let found = locations.iter().filter_map(|location| Some((location.key, at_hand(location)?))).collect();
         self.copy_fetches.insert(number, CopyFetch { id, locations, found, unanswered: peers.len() + 1 });
         self.receive_copy(world, number, Some(Vec::new()));
     }

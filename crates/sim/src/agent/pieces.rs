@@ -42,7 +42,7 @@ pub enum Unsynced {
     Record(Arc<CommitRecord>),
     Promise(Ballot),
     /// A probe object, once the store has shown this fence.
-    Probe(Option<RecordId>, Put),
+    Probe(RecordId, Put),
     /// It fails, since its bytes or its store are not there.
     Impossible(WriteId, Sink),
 }
@@ -88,7 +88,7 @@ impl Agent {
         self.start_write(world, Unsynced::Record(record));
     }
 
-    pub(super) fn check_store(&mut self, world: &mut World, fence: Option<RecordId>, name: ObjectName) {
+    pub(super) fn check_store(&mut self, world: &mut World, fence: RecordId, name: ObjectName) {
         let Some(store) = self.store else {
             return self.host.handle_store_checked(name, Err("it has no store".into()));
         };
@@ -186,11 +186,7 @@ impl Agent {
                 let records = &world.storage.store(put.store).contents.records;
                 let is_there =
                     |id: RecordId| records.get(&id.sequence).is_some_and(|it| !it.is_damaged && it.record.id == id);
-                if fence.is_none_or(is_there) {
-                    world.serve_put(put)
-                } else {
-                    Ok(Err("its store lacks the fence".into()))
-                }
+                if is_there(*fence) { world.serve_put(put) } else { Ok(Err("its store lacks the fence".into())) }
             }
             _ if world.now < disk.stuck_until => Err(disk.stuck_until),
             // Its slot is overwritten in place, which a full disk usually allows.
@@ -215,7 +211,7 @@ impl Agent {
     }
 
     /// Looks on this host's disk, on those of the replica hosts that answer, and in the store.
-    fn find(&self, world: &World, location: &Location, peers: &[HostInfo]) -> Option<Piece> {
+    pub(super) fn find(&self, world: &World, location: &Location, peers: &[HostInfo]) -> Option<Piece> {
         let asked = peers.iter().filter(|peer| location.replicas.iter().any(|replica| replica.disk == peer.id.disk));
         let machines = asked.filter_map(|peer| world.machine_of(peer.id));
         let machines = machines.filter(|machine| world.answers(self.machine, *machine)).chain([self.machine]);

@@ -266,12 +266,26 @@ impl World {
                 let sound = contents.objects.get(name).into_iter().flatten().filter(|stored| !stored.is_damaged);
                 StoreAnswer::Pieces(sound.map(|stored| stored.key).collect())
             }
+            StoreRequest::CopyObject { from, object } => self.copy_object(StoreId::parse(from), call.store, *object),
             StoreRequest::Delete { records, objects } => {
                 let judged = self.delete(call.store, records, objects);
                 self.check(judged);
                 StoreAnswer::Done
             }
         }
+    }
+
+    fn copy_object(&mut self, from: StoreId, to: StoreId, name: ObjectName) -> StoreAnswer {
+        if !matches!(self.handling(from), Handling::Served) || !self.storage.store(to).contents.has_folders {
+            return StoreAnswer::Failed("one of the two stores doesn't answer".into());
+        }
+        let object = self.storage.store(from).contents.objects.get(&name).cloned().unwrap_or_default();
+        let sound: Vec<PieceKey> = object.iter().filter(|stored| !stored.is_damaged).map(|stored| stored.key).collect();
+        if !sound.is_empty() {
+            self.count("objects copied to another store");
+            self.storage.store_mut(to).contents.objects.insert(name, object);
+        }
+        StoreAnswer::Pieces(sound)
     }
 
     fn land_record(&mut self, call: &StoreCall, sequence: u64, record: &Arc<CommitRecord>) -> StoreAnswer {

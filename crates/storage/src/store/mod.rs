@@ -3,6 +3,7 @@
 
 mod backend;
 mod bucket;
+mod copy;
 mod directory;
 mod name;
 mod object;

@@ -34,6 +34,10 @@ impl Store {
             StoreRequest::ListObjects => self.list_objects().await,
             StoreRequest::FindObjects(objects) => self.find_objects(objects).await,
             StoreRequest::ReadObject(object) => self.read_object(object).await,
+            StoreRequest::CopyObject { from, object } => match Self::open(&from) {
+                Ok(source) => self.copy_object(&source, object).await.map(StoreAnswer::Pieces),
+                Err(error) => Err(error.into()),
+            },
             StoreRequest::Delete { records, objects } => within(READ_DEADLINE, self.delete(records, objects)).await,
         };
         answer.unwrap_or_else(|error| {
@@ -46,12 +50,10 @@ impl Store {
     }
 
     /// Shows that this process sees the leader's store: it has the leader's fence, and takes the probe.
-    pub async fn check(&self, fence: Option<RecordId>, probe: ObjectName) -> Result<()> {
-        if let Some(fence) = fence {
-            let found = self.get_record(fence.sequence).await.map_err(|error| self.unavailable(error))?;
-            if !matches!(found, StoreAnswer::Record(record) if record.id == fence) {
-                return Err(Error::OtherStore { url: self.0.url.clone(), sequence: fence.sequence });
-            }
+    pub async fn check(&self, fence: RecordId, probe: ObjectName) -> Result<()> {
+        let found = self.get_record(fence.sequence).await.map_err(|error| self.unavailable(error))?;
+        if !matches!(found, StoreAnswer::Record(record) if record.id == fence) {
+            return Err(Error::OtherStore { url: self.0.url.clone(), sequence: fence.sequence });
         }
         self.put(probe, vec![(probe.probe_key(), Bytes::from_static(b"probe"))]).await
     }

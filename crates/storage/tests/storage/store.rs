@@ -226,10 +226,10 @@ async fn a_record_is_created_once_and_repaired_when_damaged() {
             assert_eq!(store.answer(request).await, answer);
         }
         assert_eq!(store.answer(GetRecord(5)).await, Record(record(5, 0)));
-        store.check(Some(record(5, 0).id), object(1)).await.unwrap();
+        store.check(record(5, 0).id, object(1)).await.unwrap();
         assert_eq!(store.answer(ReadObject(object(1))).await, Pieces(vec![object(1).probe_key()]));
         for other in [record(5, 1), record(6, 0)] {
-            assert!(matches!(store.check(Some(other.id), object(2)).await, Err(Error::OtherStore { .. })));
+            assert!(matches!(store.check(other.id, object(2)).await, Err(Error::OtherStore { .. })));
         }
         assert_eq!(store.answer(ListObjects).await, listing([1], "probe".len() as u64));
 

@@ -12,8 +12,9 @@ mod scrub;
 mod segments;
 mod snapshot_copies;
 mod snapshots;
+mod store_change;
 mod store_checks;
-mod store_move;
+mod store_copy;
 mod window;
 
 use std::collections::BTreeSet;
@@ -29,14 +30,14 @@ pub use self::scrub::StoreHealth;
 pub use self::segments::SegmentWriter;
 use self::snapshot_copies::SnapshotCopies;
 pub use self::snapshots::Snapshots;
-use self::store_move::StoreMove;
+use self::store_change::PendingChange;
 use self::window::Window;
 use super::explain::{some_of, store_trouble, why_unprotected};
 use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
-use crate::commit::{CommitUpdate, ResultHash, StoreChange, Witnesses};
+use crate::commit::{CommitUpdate, ResultHash, Witnesses};
 use crate::message::{Answer, Sink, ToLeader};
 use crate::piece::PieceKind;
 use crate::record::Body;
@@ -58,7 +59,7 @@ pub struct Durability {
     records: RecordWriter,
     scrub: Scrub,
     deleter: Deleter,
-    store_move: Option<StoreMove>,
+    store_change: Option<PendingChange>,
     /// The operator's decision that this term's fence carries out, and its report.
     outcome: Option<(u64, String)>,
     /// The newest that the members have reported.
@@ -88,7 +89,7 @@ impl Durability {
             records: RecordWriter::new(cx),
             scrub: Scrub::new(cx),
             deleter: Deleter::new(cx, start.adopted),
-            store_move: None,
+            store_change: None,
             outcome: start.outcome.clone(),
             result_hash: None,
             unreachable_since: None,
@@ -125,17 +126,12 @@ impl Durability {
         self.result_hash = Some(hash);
     }
 
-    pub fn is_moving(&self) -> bool {
-        self.store_move.is_some()
+    pub fn is_changing_store(&self) -> bool {
+        self.store_change.is_some()
     }
 
     pub fn pauses_steps(&self) -> bool {
-        self.store_move.as_ref().is_some_and(StoreMove::pauses_steps)
-    }
-
-    /// Whether every agreed step is committed.
-    pub fn is_drained(&self, cx: &Context) -> bool {
-        cx.record.pending.is_empty() && self.records.is_idle()
+        self.store_change.as_ref().is_some_and(PendingChange::pauses_steps)
     }
 
     /// Whether nothing suggests that this leader has been replaced.
@@ -161,6 +157,9 @@ impl Durability {
         self.segments.handle_reconnected(host);
         self.snapshot_copies.handle_reconnected(host);
         store_checks::handle_reconnected(cx, host);
+        if let Some(copier) = self.store_change.as_mut().and_then(PendingChange::disk_copier) {
+            copier.handle_reconnected(host);
+        }
     }
 
     pub fn handle_out_of_touch(&mut self, cx: &Context, gap: Duration) {
@@ -176,6 +175,11 @@ impl Durability {
             ToLeader::Copied { id, error } if id.kind == PieceKind::Shard => {
                 self.segments.handle_copied(cx, host, id.of, id.part, error);
                 self.segments.advance(cx);
+            }
+            ToLeader::Copied { id, error }
+                if let Some(copier) = self.store_change.as_mut().and_then(|it| it.disk_copier()) =>
+            {
+                copier.handle_copied(cx, host, id, error);
             }
             ToLeader::Copied { id, error } => self.snapshot_copies.handle_copied(cx, host, id, error),
             ToLeader::Flush => {
@@ -194,11 +198,11 @@ impl Durability {
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
-        match (&answered.request, &answered.answer, &mut self.store_move) {
+        match (&answered.request, &answered.answer, &mut self.store_change) {
             (StoreRequest::ReadObject(probe), StoreAnswer::Pieces(found), _)
                 if store_checks::handle_read(cx, *probe, found) => {}
-            (.., Some(store_move)) if Some(&answered.url) != cx.config.store.as_ref() => {
-                store_move.handle_store(cx, answered);
+            (.., Some(change)) if Some(&answered.url) != cx.config.store.as_ref() => {
+                change.handle_store(cx, answered);
             }
             _ if Some(&answered.url) != cx.config.store.as_ref() => {}
             (StoreRequest::CreateRecord { record, .. }, answer, _) if record.id != self.scrub.fence().id => {
@@ -233,9 +237,9 @@ impl Durability {
             cx.decisions.conclude(id, Answer::Done(report));
         }
         if cx.committed.is_closing
-            && let Some(store_move) = &self.store_move
+            && let Some(change) = &self.store_change
         {
-            cx.config.store.clone_from(&store_move.url);
+            cx.config.store.clone_from(&change.url);
             cx.restart = Some(Restart { why: "the job has changed its store".into(), is_trusted: true });
         }
     }
@@ -246,10 +250,9 @@ impl Durability {
             return;
         }
         (self.last_chores, self.is_stale) = (cx.now, true);
-        let is_drained = self.is_drained(cx) && self.segments.first_unsaved().is_none();
-        let store_move = self.store_move.take().or_else(|| StoreMove::begin(cx));
-        self.store_move = store_move.and_then(|it| it.advance(cx, snapshots, is_drained));
-        store_checks::start_due(cx, (!cx.is_moving).then(|| self.scrub.fence().id));
+        let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
+        self.store_change = change.and_then(|it| it.advance(cx));
+        store_checks::start_due(cx, self.scrub.fence().id);
         self.scrub.handle_tick(cx);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
@@ -306,11 +309,13 @@ impl Durability {
             || self.new_result_hash(cx, cx.record.commit.step).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
-            let update = self.next_update(cx, snapshots);
-            let is_closing = update.store != StoreChange::Unchanged;
+            let change = self.store_change.as_ref().filter(|_| self.records.is_idle());
+            let closing = change.and_then(|change| change.closing_update(cx, self.window.lag(cx.now)));
+            let is_closing = closing.is_some();
+            let update = closing.unwrap_or_else(|| self.next_update(cx, snapshots));
             let is_due = update != CommitUpdate::default() || self.records.is_due(cx);
             if is_due && self.records.begin(cx, update) && is_closing {
-                self.store_move.iter_mut().for_each(StoreMove::handle_closing);
+                self.store_change.iter_mut().for_each(PendingChange::handle_closing);
             }
         }
         self.records.take_entry().map(Body::Commit)
@@ -319,7 +324,7 @@ impl Durability {
     /// Everything that is ready to be committed.
     fn next_update(&mut self, cx: &Context, snapshots: &Snapshots) -> CommitUpdate {
         let mut update = CommitUpdate::default();
-        if self.records.may_have_data(cx) {
+        if self.records.may_have_data(cx) && !cx.record.commit.is_closing {
             update.segments = self.segments.ready(cx);
             let snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
@@ -331,9 +336,6 @@ impl Durability {
                 update.segments.clear();
             }
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
-        }
-        if let Some(store_move) = self.store_move.as_ref().filter(|_| !cx.record.commit.is_closing) {
-            update.store = store_move.change(cx, update.snapshot.is_some());
         }
         update
     }
@@ -349,7 +351,7 @@ impl Durability {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
-        let reason = if let Some(trouble) = cx.store_calls.trouble(cx.now) {
+        let reason = if let Some(trouble) = cx.own_store_trouble() {
             store_trouble(&trouble)
         } else if let Some(set) = &self.records.missing {
             format!(
@@ -357,8 +359,8 @@ impl Durability {
                  `instep recover`",
                 set.len()
             )
-        } else if let Some(store_move) = self.store_move.as_ref().filter(|it| it.pauses_steps()) {
-            cx.store_access_trouble().unwrap_or_else(|| store_move.describe().into())
+        } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
+            cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
         } else if self.is_held_back {
             why_unprotected(cx).into()
         } else if let Some(step) = self.segments.first_unsaved() {

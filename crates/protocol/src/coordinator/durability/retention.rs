@@ -21,10 +21,6 @@ pub fn postpones_snapshot(cx: &Context) -> bool {
 
 /// The step from which the log is kept for learners, once `manifest` is the snapshot.
 pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
-    // After a move, the log is in the store that was left.
-    if cx.is_moving {
-        return manifest.step;
-    }
     let commit = &cx.record.commit;
     let mut bytes = 0;
     let affordable = commit.log.iter().rev().take_while(|segment| {

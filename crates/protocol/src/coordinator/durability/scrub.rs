@@ -67,10 +67,17 @@ impl Scrub {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         let Some(url) = cx.config.store.clone() else { return };
+        // Until the fence is committed there is nothing to compare with, and an empty store would pass for sound.
+        if cx.committed.id.term != cx.record.term {
+            return;
+        }
         let is_scrub = |request: &StoreRequest| {
             !matches!(
                 request,
-                StoreRequest::CreateRecord { .. } | StoreRequest::ReadObject(_) | StoreRequest::FindObjects(_)
+                StoreRequest::CreateRecord { .. }
+                    | StoreRequest::ReadObject(_)
+                    | StoreRequest::FindObjects(_)
+                    | StoreRequest::CopyObject { .. }
             )
         };
         if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(is_scrub) {
@@ -136,7 +143,7 @@ impl Scrub {
     }
 }
 
-fn report_damage(cx: &mut Context, objects: BTreeSet<ObjectName>, how: &str) {
+pub fn report_damage(cx: &mut Context, objects: BTreeSet<ObjectName>, how: &str) {
     let new = objects.difference(&cx.store_health.damaged).count();
     if new > 0 {
         cx.note(format!("{new} object(s) of committed steps are {how} in the store; a new snapshot will replace them"));

@@ -300,7 +300,9 @@ impl Writing {
         let shards = self.segment.layout().filter(|placed| placed.part == part).map(|placed| placed.shard);
         CopyOrder {
             id: CopyId { kind: PieceKind::Shard, of: self.segment.id, part },
-            pieces: shards.map(|shard| CopiedPiece { key: shard.key, len: shard.len, hash: None }).collect(),
+            pieces: shards
+                .map(|shard| CopiedPiece { key: shard.key, len: shard.len, hash: None, stored: None })
+                .collect(),
             sources: self.copies.sources(cx, part, &self.holders),
         }
     }

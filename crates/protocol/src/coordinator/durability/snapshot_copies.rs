@@ -110,7 +110,9 @@ impl Spreading {
                 let slices = manifest.locations().skip(part as usize).step_by(manifest.replicas.len());
                 let order = CopyOrder {
                     id: CopyId { kind: PieceKind::Slice, of: manifest.id, part },
-                    pieces: slices.map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash }).collect(),
+                    pieces: slices
+                        .map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash, stored: None })
+                        .collect(),
                     sources: self.copies.sources(cx, part, &no_holders),
                 };
                 cx.send(host, ToHost::Copy(order));

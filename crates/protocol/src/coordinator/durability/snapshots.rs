@@ -13,7 +13,7 @@ use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::{Order, SavedSlices, Sink, ToHost};
-use crate::piece::{Owner, Replicas};
+use crate::piece::Replicas;
 use crate::saved::{MOST_PARTS, Manifest};
 use crate::{HostId, Serial, Step, Time, WorkerId};
 
@@ -197,9 +197,7 @@ impl Snapshots {
                 writers.entry(*host).or_default().push((index, required == Sink::Store && copy == 0));
             }
         }
-        // The snapshot of a move belongs to the generation that it begins.
         let owner = cx.record.commit.owner();
-        let owner = if cx.is_moving { Owner { generation: owner.generation.next(), ..owner } } else { owner };
         let hash_twice = ring.len() == 1;
         for (host, from) in sources {
             if let Some(slices) = writers.get(&host.id).cloned() {
@@ -226,7 +224,7 @@ impl Snapshots {
         let whole =
             |saved: &SavedSlices| slices.iter().all(|(index, _)| saved.hashes.iter().any(|(saved, _)| saved == index));
         let Some(saved) = saved.filter(whole) else {
-            if let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.data_store.is_some()) {
+            if let Some(peer) = cx.fleet.get_mut(host).filter(|_| cx.config.store.is_some()) {
                 peer.store = StoreAccess::Unchecked;
             }
             return self.give_up(cx, format!("{} could not save its slices", cx.fleet.name(host)));
@@ -275,11 +273,6 @@ impl Snapshots {
             cx.note(format!("gave up the snapshot of step {}: {why}", taking.manifest.step));
             (self.ended, self.failures, self.last_failure) = (cx.now, self.failures + 1, Some(why));
         }
-    }
-
-    /// Drops the snapshot that is being taken, without counting that as a failure.
-    pub fn cancel(&mut self) {
-        self.taking = None;
     }
 
     /// The snapshot that its writers have saved, and that no commit record names yet.

@@ -16,9 +16,11 @@ const RETRY_AFTER: Duration = ms(500);
 /// Longer than a host waits for one request to the store.
 const UNANSWERED: Duration = ms(15_000);
 
-/// Starts the checks that are due. `fence` is `None` while the job moves to a store that has none yet.
-pub fn start_due(cx: &mut Context, fence: Option<RecordId>) {
-    let Some(url) = cx.data_store.clone() else { return };
+/// Starts the checks that are due.
+pub fn start_due(cx: &mut Context, fence: RecordId) {
+    if cx.config.store.is_none() {
+        return;
+    }
     let is_due = |peer: &&Peer| match peer.store {
         StoreAccess::Unchecked => true,
         StoreAccess::Checking { since, .. } => cx.since(since) > UNANSWERED,
@@ -30,7 +32,7 @@ pub fn start_due(cx: &mut Context, fence: Option<RecordId>) {
         let Some(peer) = cx.fleet.get_mut(host) else { continue };
         let last_failure = peer.store.failure().map(String::from);
         peer.store = StoreAccess::Checking { probe, since: cx.now, last_failure };
-        cx.send(host, ToHost::CheckStore { url: url.clone(), fence, probe });
+        cx.send(host, ToHost::CheckStore { fence, probe });
     }
 }
 
@@ -42,7 +44,7 @@ pub fn handle_reconnected(cx: &mut Context, host: HostId) {
 }
 
 pub fn handle_checked(cx: &mut Context, host: HostId, probe: ObjectName, error: Option<String>) {
-    let Some(url) = cx.data_store.clone() else { return };
+    let Some(url) = cx.config.store.clone() else { return };
     match error {
         _ if cx.fleet.get(host).is_none_or(|peer| !peer.store.is_checking(probe)) => {}
         Some(why) => fail(cx, host, why),

@@ -1,7 +1,7 @@
 //! Saving steps that workers have applied already, when their hosts or their members fail.
 
 use super::*;
-use crate::coordinator::recovery::Recovery;
+use crate::coordinator::leader::Leader;
 use crate::coordinator::{Action, Config, Coordinator, Role};
 use crate::membership::{Crew, HostInfo, Member, Membership};
 use crate::message::{Decision, DecisionKind, Hello, Roster, ToHost};
@@ -55,7 +55,7 @@ fn agreed_steps_do_not_share_a_segment_with_one_that_may_wait_for_their_commit()
 #[test]
 fn a_host_that_has_fetched_the_steps_saves_them_if_no_member_can() {
     let (mut cx, mut durability) = job();
-    (cx.config.store, cx.data_store) = (Some("s3://store".into()), Some("s3://store".into()));
+    cx.config.store = Some("s3://store".into());
     cx.fleet.get_mut(host(1).id).unwrap().beat.disk_failing = true;
     cx.fleet.get_mut(host(2).id).unwrap().store = crate::coordinator::fleet::StoreAccess::Verified;
     for (held, expected) in [(1, vec![]), (2, vec![(2, 2)])] {
@@ -102,31 +102,32 @@ fn a_worker_that_has_left_and_waits_for_its_commit_saves_the_snapshot() {
 #[test]
 fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
     let (mut cx, _) = job();
-    let decide = |cx: &mut Context, id, accept_data_loss| {
-        let mut coordinator = Coordinator::new(Config::default());
-        coordinator.role = Role::Recovering(Box::new(Recovery::begin(cx, None, false)));
-        coordinator.handle_decision(Decision { id, kind: DecisionKind::Store(None), accept_data_loss });
-        cx.decisions = coordinator.cx.decisions;
-    };
-    Arc::make_mut(&mut cx.record.commit).store = Some("s3://old".into());
-    decide(&mut cx, 1, false);
-    let mut store_move = StoreMove::begin(&mut cx).unwrap();
-    store_move.handle_closing();
+    cx.config.store = Some("s3://old".into());
+    Arc::make_mut(&mut cx.record.commit).store = cx.config.store.clone();
+    cx.committed = cx.record.commit.clone();
+    let mut coordinator = Coordinator::new(Config::default());
+    coordinator.role = Role::Leading(Box::new(Leader::new(&cx, &Start::default(), cx.now)));
+    coordinator.cx = cx;
+    let decision = |id, accept_data_loss| Decision { id, kind: DecisionKind::Store(None), accept_data_loss };
+    coordinator.handle_decision(decision(1, false));
+    let (Role::Leading(leader), cx) = (&mut coordinator.role, &mut coordinator.cx) else { unreachable!() };
+    leader.durability.store_change = PendingChange::begin(cx);
+    leader.durability.store_change.as_mut().unwrap().handle_closing();
     cx.call_store("s3://old", StoreRequest::ListRecords);
     cx.now += ms(5_000);
-    decide(&mut cx, 2, true);
-    store_move.advance(&mut cx, &mut Snapshots::default(), true);
-    assert!(cx.restart.is_some());
+    cx.decisions.handle_tick(cx.now);
+    coordinator.handle_decision(decision(2, true));
+    assert!(!coordinator.is_leader() && coordinator.cx.decisions.gives_up_store());
 }
 
 #[test]
 fn a_host_that_is_welcomed_again_is_asked_again_to_check_the_store() {
     let (mut cx, mut durability) = job();
-    cx.data_store = Some("s3://store".into());
-    store_checks::start_due(&mut cx, None);
+    cx.config.store = Some("s3://store".into());
+    store_checks::start_due(&mut cx, Default::default());
     cx.out.clear();
     durability.handle_reconnected(&mut cx, host(1).id);
-    store_checks::start_due(&mut cx, None);
+    store_checks::start_due(&mut cx, Default::default());
     assert!(matches!(cx.out.make_contiguous(), [Action::Send(to, ToHost::CheckStore { .. })] if *to == [host(1).id]));
 }
 

@@ -107,7 +107,9 @@ impl Recovery {
         if !abandons_store && let Err(holdup) = self.check_store(cx, &commit, store.as_deref(), listing.as_ref()) {
             if commit.is_closing && (cx.record.job.is_none() || cx.record.commit.id < commit.id) {
                 let known = resume::newest_state([&cx.record].into_iter(), &commit).cloned();
-                return Ok(Plan::Remember(Box::new(resume::resume(&cx.record, known.as_ref(), commit, Vec::new()))));
+                // The leader that goes on will ask who holds the agreed steps.
+                let steps = known.iter().flat_map(|known| resume::savable_steps(known, &commit, |_| true)).collect();
+                return Ok(Plan::Remember(Box::new(resume::resume(&cx.record, known.as_ref(), commit, steps))));
             }
             return Err(holdup);
         }
@@ -170,6 +172,13 @@ impl Recovery {
         let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
         let is_empty = own_scan.and_then(|scan| scan.result()).is_some_and(|listing| listing.record.is_none());
         let is_failing = self.has_fence_failed || cx.store_calls.trouble(cx.now).is_some();
+        // A store that the job is just moving to rightly has no record yet.
+        if let Some(Decision { kind: DecisionKind::Store(url), .. }) = cx.decisions.current()
+            && self.is_moving_to(cx, url.as_deref())
+        {
+            let listing = self.scan.as_ref().filter(|scan| Some(&scan.url) == url.as_ref()).and_then(|it| it.result());
+            return is_failing || listing.is_some_and(|listing| !listing.is_prepared);
+        }
         cx.config.store.is_none() || self.is_misconfigured || is_empty || is_failing
     }
 
