@@ -9,6 +9,7 @@ from harness import wait_until
 from scenario import (
     advance,
     assert_goes_on,
+    assert_resumes_from_the_store_alone,
     assert_waits_for,
     back_up,
     files_in,
@@ -106,10 +107,11 @@ def test_a_store_that_works_is_not_given_up_while_no_member_runs(cluster):
     advance(cluster, hosts, 20)
     kill(*hosts)
     cluster.wait_members(0)
-    waited = cluster.attempt("store", (cluster.dir / "new").as_uri(), "--accept-data-loss", "--timeout", 5)
-    assert waited.returncode == 1 and "running members" in waited.stderr
-    restart(*hosts)
-    assert_goes_on(cluster)
+    generation, new = cluster.status()["generation"], (cluster.dir / "new").as_uri()
+    assert "The job has the store" in cluster.operate("store", new, "--accept-data-loss")
+    assert cluster.status()["generation"] == generation + 1, "a loss was accepted on top of the change"
+    shutil.rmtree(cluster.dir / "store")
+    assert_resumes_from_the_store_alone(cluster, new)
 
 
 def test_an_empty_ledger_does_not_let_a_job_move_into_another_jobs_store(cluster):
