@@ -52,7 +52,7 @@ impl Cluster {
 
     pub fn run(&mut self) -> Result<(), Violation> {
         let mut events = 0;
-        while self.world.violation.is_none() && !self.progress.is_done && self.world.oracle.fork.is_none() {
+        while self.world.violation.is_none() && !self.progress.is_done {
             let event = self.world.next_event().expect("inspections never end");
             self.dispatch(event);
             events += 1;

@@ -169,6 +169,9 @@ impl Cluster {
         if now < calm {
             return Ok(());
         }
+        if !self.world.oracle.other_jobs.is_empty() {
+            self.remove_other_jobs();
+        }
         self.restaff();
         let job = self.world.ledgers[LedgerId::FLEET.0].state.job;
         if job.is_some() && job == self.world.job {
@@ -191,7 +194,13 @@ impl Cluster {
             demand!(now < calm + GATHER_WITHIN || is_store_whole, Saved, "the store is never repaired");
             let waiting = self.waiting_worker(calm);
             demand!(now < calm + GATHER_WITHIN || waiting.is_none(), Progress, "{}", waiting.unwrap_or_default());
-            if running.is_none() && is_store_whole && waiting.is_none() {
+            let ignored = self.ignored_step();
+            demand!(
+                now < calm + RESUME_WITHIN || ignored.is_none(),
+                Saved as SecondHistory,
+                "the job goes on beside a host that has another history"
+            );
+            if running.is_none() && is_store_whole && waiting.is_none() && ignored.is_none() {
                 self.stop_or_leave_it();
                 return Ok(());
             }

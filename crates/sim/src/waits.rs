@@ -9,12 +9,13 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::status::Status;
+use instep_protocol::{JobId, Step};
 use rustc_hash::FxHashSet;
 
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
 use crate::oracle::{Answers, rebuildable};
-use crate::storage::{DiskContents, FOREIGN_JOB, Store, StoreId};
+use crate::storage::{DiskContents, FOREIGN_JOB, Store, StoreContents, StoreId};
 use crate::world::{Event, ms, trace};
 
 /// A reason for which the design lets a job stand still.
@@ -269,8 +270,49 @@ impl Cluster {
                 self.world.decide(DecisionKind::Recover, true);
                 self.renew_storm();
             }
-            Wait::TwoHistories(excuse) => self.world.oracle.fork = Some(excuse),
+            Wait::TwoHistories(excuse) => {
+                self.world.oracle.excuse(excuse);
+                self.world.decide(DecisionKind::Recover, true);
+                self.renew_storm();
+            }
         }
+    }
+
+    /// Another job has run, with an excuse. Once the faults are over, the operator removes it from the ledger, the
+    /// store and the hosts. Ours must then go on, or name the command that it needs.
+    pub fn remove_other_jobs(&mut self) {
+        let (Some(ours), others) = (self.world.job, self.world.oracle.other_jobs.clone()) else { return };
+        let is_other = |job: Option<JobId>| job.is_some_and(|job| others.contains(&job));
+        let has_other = |store: &StoreId| {
+            self.world.storage.store(*store).contents.records.values().any(|slot| is_other(Some(slot.record.job)))
+        };
+        let stores: Vec<StoreId> = self.world.storage.own_stores().filter(has_other).collect();
+        let in_ledger = is_other(self.world.ledgers[LedgerId::FLEET.0].state.job);
+        if in_ledger || !stores.is_empty() {
+            trace!(self.world, Story, "the operator removes another job");
+            self.world.count("other jobs removed");
+            self.nemesis.troubled_until = self.world.now;
+            self.clear_hosts(|disk| is_other(disk.job()));
+            self.restart_coordinators();
+            if in_ledger {
+                self.world.restore_ledger(LedgerId::FLEET, 0, Duration::ZERO);
+            }
+            for store in stores {
+                let empty = StoreContents { has_folders: true, ..StoreContents::default() };
+                let was_reckless = std::mem::replace(&mut self.world.scenario.reckless, true);
+                self.replace_store(store, empty);
+                self.world.scenario.reckless = was_reckless;
+            }
+        }
+        self.world.oracle.turn_to_job(ours);
+    }
+
+    /// A step that a running host has on its disk as committed, and that the job has gone on without.
+    pub fn ignored_step(&self) -> Option<Step> {
+        let newest = self.world.ledgers[LedgerId::FLEET.0].newest_record()?;
+        let running = self.world.fleet().filter(|machine| self.world.machines[*machine].process.is_some());
+        let mut records = running.filter_map(|machine| self.world.storage.disks[machine].contents.record.as_ref());
+        records.find_map(|record| self.world.oracle.missed_step(record, record.confirmed, newest))
     }
 
     /// Restarts, with empty directories, the hosts whose disks are picked and those that follow the foreign job.
@@ -278,7 +320,9 @@ impl Cluster {
         for machine in self.world.fleet() {
             let agent = self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_ref());
             let disk = &self.world.storage.disks[machine].contents;
-            let is_lured = agent.is_some_and(|agent| agent.host.job() == Some(FOREIGN_JOB));
+            let is_lured = agent.is_some_and(|agent| {
+                agent.host.job().is_some_and(|job| job == FOREIGN_JOB || self.world.oracle.other_jobs.contains(&job))
+            });
             if is_picked(disk) || is_lured {
                 self.restart_machine(machine);
                 self.replace_disk(machine, DiskContents::default());

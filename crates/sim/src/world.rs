@@ -279,8 +279,8 @@ impl World {
         self.tally.add(what, 1);
     }
 
-    /// The first violation ends the run, unless an excused fork has ended it already.
+    /// The first violation ends the run.
     pub fn check(&mut self, judged: Result<(), Violation>) {
-        self.violation = self.violation.take().or(judged.err().filter(|_| self.oracle.fork.is_none()));
+        self.violation = self.violation.take().or(judged.err());
     }
 }

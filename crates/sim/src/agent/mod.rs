@@ -288,6 +288,15 @@ impl Agent {
         let is_confirmed = message == ToHost::Committed(self.host.record().commit.id);
         self.host.handle_message(world.now, link, message);
         let record = &self.host.record().commit;
+        if record.ballot() != before {
+            let on_disk = world.storage.disks[self.machine].contents.record.as_ref();
+            let known = on_disk
+                .map(|it| (it, it.confirmed))
+                .into_iter()
+                .chain(self.committed.as_ref().map(|it| (it, it.state())));
+            let judged = known.into_iter().try_for_each(|(it, step)| world.oracle.host_follows(it, step, record));
+            world.check(judged);
+        }
         if let Some(committed) = self.committed.as_ref().filter(|_| record.ballot() != before) {
             world.oracle.records.follows(record.ballot(), committed.clone());
         }

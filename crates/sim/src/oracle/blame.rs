@@ -25,7 +25,7 @@ impl Oracle {
         let Some(seen) = self.attempts.get_mut(&attempt) else { return Ok(()) };
         let step = seen.step;
         seen.refused = true;
-        let committed = self.log.get(step.0 as usize - 1).is_some_and(|applied| applied.attempt == attempt);
+        let committed = self.is_reported(attempt) && !self.is_given_up(attempt, step) && !self.is_overlooked(attempt);
         demand!(
             !committed,
             Saved as RefusedAttemptCommitted,

@@ -2,10 +2,11 @@
 //! machines think.
 //!
 //! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
-//! `takeovers` judges fences, and `records` decides when two histories are excused. `receipts` decides when a step counts
-//! as committed, and `survivors` when an agreed one may be given up.
+//! `takeovers` judges fences, `records` decides when two histories are excused, and `forks` judges what follows. `receipts`
+//! decides when a step counts as committed, and `survivors` when an agreed one may be given up.
 
 mod blame;
+mod forks;
 mod receipts;
 mod records;
 mod saved;
@@ -14,7 +15,7 @@ mod survivors;
 mod takeovers;
 mod violation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -77,8 +78,12 @@ pub struct Oracle {
     /// States that the job had after steps that an operator has given up. A host may not have heard of that yet.
     given_up: Vec<(Step, State)>,
     pub steps_given_up: u64,
-    /// The job has two histories, for this reason that no design could have avoided. That ends the run.
+    /// The job has two histories, for this reason that no design could have avoided.
     pub fork: Option<&'static str>,
+    /// The last steps of the histories other than the one in `log`.
+    other_tips: Vec<Position>,
+    /// Jobs that have run beside ours, with an excuse.
+    pub other_jobs: BTreeSet<JobId>,
     agreed: FxHashMap<AttemptId, Agreed>,
     histories: FxHashMap<WorkerId, WorkerHistory>,
     /// How often a worker has applied a step that had not been reported as committed.
@@ -112,7 +117,12 @@ impl Oracle {
             demand!(is_right, Joiner, "{} has a state that is not the job's before step {step}", name(&entrant.id));
         } else if let Some(state) = entrant.state.as_ref().filter(|_| !self.is_given_up(attempt, step)) {
             let judged = self.holds(entrant.id, Step(step.0 - 1), state);
-            self.unless_forked(judged, |oracle| oracle.excuse_for_missing_a_loss(attempt))?;
+            // It may have the right state of another history.
+            let own = self.before(Position { step, attempt }).and_then(|before| self.state_after(before.attempt));
+            let is_own = own == Some(state);
+            self.unless_forked(judged, |oracle| {
+                oracle.fork.or_else(|| oracle.excuse_for_missing_a_loss(attempt)).filter(|_| is_own)
+            })?;
         }
         let seen = self.attempts.entry(attempt).or_insert_with(|| Seen {
             step,
@@ -146,17 +156,6 @@ impl Oracle {
         }
         let judged = broken_as(Promise::Epochs, Harm::ReusedEpoch, format!("epoch {epoch} has two memberships"));
         self.unless_forked(judged, |oracle| oracle.records.excuse_for_epoch(epoch, first, attempt))
-    }
-
-    /// Passes a violation on, or ends the run if it has an excuse.
-    fn unless_forked(
-        &mut self,
-        judged: Result<(), Violation>,
-        excuse: impl FnOnce(&Self) -> Option<&'static str>,
-    ) -> Result<(), Violation> {
-        let Err(violation) = judged else { return Ok(()) };
-        self.fork = Some(self.fork.or_else(|| excuse(self)).ok_or(violation)?);
-        Ok(())
     }
 
     pub fn submits(&mut self, opening: &AttemptStart, signature: Vec<u8>, data: Bytes) {

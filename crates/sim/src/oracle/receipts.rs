@@ -14,11 +14,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
 use rustc_hash::FxHashSet;
 
-use super::{Application, Harm, Oracle, Promise, Violation, broken_as, demand};
+use super::{Application, Applied, Harm, Oracle, Promise, Violation, broken_as, demand};
 use crate::storage::Storage;
 use crate::worker::{State, name};
 
@@ -42,6 +43,15 @@ pub struct Agreed {
 pub struct Position {
     pub step: Step,
     pub attempt: AttemptId,
+}
+
+impl Position {
+    /// The last step of a commit record, if it has one. The foreign job's old steps have no attempts.
+    pub fn of(record: &CommitRecord) -> Option<Self> {
+        let last = record.position();
+        (last.step > Step(0) && last.attempt != AttemptId::default())
+            .then_some(Self { step: last.step, attempt: last.attempt })
+    }
 }
 
 /// What one worker has applied and been told.
@@ -74,9 +84,25 @@ impl Oracle {
         std::iter::successors(last, |later| self.before(*later))
     }
 
-    fn before(&self, position: Position) -> Option<Position> {
+    pub(super) fn before(&self, position: Position) -> Option<Position> {
         let step = Step(position.step.0 - 1);
         (step > Step(0)).then(|| Position { step, attempt: self.records.origin(position.attempt).parent })
+    }
+
+    pub(super) fn is_reported(&self, attempt: AttemptId) -> bool {
+        self.agreed.get(&attempt).is_some_and(|agreed| agreed.is_reported)
+    }
+
+    /// The state that an attempt leads to, if any worker has applied it.
+    pub(super) fn state_after(&self, attempt: AttemptId) -> Option<&State> {
+        self.agreed.get(&attempt)?.after.as_ref()
+    }
+
+    /// An applied attempt, as an entry of the log.
+    pub(super) fn as_applied(&self, attempt: AttemptId) -> Applied {
+        let Agreed { step, epoch, shards, update, first_applied, .. } = self.agreed[&attempt];
+        let members = self.attempts[&attempt].members.len();
+        Applied { attempt, step, epoch, members, at: first_applied, shards, update }
     }
 
     /// A worker is about to compute or apply this step, so its state must end with the one before.
@@ -182,9 +208,6 @@ impl Oracle {
                 &Application { attempt, step, epoch, shards, tensors: &tensors, update, replayed: false },
                 storage,
             )?;
-            if self.fork.is_some() {
-                break;
-            }
             for member in self.attempts[&attempt].members.clone().iter() {
                 self.history(*member).owed.push_back((position, now));
                 if self.history(*member).has_left_loop {
@@ -241,7 +264,8 @@ impl Oracle {
         history.last = position;
         history.unflushed.extend(position);
         self.report(now, position, storage)?;
-        self.loads(worker, step, state)
+        // The state is that of its own history, as was just found.
+        if self.fork.is_some() && !self.is_in_log(position) { Ok(()) } else { self.loads(worker, step, state) }
     }
 
     /// A worker is handed a receipt.

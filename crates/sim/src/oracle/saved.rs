@@ -6,10 +6,10 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::saved::Manifest;
 use instep_protocol::tensor::Signature;
-use instep_protocol::{AttemptId, DiskId, Epoch, Step, Time};
+use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, Time};
 use rustc_hash::FxHashSet;
 
-use super::{Authority, Entrant, Harm, Oracle, Position, Promise, Violation, broken, broken_as, demand};
+use super::{Authority, Entrant, Oracle, Position, Promise, Violation, broken, demand};
 use crate::ledger::LedgerId;
 use crate::storage::{Storage, StoreId};
 
@@ -32,14 +32,17 @@ pub struct Applied {
     pub epoch: Epoch,
     pub members: usize,
     pub at: Time,
-    shards: u32,
-    update: u64,
+    pub(super) shards: u32,
+    pub(super) update: u64,
 }
 
 /// A fence with which an operator let the job go back.
 #[derive(Clone, Copy)]
 pub struct Loss {
     ballot: Ballot,
+    job: JobId,
+    /// The fence's last step.
+    base: Option<Position>,
     /// The last step in the fence, and the last agreed one that its term carries on.
     recorded: Option<Step>,
     kept: Option<Step>,
@@ -100,28 +103,16 @@ impl Oracle {
             }
             return Ok(());
         }
-        let Some(first) = self.log.get(step.0 as usize - 1).copied() else {
-            let admitted = self.admit(application);
-            let members = *admitted.as_ref().unwrap_or(&0);
-            self.unless_forked(admitted.map(drop), |oracle| oracle.excuse_for_missing_a_loss(attempt))?;
+        let position = Position { step, attempt };
+        self.turn_to(position);
+        if !self.is_in_log(Some(position)) {
+            self.branch_for(position)?;
+            let members = self.admit(application)?;
             let applied = Applied { attempt, step, epoch, members, at: now, shards, update };
             self.log.push(applied);
             return self.check_saved(applied, storage);
-        };
-        if first.attempt != attempt {
-            let (one, other) = (first.attempt.index, attempt.index);
-            let judged = broken_as(
-                Promise::Saved,
-                Harm::SecondHistory,
-                format!("step {step} is committed by #{one} and again by #{other}"),
-            );
-            return self.unless_forked(judged, |oracle| {
-                oracle
-                    .records
-                    .excuse_for_steps(first.attempt, attempt)
-                    .or_else(|| oracle.excuse_for_missing_a_loss(attempt))
-            });
         }
+        let first = self.log[step.0 as usize - 1];
         demand!(
             (first.epoch, first.update) == (epoch, update),
             Saved as WrongAnswer,
@@ -235,7 +226,8 @@ impl Oracle {
     /// An operator lets the job go back at this fence, which voids the promise for the later steps alone.
     pub fn may_give_up(&mut self, fence: &CommitRecord) {
         let (ballot, kept) = (fence.ballot(), fence.lineage.current().kept);
-        self.losses.push(Loss { ballot, recorded: fence.state(), kept, is_final: false });
+        let (job, base) = (fence.job, Position::of(fence));
+        self.losses.push(Loss { ballot, job, base, recorded: fence.state(), kept, is_final: false });
     }
 
     /// A loss may keep steps that were only agreed, as far as its leader knew. A later fence may give those up, if no
@@ -260,9 +252,27 @@ impl Oracle {
             let loss = &mut self.losses[index];
             if !loss.is_final && self.records.descends(ballot, loss.ballot) {
                 loss.is_final = true;
-                let kept = loss.kept;
-                self.give_up_after(kept);
+                let loss = *loss;
+                if self.fork.is_some() {
+                    self.turn_to_history_of(loss);
+                }
+                self.give_up_after(loss.kept);
+                let tips = std::mem::take(&mut self.other_tips);
+                self.other_tips = tips.into_iter().filter(|tip| !self.is_given_up(tip.attempt, tip.step)).collect();
             }
+        }
+    }
+
+    /// Of several histories, makes the log the one that a loss goes on from.
+    fn turn_to_history_of(&mut self, loss: Loss) {
+        self.turn_to_job(loss.job);
+        let base = self.last_reported(loss.base);
+        base.into_iter().for_each(|base| self.turn_to(base));
+        let has_strayed =
+            |it: &Applied| self.ancestor(loss.base, it.step).is_some_and(|kept| kept.attempt != it.attempt);
+        let next = self.log.get(base.map_or(0, |base| base.step.0 as usize));
+        if !self.is_in_log(base) || next.is_some_and(has_strayed) {
+            self.switch_to(base);
         }
     }
 
@@ -279,15 +289,30 @@ impl Oracle {
 
     /// Whether an attempt is of a term before an accepted loss, and of a step that the loss didn't keep.
     pub(super) fn is_given_up(&self, attempt: AttemptId, step: Step) -> bool {
-        let ballot = self.records.origin(attempt).ballot;
-        let mut losses = self.losses.iter().filter(|loss| loss.is_final && Some(step) > loss.kept);
-        losses.any(|loss| self.records.began_before(ballot, loss.ballot))
+        self.losses.iter().any(|loss| loss.is_final && self.gives_up(loss, Position { step, attempt }))
     }
 
     /// The same, also if the loss is not committed yet. Its leader has told the hosts, and they their workers.
+    pub(super) fn is_lost_to_operator(&self, attempt: AttemptId, step: Step) -> bool {
+        self.losses.iter().any(|loss| self.gives_up(loss, Position { step, attempt }))
+    }
+
+    /// Whether a host may have been told that a committed step is given up.
     pub(super) fn may_be_given_up(&self, attempt: AttemptId, step: Step) -> bool {
-        let ballot = self.records.origin(attempt).ballot;
-        self.losses.iter().any(|loss| Some(step) > loss.kept && self.records.began_before(ballot, loss.ballot))
+        self.is_lost_to_operator(attempt, step) || self.is_overlooked(attempt)
+    }
+
+    /// A loss gives up the earlier terms' steps after those that it keeps, and their steps of any other history.
+    fn gives_up(&self, loss: &Loss, position: Position) -> bool {
+        let origin = self.records.origin(position.attempt);
+        let is_apart = origin.job != loss.job && [origin.job, loss.job].iter().any(|job| self.other_jobs.contains(job));
+        let is_of_other_history = || {
+            let step = position.step.min(loss.base.map_or(Step(0), |base| base.step));
+            self.fork.is_some() && self.ancestor(loss.base, step) != self.ancestor(Some(position), step)
+        };
+        self.records.began_before(origin.ballot, loss.ballot)
+            && !is_apart
+            && (Some(position.step) > loss.kept || is_of_other_history())
     }
 
     /// Why the leader that opened an attempt could not know that steps were given up.

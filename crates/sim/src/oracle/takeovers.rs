@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::piece::PieceKey;
-use instep_protocol::{DiskId, Step, Time};
+use instep_protocol::{DiskId, JobId, Step, Time};
 use rustc_hash::FxHashSet;
 
 use super::records::{Answers, Takeover};
-use super::{Authority, Violation, demand};
+use super::{Authority, Position, Violation, demand};
 use crate::ledger::LedgerId;
 use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
 use crate::world::{Pid, World, ms, trace};
@@ -71,10 +71,16 @@ impl World {
         let ledger = self.knowledge[control].ledger;
         if record.job == FOREIGN_JOB {
             if record.id.generation > foreign_record(None, 0).id.generation {
-                self.oracle.fork = Some("excused: an operator made the other job go on");
+                self.excuse_other_job(FOREIGN_JOB, "excused: an operator made the other job go on");
+            }
+            if self.oracle.other_jobs.contains(&FOREIGN_JOB) {
+                return self.note_record_of_other_job(authority, control, record);
             }
             let judged = self.judge_adoption(authority, control);
             return self.check(judged);
+        }
+        if self.oracle.other_jobs.contains(&record.job) {
+            return self.note_record_of_other_job(authority, control, record);
         }
         let fence = self.oracle.lands(authority, ledger, record);
         // A leader puts its fence back if the store loses it.
@@ -82,6 +88,23 @@ impl World {
             self.count("takeovers");
             let judged = self.judge_fence(authority, control, record, fence);
             self.check(judged);
+        }
+    }
+
+    /// Another job than ours runs from now on, for a reason that no design could have avoided.
+    pub fn excuse_other_job(&mut self, job: JobId, why: &'static str) {
+        self.oracle.excuse(why);
+        self.oracle.other_jobs.insert(job);
+    }
+
+    /// Another job's steps are judged like ours. Its takeovers are not, since the oracle hasn't followed its past.
+    fn note_record_of_other_job(&mut self, authority: Authority, control: Pid, record: &Arc<CommitRecord>) {
+        let fence = self.oracle.lands(authority, self.knowledge[control].ledger, record);
+        if is_fence(record) && !self.oracle.records.has_begun(record.ballot()) {
+            let lineage = record.lineage.fences().map(|fence| fence.ballot).collect();
+            let takeover = Takeover { lineage, evidence: Vec::new(), had_quorum: true, fence };
+            self.oracle.records.begins(record.ballot(), takeover);
+            self.oracle.may_give_up(record);
         }
     }
 
@@ -138,15 +161,20 @@ impl World {
         let takeover = Takeover { lineage, evidence, had_quorum: had_quorum || accepted.is_some(), fence };
         self.oracle.records.begins(record.ballot(), takeover);
         if is_new_job && is_overtaken && stored_nothing && self.job != Some(record.job) {
-            self.oracle.fork = Some("excused: two jobs met in an emptied store");
+            self.excuse_other_job(record.job, "excused: two jobs met in an emptied store");
         } else if is_new_job {
             demand!(!knew_a_job, Saved as SecondHistory, "a job is created although another is in sight");
             self.count("jobs created");
             if is_stray {
-                self.oracle.fork = Some("excused: two jobs met in an emptied store");
-            } else if self.job.is_some_and(|job| job != record.job) && self.seats[self.stray_seat()].process.is_some() {
-                self.oracle.fork = Some("excused: a job was created elsewhere while a stray run had the first");
-            } else if self.job.replace(record.job) != Some(record.job) {
+                self.excuse_other_job(record.job, "excused: two jobs met in an emptied store");
+                return Ok(());
+            }
+            if let Some(first) =
+                self.job.filter(|job| *job != record.job && self.seats[self.stray_seat()].process.is_some())
+            {
+                self.excuse_other_job(first, "excused: a job was created elsewhere while a stray run had the first");
+            }
+            if self.job.replace(record.job) != Some(record.job) {
                 self.job_created = self.now;
                 self.forget_old_job(StoreId::of(record));
                 self.oracle.may_give_up(record);
@@ -154,12 +182,14 @@ impl World {
         } else if let (Some(since), Some(newest)) = (accepted, newest) {
             trace!(self, Story, "a loss is accepted, and {:?} kept", record.state());
             self.count("losses accepted");
-            let possible = self.reachable_state(control, since, newest, StoreId::of(record));
+            let possible = self.reachable_state(control, since, newest, record);
             let kept = record.state();
             demand!(kept >= possible, Saved, "steps after {kept:?} are given up, though {possible:?} can be rebuilt");
             self.oracle.may_give_up(record);
         } else {
             self.oracle.may_drop_carried_steps(record);
+            let hosts = self.knowledge[control].heard_at_fence.values();
+            self.oracle.leader_goes_on(hosts.flat_map(|host| &host.records), record)?;
         }
         Ok(())
     }
@@ -171,7 +201,7 @@ impl World {
         control: Pid,
         since: Time,
         known: Arc<CommitRecord>,
-        store: Option<StoreId>,
+        fence: &CommitRecord,
     ) -> Option<Step> {
         let is_reachable = |machine: &usize| {
             let node = self.machines[*machine];
@@ -183,15 +213,20 @@ impl World {
         };
         let disks = || self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents);
         let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
-        let newest = on_disks.chain([&known]).max_by_key(|record| record.id)?;
-        let store = StoreId::of(newest).filter(|old| Some(*old) == store);
+        // Of two histories, the operator keeps one.
+        let is_chosen = |record: &&Arc<CommitRecord>| {
+            self.oracle.fork.is_none() || self.oracle.records.descends(fence.ballot(), record.ballot())
+        };
+        let newest = on_disks.chain([&known]).filter(is_chosen).max_by_key(|record| record.id)?;
+        let store = StoreId::of(newest).filter(|old| Some(*old) == StoreId::of(fence));
         // The leader may have read the store before a restore brought a piece back.
         let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
             store.contents.named_pieces(newest).filter(|key| store.restored.get(key).is_none_or(|at| *at < since))
         });
         let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
         let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());
-        rebuildable(newest, &pieces).min(applied)
+        let reported = || self.oracle.last_reported(Position::of(newest)).map(|last| last.step);
+        rebuildable(newest, &pieces).min(if self.oracle.fork.is_some() { reported() } else { applied })
     }
 
     /// Only a coordinator whose ledger has no job may adopt the foreign one: from its store, or without a store from

@@ -305,13 +305,23 @@ impl World {
         match &call.request {
             StoreRequest::CreateRecord { sequence, record } if !contents.records.contains_key(sequence) => {
                 let is_ours = contents.sound_records().all(|other| other.job == record.job);
+                // A leader that was running when the store was emptied sees only that its next number is free.
+                let is_other = |job: JobId| self.oracle.other_jobs.contains(&job);
+                let have_met =
+                    is_other(record.job) || contents.sound_records().all(|it| it.job == record.job || is_other(it.job));
+                // A starting one sees only the newest record, which may be its own job's.
+                let is_blind = !is_fence(record) || contents.sound_records().any(|it| it.job == record.job);
+                if have_met && is_blind && self.storage.store(call.store).was_emptied {
+                    return Ok(());
+                }
                 // A put that was on its way as the store was emptied can't know of the job that was created there.
                 if !is_ours
                     && self.storage.store(call.store).was_emptied
                     && Some(record.job) != self.job
                     && call.job != self.job
                 {
-                    self.oracle.fork = Some("excused: two jobs met in an emptied store");
+                    self.excuse_other_job(record.job, "excused: two jobs met in an emptied store");
+                    return Ok(());
                 }
                 demand!(is_ours, Saved, "a commit record is put into another job's store");
             }
