@@ -8,7 +8,7 @@ use instep_protocol::message::DecisionKind;
 use super::{Victim, pause};
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
-use crate::storage::{Disk, DiskContents, FOREIGN_JOB, FOREIGN_STORE, Piece, StoreId, foreign_record};
+use crate::storage::{Disk, DiskContents, FOREIGN_JOB, FOREIGN_STORE, StoreId};
 use crate::world::{Event, StoreMistake, ms, trace};
 
 /// The id of the disk on which the foreign job ran.
@@ -110,13 +110,8 @@ impl Cluster {
         self.restart_machine(machine);
         let world = &mut self.world;
         let is_blank = world.scenario.reckless && world.one_in(2);
-        let mut disk = Disk::new(if is_blank { world.rng.u32(100..) } else { FOREIGN_DISK - machine as u32 });
-        if !is_blank {
-            let record = foreign_record(None, disk.id);
-            let piece = Piece { bytes: vec![0; 8].into(), len: 8 };
-            disk.contents.pieces.extend(record.needed().map(|location| (location.key, piece.clone())));
-            disk.contents.record = Some(record);
-        }
+        let disk =
+            if is_blank { Disk::new(world.rng.u32(100..)) } else { Disk::foreign(FOREIGN_DISK - machine as u32) };
         let own = std::mem::replace(&mut world.storage.disks[machine], disk);
         world.storage.unmounted.push((machine, own));
         world.at(until, Event::Sequel(Sequel::ReturnDisk(machine)));

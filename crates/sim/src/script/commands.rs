@@ -64,9 +64,13 @@ impl Script {
     /// number, with which it is killed, paused or started again.
     pub fn start_stray_run(&mut self) -> usize {
         self.note("a stray run starts", Reach::Shared);
-        let host = self.cluster.world.stray_machine();
-        self.start_host(host);
-        host
+        self.start_host(self.stray_host());
+        self.stray_host()
+    }
+
+    /// The number of the stray run's host.
+    pub fn stray_host(&self) -> usize {
+        self.cluster.world.stray_machine()
     }
 
     /// The number of the stray run's coordinator.

@@ -7,6 +7,7 @@ use instep_protocol::DiskId;
 use super::{DiskContents, Ongoing, Script, StoreContents, StoreId};
 use crate::ledger::LedgerId;
 use crate::nemesis::Reach;
+use crate::storage::Disk;
 
 /// What a host's disk held at one moment.
 #[derive(Clone)]
@@ -71,6 +72,12 @@ impl Script {
         let mut rest = self.disk(host).clone();
         damage(&mut rest);
         self.cluster.replace_disk(host, rest);
+    }
+
+    /// Kills a host if it runs, and gives it the disk of another job, which ran on that disk alone.
+    pub fn insert_foreign_disk(&mut self, host: usize) {
+        self.lose_disk(host);
+        self.cluster.world.storage.disks[host] = Disk::foreign(self.disk_id(host));
     }
 
     /// Copies a host's disk.

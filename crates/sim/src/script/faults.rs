@@ -247,6 +247,12 @@ impl Script {
         self.user(host, worker).drifts = true;
     }
 
+    /// One worker gets a bit wrong in the next step that it replays with a saved hash of the result.
+    pub fn spoil_next_replay(&mut self, host: usize, worker: usize) {
+        self.note(&format!("worker {worker} of m{host} will replay wrongly"), Reach::Workers);
+        self.user(host, worker).faulty_replays += 1;
+    }
+
     /// Resets a host's connections to the coordinators. What is on its way is lost.
     pub fn reset_links(&mut self, host: usize) {
         self.note(&format!("the links of m{host} are reset"), Reach::Machine(host));

@@ -100,6 +100,16 @@ impl Script {
         self.stop_holding(hold, "discarded");
     }
 
+    /// The coordinators get errors in place of the store's answers that were kept back. The requests have taken effect.
+    pub fn fail_answers(&mut self, hold: Hold) {
+        for mut event in self.stop_holding(hold, "failed") {
+            if let Event::Control(_, control::Input::Store(_, answer)) = &mut event {
+                *answer = StoreAnswer::Failed("the connection was reset".into());
+            }
+            self.deliver(event);
+        }
+    }
+
     pub(super) fn release_all(&mut self) {
         (0..self.holds.len()).for_each(|index| self.release(Hold(index)));
     }

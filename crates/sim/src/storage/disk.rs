@@ -8,7 +8,7 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::PieceKey;
 use instep_protocol::{DiskId, JobId, Time};
 
-use super::Piece;
+use super::{Piece, foreign_record};
 
 #[derive(Clone, Default)]
 pub struct DiskContents {
@@ -44,5 +44,13 @@ pub struct Disk {
 impl Disk {
     pub fn new(id: DiskId) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    /// The only disk of the foreign job.
+    pub fn foreign(id: DiskId) -> Self {
+        let record = foreign_record(None, id);
+        let piece = Piece { bytes: vec![0; 8].into(), len: 8 };
+        let pieces = record.needed().map(|location| (location.key, piece.clone())).collect();
+        Self { contents: DiskContents { pieces, record: Some(record), promised: None }, ..Self::new(id) }
     }
 }

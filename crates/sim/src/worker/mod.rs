@@ -84,7 +84,7 @@ pub struct User {
     /// How many calls of `apply` have gone wrong.
     wrong_applies: u32,
     /// How many more of its replays go wrong, each in one word of one step.
-    faulty_replays: u32,
+    pub faulty_replays: u32,
     /// The attempts that it was sent to replay with the hash of their result. A fault in any other could go unnoticed.
     checkable: Vec<AttemptId>,
     /// A replay has gone wrong since the last load. Unlike a member's drift, that must be found before any attempt.

@@ -1,8 +1,9 @@
 //! One leader takes over from another.
 
-use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Request, Setup, secs};
+use instep_sim::script::{Hold, Request, Script, Setup, secs};
 
 #[test]
 fn the_late_commit_record_of_a_dead_leader_is_fenced() {
@@ -29,6 +30,71 @@ fn a_job_whose_disks_are_all_lost_waits_for_its_operator() {
         let last = job.committed();
         job.expect_throughout(secs(30), "nothing is committed", |job| job.committed() == last);
         assert!(matches!(job.decide(DecisionKind::Recover, true), Answer::Done(_)));
+        job.settle();
+    });
+}
+
+/// Restarts the coordinator, and damages its fence before it has heard that the store took it. Returns that answer's
+/// hold, and the fence's number.
+fn damage_next_fence(job: &mut Script) -> (Hold, u64) {
+    job.run_steps(3);
+    job.kill_coordinator(0);
+    job.start_coordinator(0);
+    let fence = job.intercept("the fence", |request| {
+        matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. })
+    });
+    job.release(fence);
+    let number = *job.store().records.keys().last().unwrap();
+    let answer = job.intercept("its answer", |it| matches!(it, Request::StoreAnswer { answer: StoreAnswer::Done, .. }));
+    job.damage_record(number);
+    (answer, number)
+}
+
+#[test]
+fn a_fence_that_cannot_be_read_is_never_deleted() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let (_, number) = damage_next_fence(job);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_until("later records are deleted", |job| {
+            job.store().records.keys().any(|other| *other > number + 3)
+                && !job.store().records.contains_key(&(number + 3))
+        });
+        assert!(job.store().records.contains_key(&number));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_term_makes_only_one_fence() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let (answer, number) = damage_next_fence(job);
+        let term = job.store().records[&number].record.id.term;
+        // The leader repeats its put, and finds the number taken by something that it can't read.
+        job.fail_answers(answer);
+        job.run_steps(3);
+        assert!(job.ledger().commit.id.term > term);
+        job.settle();
+    });
+}
+
+#[test]
+fn unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader() {
+    Setup { hosts: 2, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("three steps are unsaved", |job| job.ledger().pending.len() >= 3);
+        // Host 1 takes seconds to notice, and host 0 dials at once.
+        job.power_off_coordinator(0);
+        job.reset_links(0);
+        job.start_coordinator(0);
+        job.start_host(2);
+        let term = job.ledger().commit.id.term;
+        job.run_until("the new term has begun", |job| job.ledger().commit.id.term > term);
+        job.kill_host(0);
+        job.discard(puts);
+        job.run_steps(10);
+        assert_eq!(job.count("reloads after steps were given up"), 0);
         job.settle();
     });
 }

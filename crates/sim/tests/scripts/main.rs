@@ -1,6 +1,8 @@
 //! Scripted scenarios, in a file for each area. `instep_sim::script` says how to write one.
 
 mod copies;
+mod decisions;
 mod failover;
 mod membership;
 mod users_loop;
+mod witnesses;

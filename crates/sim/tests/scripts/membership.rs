@@ -1,5 +1,7 @@
 //! Hosts that leave and come back.
 
+use instep_protocol::local::Finish;
+use instep_protocol::message::Command;
 use instep_sim::script::{Setup, secs};
 
 #[test]
@@ -21,6 +23,55 @@ fn a_spare_takes_the_place_of_a_host_that_is_cut_off() {
         let last = job.status().agreed;
         job.run_until("the spare has applied a new step", |job| job.applied_on(2).iter().any(|step| *step > last));
         job.run_until_members(2);
+        job.settle();
+    });
+}
+
+fn fill_the_only_members_disk(finish: Finish) {
+    Setup { hosts: 1, spares: 1, copies: 1, finish, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.fill_disk(0);
+        let last = job.committed();
+        job.expect_within(secs(20), "the job goes on", |job| job.committed() > last + 10);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_spare_whose_disk_works_replaces_the_only_member() {
+    fill_the_only_members_disk(Finish::Commit);
+}
+
+#[test]
+fn a_spare_whose_disk_works_replaces_a_member_that_has_advanced() {
+    fill_the_only_members_disk(Finish::Advance);
+}
+
+#[test]
+fn a_learner_that_seldom_hashes_does_so_when_it_is_admitted() {
+    Setup { hosts: 2, spares: 1, state_bytes: 15 << 30, ..Setup::default() }.play(|job| {
+        job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 5));
+        let pause = job.pause_worker(2, 0);
+        job.run_steps(10);
+        job.spoil_next_replay(2, 0);
+        job.end(pause);
+        job.run_steps(5);
+        assert_eq!(job.count("wrong replays loaded anew"), 0, "it can't afford to hash yet");
+        job.command(Command::Resize { min_workers: None, max_workers: Some(3) });
+        job.run_until_members(3);
+        assert_eq!(job.count("wrong replays loaded anew"), 1);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it() {
+    Setup { copies: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.black_out();
+        // Each host's pieces move to the next. So no host has all of them, and none is where the record says.
+        let disks: Vec<_> = (0..3).map(|host| job.disk(host).pieces.clone()).collect();
+        (0..3).for_each(|host| job.damage_disk((host + 1) % 3, |disk| disk.pieces.clone_from(&disks[host])));
         job.settle();
     });
 }

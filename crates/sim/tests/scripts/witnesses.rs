@@ -1,0 +1,159 @@
+//! Hosts as witnesses against a ledger or a store that has gone back. These are the B histories of docs/promises.md.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::record::Item;
+use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, secs};
+
+/// The `dropped` hosts are killed, the rest commit ten steps, and then everything stops. Returns the ledger as the
+/// dropped hosts left it.
+fn commit_without(job: &mut Script, dropped: &[usize]) -> LedgerBackup {
+    job.run_steps(3);
+    dropped.iter().for_each(|host| job.kill_host(*host));
+    let backup = job.back_up_ledger();
+    job.run_steps(10);
+    job.black_out();
+    backup
+}
+
+fn restart(job: &mut Script, ledger: LedgerBackup, hosts: &[usize]) {
+    job.restore_ledger(ledger);
+    job.start_coordinator(0);
+    hosts.iter().for_each(|host| job.start_host(*host));
+}
+
+/// The leader must wait for the hosts that are away, and go on without a loss once they are back.
+fn expect_wait_for_quorum(job: &mut Script, words: &str) {
+    job.run_until_waiting_for(words);
+    job.expect_throughout(secs(30), "the leader waits", |job| job.status().recovering);
+    job.settle();
+}
+
+#[test]
+fn a_ledger_that_is_known_to_be_behind_needs_every_witness() {
+    Setup::default().play(|job| {
+        commit_without(job, &[1, 2]);
+        restart(job, LedgerBackup::EMPTY, &[1, 2]);
+        expect_wait_for_quorum(job, "1 more of the last 3 hosts");
+    });
+}
+
+#[test]
+fn of_three_witnesses_only_one_may_be_away() {
+    Setup::default().play(|job| {
+        let old = commit_without(job, &[2]);
+        restart(job, old, &[2]);
+        expect_wait_for_quorum(job, "1 more of the last 3 hosts");
+    });
+}
+
+#[test]
+fn of_two_witnesses_none_may_be_away_however_many_copies_there_are() {
+    Setup { hosts: 2, copies: 3, ..Setup::default() }.play(|job| {
+        let old = commit_without(job, &[1]);
+        restart(job, old, &[1]);
+        expect_wait_for_quorum(job, "1 more of the last 2 hosts");
+    });
+}
+
+#[test]
+fn a_majority_that_has_restarted_is_no_quorum() {
+    Setup { hosts: 5, copies: 2, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let old = job.back_up_ledger();
+        // They are paused first, so that the two others have every piece again before the job needs to.
+        for host in 2..5 {
+            job.pause_host(host);
+        }
+        job.run_steps(10);
+        job.black_out();
+        job.end_all_faults();
+        restart(job, old, &[2, 3, 4]);
+        expect_wait_for_quorum(job, "1 more of the last 5 hosts");
+    });
+}
+
+/// A limit: one host commits ten steps alone and is lost, and the ledger is restored to just where the others left it.
+fn fork_and_return(steps_on_second_history: u64) {
+    Setup::default().play(|job| {
+        let old = commit_without(job, &[1, 2]);
+        job.allow_excused_fork();
+        restart(job, old, &[1, 2]);
+        job.run_until_members(2);
+        job.run_steps(steps_on_second_history);
+        assert_eq!(job.excuse(), Some("excused: a ledger rolled back, and a stale quorum"));
+
+        job.start_host(0);
+        job.run_until_waiting_for("the job has two histories");
+        let last = job.ledger().commit.id;
+        job.expect_throughout(secs(30), "the job stands still", |job| job.ledger().commit.id == last);
+        let kept = job.ledger().commit.position();
+        assert!(matches!(job.decide(DecisionKind::Recover, true), Answer::Done(_)));
+        assert!(job.committed() >= kept.step.0, "the ledger's history is the one that is kept");
+        job.settle();
+    });
+}
+
+#[test]
+fn a_witness_of_a_longer_history_stops_the_job() {
+    fork_and_return(2);
+}
+
+#[test]
+fn a_witness_of_a_shorter_history_stops_the_job() {
+    fork_and_return(30);
+}
+
+#[test]
+fn a_host_keeps_its_promise_across_a_restart() {
+    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let pause = job.pause_coordinator(0);
+        job.run_for(secs(1));
+        let rival = job.start_rival(job.back_up_ledger());
+        // Both hosts have promised, and neither has the rival's fence yet.
+        let fence = job.intercept("the rival's fence", move |request| {
+            matches!(request, Request::Append { coordinator, item: Item::Checkpoint(_) } if coordinator == rival)
+        });
+        job.cut(&[Node::Host(0), Node::Coordinator(0)], &[Node::Host(1), Node::Coordinator(rival)]);
+        job.kill_host(0);
+        job.start_host(0);
+        job.end(pause);
+        let followed = job.disk(0).record.as_ref().unwrap().id;
+        job.expect_throughout(secs(30), "the host refuses the first leader", |job| {
+            job.disk(0).record.as_ref().unwrap().id == followed
+        });
+        job.release(fence);
+        job.run_steps(5);
+        job.end_all_faults();
+        job.run_until_members(2);
+        job.kill_coordinator(rival);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_fence_that_fills_a_deleted_number_does_not_count() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let pause = job.pause_coordinator(0);
+        job.start_stray_run();
+        let stray = job.stray_coordinator();
+        let fence = job.intercept("the stray run's fence", move |request| {
+            matches!(request, Request::Store { coordinator, request: StoreRequest::CreateRecord { .. } } if coordinator == stray)
+        });
+        // Asleep, it doesn't repeat the request.
+        let sleep = job.pause_coordinator(stray);
+        let number = job.store().records.keys().last().unwrap() + 1;
+        job.end(pause);
+        job.run_until("the fence's number is used and deleted", |job| {
+            job.store().records.keys().any(|other| *other > number + 5) && !job.store().records.contains_key(&(number + 5))
+        });
+        job.release(fence);
+        assert!(job.store().records.contains_key(&number));
+        job.end(sleep);
+        job.expect_throughout(secs(20), "the stray run is kept out", |job| job.status_of(stray).unwrap().recovering);
+        job.kill_host(job.stray_host());
+        job.settle();
+    });
+}
