@@ -5,8 +5,9 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .bugs import BUGS, Bug
-from .judges import Finding, drill, simulate
+from .bugs import BUGS
+from .edits import Bug
+from .judges import Finding, drill, play_scripts, simulate
 from .scratch import PROGRAMS, ROOT, Scratch, edited
 
 CONTROL = "control"
@@ -19,6 +20,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, default=1000, help="of the simulator, from 0")
     parser.add_argument("--threads", type=int, default=2, help="of the simulator, which runs beside a drill")
     parser.add_argument("--no-drills", action="store_true", help="their cuts and power losses need root")
+    parser.add_argument("--all-sweeps", action="store_true", help="also for bugs that only a script must catch")
     parser.add_argument("--out", type=Path, default=ROOT / "out/planted", help="where logs and reports go")
     return parser.parse_args()
 
@@ -33,35 +35,40 @@ def cell(finding: Finding | None, wanted: bool | None) -> tuple[str, bool]:
 
 def judge(bug: Bug, folder: Path, args: argparse.Namespace) -> bool:
     """Prints the bug's row of the table."""
+    has_sweep = "simulator" in bug.caught_by or args.all_sweeps
     with ThreadPoolExecutor(1) as beside:
-        simulating = beside.submit(simulate, folder, args.seeds, args.threads)
-        drilled = None if args.no_drills else drill(folder, bug.workload)
-    simulated = simulating.result()
-    wanted = [False if not bug.edits else who in bug.caught_by or None for who in ("simulator", "drill")]
-    (left, left_fine), (right, right_fine) = cell(simulated, wanted[0]), cell(drilled, wanted[1])
-    print(f"| {bug.name} | {left} | {bug.workload} | {right} |", flush=True)
+        sweeping = beside.submit(simulate, folder, args.seeds, args.threads) if has_sweep else None
+        drilled = drill(folder, bug.workload) if bug.workload and not args.no_drills else None
+    findings = [sweeping.result() if sweeping else None, play_scripts(folder, bug.script), drilled]
+    must_catch = ["simulator" in bug.caught_by, bug.script is not None, "drill" in bug.caught_by]
+    wanted = [(must or None) if bug.edits else False for must in must_catch]
+    cells = [cell(finding, verdict) for finding, verdict in zip(findings, wanted, strict=True)]
+    sweep, script, checker = (text for text, _ in cells)
+    print(f"| {bug.name} | {sweep} | {script} | {bug.workload or 'none'} | {checker} |", flush=True)
     for program in PROGRAMS:
-        (folder / program).unlink()
-    return left_fine and right_fine
+        (folder / program).unlink(missing_ok=True)
+    return all(fine for _, fine in cells)
 
 
 def main() -> int:
     args = arguments()
-    controls = [Bug(CONTROL, [], workload) for workload in dict.fromkeys(bug.workload for bug in BUGS)]
+    workloads = list(dict.fromkeys(bug.workload for bug in BUGS if bug.workload))
+    controls = [Bug(CONTROL, [], workload) for workload in (workloads[:1] if args.no_drills else workloads)]
     bugs = [bug for bug in controls + BUGS if bug.name in args.only]
     try:
         changes = [edited(bug.edits) for bug in bugs]
     except LookupError as error:
         raise SystemExit(f"error: {error}") from None
     scratch = Scratch(ROOT / "target/planted")
-    print("| bug | the simulator found | drill | the checker found |\n| --- | --- | --- | --- |", flush=True)
+    print("| bug | the sweep found | scripts that failed | drill | the checker found |")
+    print("| --- | --- | --- | --- | --- |", flush=True)
     # A drill mostly waits, so two builds are judged while the next is made.
     with ThreadPoolExecutor(2) as judges:
         rows = []
         for bug, change in zip(bugs, changes, strict=True):
             folder = args.out.resolve() / (bug.name if bug.edits else f"{CONTROL}-{bug.workload}")
             folder.mkdir(parents=True, exist_ok=True)
-            scratch.build(change, folder)
+            scratch.build(change, folder, for_drill=bug.workload is not None and not args.no_drills)
             rows.append(judges.submit(judge, bug, folder, args))
     return 0 if all(row.result() for row in rows) else 1
 

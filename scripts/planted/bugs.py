@@ -1,35 +1,13 @@
 """The bugs, each as a few replacements of text. Nothing in the runtime knows of them."""
 
-from dataclasses import dataclass
-
-
-@dataclass(frozen=True)
-class Edit:
-    file: str
-    old: str
-    new: str
-
-
-@dataclass(frozen=True)
-class Bug:
-    name: str
-    edits: list[Edit]
-    #: The drill that gives it a chance to do harm.
-    workload: str
-    #: Who must catch it. The other may too; journal/planted-bugs.md says why it needn't.
-    caught_by: tuple[str, ...] = ("simulator", "drill")
-
-
-def never(file: str, condition: str) -> Edit:
-    return Edit(file, f"if {condition}", f"if false && ({condition})")
-
+from .edits import Bug, Edit, never
+from .scripted import SCRIPTED
 
 SUM = "reduce/src/sum.rs"
 EXCHANGE = "reduce/src/exchange/mod.rs"
 COORDINATOR = "protocol/src/coordinator/mod.rs"
 SEGMENTS = "protocol/src/coordinator/durability/segments.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
-RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
 AUDIT = "protocol/src/audit.rs"
 WORKERS = "protocol/src/host/workers.rs"
 
@@ -90,16 +68,6 @@ HOSTS_OBEY_ANYONE = [
     ),
 ]
 
-# A fence counts as soon as the store has taken it, although its number may only have been deleted.
-NO_SECOND_LISTING = [
-    Edit(
-        RECOVERY,
-        "cx.call_store(&answered.url, StoreRequest::ListRecords);\n"
-        "                self.phase = Phase::Confirming(start);",
-        "self.phase = Phase::Ready(start);",
-    )
-]
-NO_QUORUM = [never("protocol/src/coordinator/recovery/plan.rs", "!is_stored && !is_trusted")]
 # The scrub also deletes the objects of the snapshot's own step, and so the snapshot.
 NEEDED_DELETED = [
     Edit(
@@ -164,8 +132,7 @@ BUGS = [
     Bug("no-sync-bare", NO_SYNC + NO_DIRECT_WRITES, "blackouts", ("drill",)),
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
     Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),
-    Bug("no-second-listing", NO_SECOND_LISTING, "takeovers", ("simulator",)),
-    Bug("no-quorum", NO_QUORUM, "blackouts", ("simulator",)),
+    *SCRIPTED,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("owed-forgotten", OWED, "churn"),
     Bug("joiner-behind", BEHIND, "churn"),

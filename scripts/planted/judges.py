@@ -1,4 +1,4 @@
-"""Runs the simulator and a drill on one build, and says what each found."""
+"""Runs a sweep, the scripted scenarios and a drill on one build, and says what each found."""
 
 import json
 import re
@@ -38,6 +38,21 @@ def simulate(folder: Path, seeds: int, threads: int) -> Finding:
     oracles = Counter(re.findall(r"^--trace \d+: ([a-z ]+):", output, re.MULTILINE))
     names = ", ".join(name for name, _ in oracles.most_common())
     return Finding(True, f"{count[1]} of {seeds} seeds: {names}") if oracles else Finding(False, "nothing")
+
+
+def play_scripts(folder: Path, wanted: str | None) -> Finding:
+    """If a script is `wanted`, only its failure is a catch."""
+    log = folder / "scripts.log"
+    run(["prlimit", f"--as={SIMULATOR_BYTES}", folder / "scripts", "--test-threads=2"], log)
+    output = log.read_text()
+    if not re.search(r"^test result:", output, re.MULTILINE):
+        return Finding(None, f"no verdict; see {log}")
+    failed = re.findall(r"^test \S*?(\w+) \.\.\. FAILED$", output, re.MULTILINE)
+    if not failed:
+        return Finding(False, "nothing")
+    named = wanted if wanted in failed else failed[0]
+    others = f" and {len(failed) - 1} more" if len(failed) > 1 else ""
+    return Finding(wanted in (None, named), f"`{named}`{others}")
 
 
 def drill(folder: Path, workload: str) -> Finding:

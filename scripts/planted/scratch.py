@@ -1,17 +1,18 @@
 """A copy of the Rust sources that can be edited and built, so that the real ones never hold a bug."""
 
+import json
 import os
 import shutil
 import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
-from .bugs import Edit
+from .edits import Edit
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 SOURCES = ["Cargo.*", ".cargo/*", "scripts/protoc", "crates/**/*"]
-PROGRAMS = ["instep", "instep-sim"]
+PROGRAMS = ["instep", "instep-sim", "scripts"]
 
 
 def edited(edits: Iterable[Edit]) -> dict[Path, bytes]:
@@ -36,8 +37,8 @@ class Scratch:
             if path.is_file() and path.relative_to(folder) not in self.sources:
                 path.unlink()
 
-    def build(self, changes: dict[Path, bytes], out: Path) -> None:
-        """Leaves the programs in `out`."""
+    def build(self, changes: dict[Path, bytes], out: Path, for_drill: bool) -> None:
+        """Leaves the simulator and its scripted tests in `out`, and `instep` if a drill needs it."""
         for name, content in (self.sources | changes).items():
             path = self.folder / name
             # Cargo goes by the time of the last write.
@@ -45,12 +46,17 @@ class Scratch:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 path.write_bytes(content)
                 shutil.copymode(ROOT / name, path)
-        target = self.folder / "target"
-        command = ["cargo", "build", "--profile=planted", f"--config={HERE / 'profile.toml'}"]
-        command += ["--package=instep-cli", "--package=instep-sim"]
-        environment = os.environ | {"CARGO_TARGET_DIR": str(target)}
-        with (out / "build.log").open("w") as log:
-            if subprocess.run(command, cwd=self.folder, env=environment, stderr=log).returncode != 0:
-                raise SystemExit(f"the build failed; see {log.name}")
-        for program in PROGRAMS:
-            shutil.copy(target / "planted" / program, out)
+        command = ["cargo", "build", "--profile=planted", f"--config={HERE / 'profile.toml'}", "--message-format=json"]
+        command += ["--package=instep-sim", "--bin=instep-sim", "--test=scripts"]
+        if for_drill:
+            command += ["--package=instep-cli", "--bin=instep"]
+        environment = os.environ | {"CARGO_TARGET_DIR": str(self.folder / "target")}
+        built = subprocess.run(command, cwd=self.folder, env=environment, capture_output=True, text=True)
+        messages = [json.loads(line) for line in built.stdout.splitlines()]
+        if built.returncode != 0:
+            errors = "".join(message["message"]["rendered"] for message in messages if "message" in message)
+            (out / "build.log").write_text(errors + built.stderr)
+            raise SystemExit(f"the build failed; see {out / 'build.log'}")
+        for message in messages:
+            if message.get("executable"):
+                shutil.copy(message["executable"], out / message["target"]["name"])

@@ -1,0 +1,160 @@
+"""Bugs in recovery and admission that a scripted scenario must catch. Most of them switch off the fix of a real one."""
+
+from .edits import Edit, never, scripted
+
+RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
+PLAN = "protocol/src/coordinator/recovery/plan.rs"
+QUORUM = "protocol/src/coordinator/recovery/quorum.rs"
+HISTORY = "protocol/src/coordinator/recovery/history.rs"
+SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
+DURABILITY = "protocol/src/coordinator/durability/mod.rs"
+RETENTION = "protocol/src/coordinator/durability/retention.rs"
+ADMISSION = "protocol/src/coordinator/admission.rs"
+WITNESS = "protocol/src/host/witness.rs"
+WORKERS = "protocol/src/host/workers.rs"
+
+SCRIPTED = [
+    scripted(
+        "no-veto",
+        [Edit(WITNESS, "offered.id >= newest.id && has_our_steps", "(offered.id >= newest.id || has_our_steps)")],
+        "a_witness_of_a_shorter_history_stops_the_job",
+    ),
+    scripted(
+        "promise-forgotten",
+        [Edit(WITNESS, "disk.promised.into_iter().chain(followed)", "followed.into_iter()")],
+        "a_host_keeps_its_promise_across_a_restart",
+    ),
+    scripted(
+        "highest-step-hides-fork",
+        [
+            Edit(
+                HISTORY,
+                "return Some(Err(Box::new(Fork(chosen.clone(), other.clone()))));",
+                "return Some(Ok(if other.record.step > chosen.record.step { other } else { chosen }));",
+            )
+        ],
+        "a_witness_of_a_longer_history_stops_the_job",
+    ),
+    scripted("no-quorum", [never(PLAN, "!is_stored && !is_trusted")], "of_three_witnesses_only_one_may_be_away"),
+    scripted(
+        "quorum-trusts-old-ledger",
+        [never(QUORUM, "heard.is_ledger_behind")],
+        "a_ledger_that_is_known_to_be_behind_needs_every_witness",
+    ),
+    scripted(
+        "quorum-one-short",
+        [Edit(QUORUM, "away.saturating_sub(k - 1)", "away.saturating_sub(k)")],
+        "of_three_witnesses_only_one_may_be_away",
+    ),
+    scripted(
+        "quorum-by-copies-alone",
+        [Edit(QUORUM, ".min(set.len().div_ceil(2))", "")],
+        "of_two_witnesses_none_may_be_away_however_many_copies_there_are",
+    ),
+    scripted(
+        "quorum-of-restarted-hosts",
+        [Edit(QUORUM, "is_majority(set, &heard.uninterrupted)", "is_majority(set, &heard.promised)")],
+        "a_majority_that_has_restarted_is_no_quorum",
+    ),
+    scripted(
+        "no-second-listing",
+        [Edit(RECOVERY, "if numbers.last() == Some(&start.state.commit.id.sequence)", "if !numbers.is_empty()")],
+        "a_fence_that_fills_a_deleted_number_does_not_count",
+    ),
+    scripted(
+        "init-forgets-hosts",
+        [Edit(PLAN, "jobs.extend(self.sightings.any_job());", "")],
+        "init_is_refused_after_the_hosts_have_answered_and_left",
+    ),
+    scripted(
+        "other-job-adopted",
+        [Edit(PLAN, "jobs.extend(cx.fleet.iter().filter_map(|peer| peer.hello.job));", "")],
+        "another_job_is_not_adopted_while_a_host_of_ours_is_connected",
+    ),
+    scripted(
+        "recover-waits-for-the-dead",
+        [Edit(SALVAGE, "is_some_and(|peer| cx.since(peer.heard) < ARRIVAL)", "is_some()")],
+        "recover_does_not_wait_for_the_disks_of_dead_members",
+    ),
+    scripted(
+        "loss-beside-another-leader",
+        [Edit(PLAN, "self.check_all_have_promised(cx, job)?;", "")],
+        "recover_gives_nothing_up_while_the_hosts_follow_another_leader",
+    ),
+    scripted(
+        "loss-on-old-answers",
+        [Edit(RECOVERY, "self.last_out_of_touch = Some(now);", "")],
+        "a_leader_that_wakes_asks_the_hosts_again_before_it_accepts_a_loss",
+    ),
+    scripted(
+        "old-findings-reused",
+        [Edit(PLAN, "self.salvage.take_if(|salvage| recovering", "self.salvage.take_if(|salvage| false && recovering")],
+        "recover_does_not_reuse_what_an_interrupted_command_found",
+    ),
+    scripted(
+        "epoch-reused-after-loss",
+        [Edit(PLAN, "let next_epoch = match is_new_generation", "let next_epoch = match false")],
+        "epochs_that_only_lost_records_reserved_are_not_used_again",
+    ),
+    scripted(
+        "unchecked-replay-kept",
+        [Edit(WORKERS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
+        "a_replay_whose_check_is_given_up_is_done_again",
+    ),
+    scripted(
+        "fence-repeated-for-ever",
+        [Edit(RECOVERY, "&& cx.store_calls.is_failing(cx.now)", "&& false")],
+        "a_fence_that_the_store_keeps_refusing_does_not_shut_the_operator_out",
+    ),
+    scripted(
+        "step-carried-into-empty-store",
+        [Edit(PLAN, "known.filter(|_| keeps_store)", "known")],
+        "a_new_store_commits_no_agreed_step_before_it_has_a_snapshot",
+    ),
+    scripted(
+        "damaged-fence-deleted",
+        [
+            Edit(
+                RETENTION,
+                "self.inherited.contains(&number)",
+                "cx.committed.lineage.fences().all(|fence| fence.sequence != number)",
+            )
+        ],
+        "a_fence_that_cannot_be_read_is_never_deleted",
+    ),
+    scripted(
+        "two-fences-in-a-term",
+        [Edit(RECOVERY, "self.raise_term(cx, start.state.term);", "")],
+        "a_term_makes_only_one_fence",
+    ),
+    scripted(
+        "stranded-before-redial",
+        [Edit(DURABILITY, "&& cx.now >= REDIAL", "")],
+        "unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader",
+    ),
+    scripted(
+        "no-writer-admitted",
+        [Edit(ADMISSION, "let is_stuck = cx.record.can_step()", "let is_stuck = false")],
+        "a_spare_whose_disk_works_replaces_the_only_member",
+    ),
+    scripted(
+        "no-writer-while-pending",
+        [Edit(ADMISSION, "is_none_or(|last| last.finishes.advance)", "is_none()")],
+        "a_spare_whose_disk_works_replaces_a_member_that_has_advanced",
+    ),
+    scripted(
+        "writer-before-commit",
+        [Edit(ADMISSION, "is_none_or(|last| last.finishes.advance)", "is_none_or(|_| true)")],
+        "a_spare_whose_disk_works_replaces_the_only_member",
+    ),
+    scripted(
+        "no-hash-on-admission",
+        [Edit("protocol/src/host/state_checks.rs", "|| is_member ||", "||")],
+        "a_learner_that_seldom_hashes_does_so_when_it_is_admitted",
+    ),
+    scripted(
+        "only-replicas-asked",
+        [Edit("protocol/src/host/supply.rs", "location.replicas.extend(others.collect::<Vec<_>>());", "drop(others);")],
+        "a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it",
+    ),
+]
