@@ -103,12 +103,14 @@ fn choose_among<'a>(mut newest_first: impl Iterator<Item = &'a Sighting>) -> Opt
 }
 
 /// Whether `newer` gives up committed steps of the ledger by a decision that was taken on another ledger, such as an
-/// `instep recover` on one host's directory. A fence is numbered above every record that its leader knew of.
+/// `instep recover` on one host's directory. A fence is numbered above every record that its leader knew of. An initial
+/// state is no step, so a ledger that has nothing more has nothing to lose.
 fn was_decided_elsewhere(newer: &CommitRecord, ledger: &Sighting) -> bool {
     let ours = &ledger.record;
     let is_unknown = |fence: &&Fence| !ours.lineage.fences().any(|known| known == *fence);
     let branch = newer.lineage.fences().rev().take_while(is_unknown).last();
     newer.id.generation > ours.id.generation
+        && ours.step > Step(0)
         && !newer.contains(ours, ledger.committed)
         && branch.is_some_and(|fence| fence.sequence < ours.id.sequence)
 }
@@ -154,6 +156,21 @@ mod tests {
         let created = CommitRecord { snapshot: None, confirmed: None, ..(*created).clone() };
         let steps = |old, new| choice(&[&next_term(&created, 1, 2, old), &next_term(&created, 1, 3, new)]);
         assert_eq!([steps(0, 27), steps(27, 0), steps(0, 0), steps(1, 27)], [Some(27), Some(27), Some(0), None]);
+    }
+
+    #[test]
+    fn a_ledger_with_only_another_initial_state_yields_to_a_later_loss() {
+        let created = CommitRecord::default().fenced(Generation(1), Fence::default());
+        let stale = Arc::new(CommitRecord { snapshot: Some(Arc::default()), ..(*later(&created, 0, 0)).clone() });
+        let after_loss = next_term(&next_term(&created, 1, 2, 0), 2, 5, 1);
+        // Its leader woke up, and numbered its records past the fence that it had missed.
+        let id = RecordId { sequence: 4, ..stale.id };
+        for (step, is_fork) in [(0, false), (1, true)] {
+            let ledger = Arc::new(CommitRecord { id, ..(*later(&stale, step, step)).clone() });
+            let mut sightings = Sightings::default();
+            [&ledger, &after_loss].iter().for_each(|record| sightings.add(record, None, ""));
+            assert_eq!(sightings.choose(JobId(0), Some(id)).unwrap().is_err(), is_fork);
+        }
     }
 
     #[test]
