@@ -24,6 +24,13 @@ pub struct Listing {
     pub unchanged_for: Duration,
 }
 
+impl Listing {
+    /// Whether the record with the highest number can't be read.
+    pub fn is_newest_damaged(&self) -> bool {
+        self.record.as_ref().map(|record| record.id.sequence) < self.highest
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Progress {
     Preparing,

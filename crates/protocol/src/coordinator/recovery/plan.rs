@@ -40,7 +40,7 @@ const GONE: Duration = ms(3_000);
 const ANSWER: Duration = ms(250);
 /// How long hosts get to answer before agreed steps that none of the others holds are given up.
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
-/// After an accepted loss, epoch numbers go on from the next multiple of this.
+/// After an accepted loss or a damaged record, epoch numbers go on from the next multiple of this.
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
 /// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
 pub const REDIAL: Duration = ms(3_500);
@@ -576,8 +576,10 @@ impl Recovery {
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
-        // What an operator gives up may include records that reserved further epochs.
-        let next_epoch = match is_new_generation && commit.id != RecordId::default() {
+        // What an operator gives up may include records that reserved further epochs. So may a damaged record, which
+        // need not be the one that others have under its number.
+        let is_newest_damaged = listing.is_some_and(Listing::is_newest_damaged);
+        let next_epoch = match is_newest_damaged || (is_new_generation && commit.id != RecordId::default()) {
             true => Epoch((next_epoch.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_mul(EPOCHS_AFTER_LOSS)),
             false => next_epoch,
         };
