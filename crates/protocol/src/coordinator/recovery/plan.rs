@@ -353,7 +353,9 @@ impl Recovery {
 
     /// A leader that our ledger knows is deposed already. Any other may be alive, and a stray run must not end its job.
     fn check_last_leader(&self, cx: &Context, commit: &CommitRecord, listing: &Listing) -> Result<(), Holdup> {
-        let Some(stored) = listing.record.as_ref().filter(|stored| stored.id.generation >= commit.id.generation) else {
+        // Records that can't be read may have a live leader too, and the newest that is known is the best guess at it.
+        let stored = listing.record.as_deref().or(listing.highest.map(|_| commit));
+        let Some(stored) = stored.filter(|stored| stored.id.generation >= commit.id.generation) else {
             return Ok(());
         };
         let nonce = stored.ballot().nonce;
