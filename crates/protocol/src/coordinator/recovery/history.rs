@@ -16,6 +16,8 @@ pub struct Sighting {
     pub committed: Option<Step>,
     /// Who had it first, for messages.
     pub source: String,
+    /// Neither a ledger nor a host has been found to have it.
+    is_only_in_store: bool,
 }
 
 impl fmt::Display for Sighting {
@@ -35,9 +37,31 @@ pub struct Sightings(BTreeMap<(JobId, RecordId), Sighting>);
 
 impl Sightings {
     pub fn add(&mut self, record: &Arc<CommitRecord>, committed: Option<Step>, source: &str) {
-        let new = || Sighting { record: record.clone(), committed: record.confirmed, source: source.into() };
-        let sighting = self.0.entry((record.job, record.id)).or_insert_with(new);
+        let sighting = self.entry(record, source);
         sighting.committed = sighting.committed.max(committed);
+        sighting.is_only_in_store = false;
+    }
+
+    /// Adds a record that was read from the store.
+    pub fn add_stored(&mut self, record: &Arc<CommitRecord>) {
+        self.entry(record, "the store");
+    }
+
+    fn entry(&mut self, record: &Arc<CommitRecord>, source: &str) -> &mut Sighting {
+        self.0.entry((record.job, record.id)).or_insert_with(|| Sighting {
+            record: record.clone(),
+            committed: record.confirmed,
+            source: source.into(),
+            is_only_in_store: true,
+        })
+    }
+
+    /// Whether a deposed leader put this record where the store had lost its successor's fence. Receipts wait for the
+    /// ledger and are given by hosts, so it has none. The successor, though, may have refused its steps.
+    fn is_late_put(&self, sighting: &Sighting) -> bool {
+        let RecordId { term, sequence, .. } = sighting.record.id;
+        let mut fences = self.of(sighting.record.job).flat_map(|other| other.record.lineage.fences());
+        sighting.is_only_in_store && fences.any(|fence| fence.sequence == sequence && fence.ballot.term > term)
     }
 
     pub fn any_job(&self) -> Option<JobId> {
@@ -54,6 +78,7 @@ impl Sightings {
     /// | an older record has | then |
     /// | --- | --- |
     /// | no committed step that the newest lacks | the newest is chosen |
+    /// | the number of a later term's fence, and only the store has it | it was never committed, and doesn't count |
     /// | all the steps of the newest, and more that are committed | the older one is chosen: the newest is the fence of a leader that didn't hear of it |
     /// | another initial state than the newest, and no committed step | the newest is chosen |
     /// | another initial state and committed steps, while the newest has no step | the older one is chosen |
@@ -62,18 +87,21 @@ impl Sightings {
     /// A newer generation replaces all older ones, unless it was begun without the record that the `ledger` has.
     pub fn choose(&self, job: JobId, ledger: Option<RecordId>) -> Option<Result<&Sighting, Box<Fork>>> {
         let ledger = ledger.and_then(|id| self.0.get(&(job, id)));
-        let newest = self.of(job).next()?;
+        let newest_first = || self.of(job).filter(|sighting| !self.is_late_put(sighting));
+        let newest = newest_first().next()?;
         let choice = match ledger {
             Some(ledger) if was_decided_elsewhere(&newest.record, ledger) => {
                 Err(Box::new(Fork(newest.clone(), ledger.clone())))
             }
             // An operator has given up the ledger's history, so it has no say in which of two later ones comes first.
-            Some(ledger) if ledger.record.id.generation < newest.record.last_loss => return choose_among(self.of(job)),
-            _ => choose_among(self.of(job))?,
+            Some(ledger) if ledger.record.id.generation < newest.record.last_loss => {
+                return choose_among(newest_first());
+            }
+            _ => choose_among(newest_first())?,
         };
         let (Err(fork), Some(ledger)) = (&choice, ledger) else { return Some(choice) };
         let continues_ledger = |sighting: &&Sighting| sighting.record.contains(&ledger.record, ledger.committed);
-        match choose_among(self.of(job).filter(continues_ledger)) {
+        match choose_among(newest_first().filter(continues_ledger)) {
             Some(Ok(ours)) if !continues_ledger(&&fork.0) => Some(Err(Box::new(Fork(ours.clone(), fork.0.clone())))),
             _ => Some(choice),
         }
@@ -171,6 +199,24 @@ mod tests {
             [&ledger, &after_loss].iter().for_each(|record| sightings.add(record, None, ""));
             assert_eq!(sightings.choose(JobId(0), Some(id)).unwrap().is_err(), is_fork);
         }
+    }
+
+    #[test]
+    fn a_record_in_the_place_of_a_later_fence_counts_only_if_more_than_the_store_has_it() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 0);
+        let fence = next_term(&first, 1, 2, 0);
+        let chosen = |stored: &Arc<CommitRecord>, has_witness: bool| {
+            let mut sightings = Sightings::default();
+            sightings.add(&fence, None, "a host");
+            sightings.add_stored(stored);
+            if has_witness {
+                sightings.add(stored, None, "the ledger");
+            }
+            sightings.choose(JobId(0), None).unwrap().unwrap().record.step.0
+        };
+        let (in_its_place, beyond) = (later(&first, 1, 1), later(&first, 2, 2));
+        assert_eq!(in_its_place.id.sequence, fence.id.sequence);
+        assert_eq!([chosen(&in_its_place, false), chosen(&in_its_place, true), chosen(&beyond, false)], [0, 1, 2]);
     }
 
     #[test]

@@ -211,7 +211,7 @@ impl Recovery {
         };
         if let Some(record) = &listing.record {
             // It counts even if the command is refused, since the job's hosts may only be late.
-            self.sightings.add(record, None, "the store");
+            self.sightings.add_stored(record);
             let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
                 || self.answers.values().any(|answer| answer.job == Some(record.job));
             let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);
