@@ -33,6 +33,8 @@ pub enum OnFailure {
 
 /// A request that has been answered.
 pub struct Answered {
+    /// The number that [`StoreCalls::last_id`] gave for it.
+    pub id: u64,
     pub url: String,
     pub request: StoreRequest,
     pub answer: StoreAnswer,
@@ -55,6 +57,11 @@ impl StoreCalls {
         Action::Store { id: self.next_id, url: url.into(), request }
     }
 
+    /// The number of the request that was started last. It tells its answer from that to an earlier one of its kind.
+    pub fn last_id(&self) -> u64 {
+        self.next_id
+    }
+
     pub fn handle(&mut self, now: Time, id: u64, answer: StoreAnswer) -> Option<Answered> {
         let call = self.calls.get_mut(&id)?;
         // A deletion is tried once. Nothing depends on it, and the next listing finds what is left.
@@ -66,7 +73,7 @@ impl StoreCalls {
             return None;
         }
         let Call { url, request, .. } = self.calls.remove(&id)?;
-        Some(Answered { url, request, answer })
+        Some(Answered { id, url, request, answer })
     }
 
     pub fn retry(&mut self, now: Time, out: &mut VecDeque<Action>) {

@@ -6,6 +6,7 @@
 mod copies;
 mod disk_copies;
 mod placement;
+mod read_back;
 mod records;
 mod retention;
 mod scrub;
@@ -198,6 +199,9 @@ impl Durability {
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        if self.records.read_back.handle_store(cx, &answered) {
+            return;
+        }
         match (&answered.request, &answered.answer, &mut self.store_change) {
             (StoreRequest::ReadObject(probe), StoreAnswer::Pieces(found), _)
                 if store_checks::handle_read(cx, *probe, found) => {}
@@ -302,6 +306,9 @@ impl Durability {
 
     /// The entry of the next commit record, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
+        if !self.records.has_read_back(cx) {
+            return None;
+        }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
         let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.record.commit.step.next())

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies::takes_part;
+use super::read_back::ReadBack;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
 use crate::coordinator::fleet::Peer;
@@ -69,6 +70,8 @@ pub struct RecordWriter {
     was_out_of_touch: bool,
     /// The record in flight will show that it has not been replaced.
     is_proving: bool,
+    /// With a store, the check that it has not been replaced.
+    pub read_back: ReadBack,
     /// The set whose hosts must come back before anything is committed.
     pub missing: Option<Witnesses>,
 }
@@ -82,6 +85,7 @@ impl RecordWriter {
             last_committed: cx.now,
             was_out_of_touch: false,
             is_proving: false,
+            read_back: ReadBack::Passed,
             missing: None,
         }
     }
@@ -110,9 +114,22 @@ impl RecordWriter {
 
     /// This process stood still, or could not reach its ledger, for so long.
     pub fn handle_out_of_touch(&mut self, cx: &Context, gap: Duration) {
-        // With a store, a successor on the same ledger is stopped by that, and any other waits much longer.
+        if cx.config.store.is_some() {
+            self.read_back = ReadBack::Due(cx.now);
+        }
+        // With a store, only a successor on another ledger can have left no trace there, and it waits much longer.
         self.was_out_of_touch |=
             if cx.config.store.is_some() { gap >= takeover_wait(cx) / 2 } else { !cx.config.embedded };
+    }
+
+    /// Whether records may be begun or appended. If the store must be read back first, this sees to that.
+    pub fn has_read_back(&mut self, cx: &mut Context) -> bool {
+        match &self.flight {
+            Flight::Storing(_) | Flight::Appending => {}
+            Flight::Stored(update) => self.read_back.advance(cx, |cx| cx.record.commit.updated(update).id),
+            _ => self.read_back.advance(cx, |cx| cx.record.commit.id),
+        }
+        self.read_back.has_passed()
     }
 
     /// Whether another record may be begun. One that waits for a lost witness is overtaken by the next.

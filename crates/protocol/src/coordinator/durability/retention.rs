@@ -66,7 +66,7 @@ impl Deleter {
     }
 
     /// Sees every answer from the job's store, whoever asked.
-    pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer }: &Answered) {
+    pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: &Answered) {
         match (request, answer) {
             (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => self.delete_objects(cx, url, objects),
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.delete_old_records(cx, url, numbers),

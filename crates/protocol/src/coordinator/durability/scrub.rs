@@ -97,7 +97,7 @@ impl Scrub {
         }
     }
 
-    pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer }: Answered) {
+    pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: Answered) {
         let (sequence, record) = (self.fence.id.sequence, self.fence.clone());
         match (request, answer) {
             (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
