@@ -252,6 +252,8 @@ pub struct Roster {
     pub resting: Vec<(Serial, Rest)>,
     /// Members that are to leave at the next boundary.
     pub going: Vec<Serial>,
+    /// Members that are behind, while the host keeps failing to fetch what they lack.
+    pub stranded: Vec<Serial>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     pub pace: Pace,

@@ -120,9 +120,28 @@ impl Admission {
             self.add_joins(cx, liveness, &mut proposal, |_| true);
         }
         if proposal.is_empty() {
-            return self.add_writer(cx, liveness).or_else(|| self.relieve_stall(cx, liveness));
+            let proposal = self.replace_stranded(cx, liveness).or_else(|| self.add_writer(cx, liveness));
+            return proposal.or_else(|| self.relieve_stall(cx, liveness));
         }
         Some(proposal)
+    }
+
+    /// A learner may be admitted a step or two behind, and then find those steps lost. If another has the state, it
+    /// takes that place, since it may be the only one that can save the state anew.
+    fn replace_stranded(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        for &worker in &cx.record.newcomers {
+            let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+            if roster.is_some_and(|roster| roster.stranded.contains(&worker.serial)) {
+                proposal.leave.insert(worker);
+                proposal.because(format!("{} can't get the last steps", cx.record.membership.whereabouts(worker)));
+            }
+        }
+        if proposal.leave.is_empty() {
+            return None;
+        }
+        self.add_joins(cx, liveness, &mut proposal, |_| true);
+        (!proposal.join.is_empty()).then_some(proposal)
     }
 
     /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.

@@ -84,6 +84,11 @@ impl Supply {
         steps.last().map(|(step, _)| step.attempt)
     }
 
+    /// Whether fetches keep failing, although every host has been asked.
+    pub fn is_failing(&self) -> bool {
+        self.tries > ASK_EVERYONE_AFTER
+    }
+
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
         self.steps.retain(|step, _| shared.includes(Some(*step)));

@@ -512,7 +512,9 @@ impl Host {
         let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.flushing_at()?))).collect();
+        let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
         Roster {
+            stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             epoch: self.crew.1,
