@@ -4,5 +4,6 @@ mod copies;
 mod decisions;
 mod failover;
 mod membership;
+mod takeovers;
 mod users_loop;
 mod witnesses;
