@@ -109,8 +109,8 @@ impl Coordinator {
         }
         // Only recovery can go on without a closing record, in another place or in the same one.
         let may_give_up_store = decision.accept_data_loss && matches!(decision.kind, DecisionKind::Store(_));
-        let is_new = cx.decisions.current.replace((decision.clone(), cx.now)).is_none();
-        if is_new && leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
+        cx.decisions.current = Some((decision.clone(), cx.now));
+        if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
             // After a mere question the job must need no more hosts than before it.
             let why = "an operator has asked what can be recovered".into();
             cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });

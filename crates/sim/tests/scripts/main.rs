@@ -4,6 +4,7 @@ mod copies;
 mod decisions;
 mod failover;
 mod membership;
+mod recover;
 mod takeovers;
 mod users_loop;
 mod witnesses;
