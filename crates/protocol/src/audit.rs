@@ -136,6 +136,8 @@ pub enum Finding {
     /// Someone differs, and only whole hashes can tell who.
     Disputed,
     Drifted(Vec<WorkerId>),
+    /// The members differ, and nothing says who is right. With each member's hash of its whole state.
+    Tied(Vec<(WorkerId, u64)>),
 }
 
 /// A hash of the whole state that no member contradicts.
@@ -214,6 +216,9 @@ impl Audit {
         }
         // With only one group, its members differ in something else, and none of them can be believed.
         let believed = saved.or_else(|| heaviest(&groups, record)).filter(|_| groups.len() > 1);
+        if believed.is_none() && groups.len() > 1 {
+            return Finding::Tied(self.by_worker.iter().map(|(worker, hashes)| (*worker, hashes.share_hash)).collect());
+        }
         groups.retain(|hash, _| Some(*hash) != believed);
         Finding::Drifted(groups.into_values().flatten().collect())
     }

@@ -480,6 +480,13 @@ pub enum ToHost {
     Order(Order),
     /// These workers' states are wrong, and must be loaded anew.
     Heal(Vec<Serial>),
+    /// This worker's state after `step` has this hash, and others have another. It must be loaded anew, and has drifted
+    /// only if the hash that is saved for that step later turns out to differ.
+    Tied {
+        serial: Serial,
+        step: Step,
+        hash: u64,
+    },
     /// These workers must go for good.
     Evict(Vec<Serial>),
     /// Offer no candidates until this peer answers or is no longer a member.

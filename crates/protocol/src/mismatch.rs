@@ -3,12 +3,15 @@
 //! Each proof rests on facts that stay true once they are true (a submission, a `commit`, a wait for what was never
 //! submitted), so testimony that hosts gave at different moments can't add up to a false one.
 
+mod seniority;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::seniority::Tenure;
 use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::tensor::{Key, Signature};
@@ -19,6 +22,8 @@ use crate::{Epoch, Rank, Step, WorkerId};
 pub struct Conduct {
     pub submitted: Vec<Key>,
     pub posture: Posture,
+    /// `None` if it has never taken part in a step.
+    pub tenure: Option<Tenure>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -90,8 +95,8 @@ impl Mismatch {
 
 /// How much a group of members counts when groups disagree.
 ///
-/// Veterans, who were members when the last step was committed, outweigh any number of newcomers. Otherwise one
-/// large host with an old script could put the running job in the wrong.
+/// Veterans outweigh any number of newcomers. Otherwise one large host with an old script could put the running job in
+/// the wrong. [`seniority::veterans`] says who they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Weight {
     veterans: usize,
@@ -140,7 +145,7 @@ impl<'a> Case<'a> {
             }
         }
         let postures = conduct.iter().map(|member| member.posture).collect();
-        let is_veteran = membership.workers().map(|worker| !newcomers.contains(&worker)).collect();
+        let is_veteran = seniority::veterans(membership, newcomers, conduct);
         Some(Self { step, membership, is_veteran, postures, catalogue, sent })
     }
 

@@ -1,14 +1,13 @@
 //! What happens to the culprits of a mismatch: who is removed, and when the error is raised on every member.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::mismatch::Mismatch;
 use crate::record::Record;
 use crate::status::LastMismatch;
 use crate::{HostId, Time, WorkerId};
 
-/// This many mismatches with no commit between them show that the fault is not that of a few workers. An example is
-/// a script in which rank 0 submits more than the others: whoever is removed, there is always another rank 0.
+/// From this many mismatches with no commit between them, one that removing its culprits can't end is raised on all.
 const RAISED_ON_ALL_AT: u32 = 3;
 
 /// The leader's memory of mismatches. A new leader starts counting again.
@@ -16,6 +15,8 @@ const RAISED_ON_ALL_AT: u32 = 3;
 pub struct Culprits {
     /// The workers that have been named since the last commit.
     named: BTreeSet<WorkerId>,
+    /// For each tensor that has been in dispute since then, the workers that sided with most members on it.
+    sided_with_most: BTreeMap<String, BTreeSet<WorkerId>>,
     /// The mismatches since the last commit that count towards [`RAISED_ON_ALL_AT`].
     in_a_row: u32,
     last: Option<(Mismatch, Time)>,
@@ -33,7 +34,21 @@ pub struct Consequences {
 }
 
 impl Culprits {
-    pub fn handle_mismatch(&mut self, now: Time, record: &Record, mut mismatch: Mismatch) -> Consequences {
+    /// `spares` are the learners that could be admitted now.
+    ///
+    /// | removing the culprits can't end it if | as when |
+    /// | --- | --- |
+    /// | too few workers would be left | the job needs a stale host to reach `--min-workers` |
+    /// | a culprit was right about the same tensor before | rank 0 submits more than the others, and there is always a rank 0 |
+    ///
+    /// Culprits that are only named one after another, since each was late for the mismatch before, show neither.
+    pub fn handle_mismatch(
+        &mut self,
+        now: Time,
+        record: &Record,
+        mut mismatch: Mismatch,
+        spares: impl Iterator<Item = WorkerId>,
+    ) -> Consequences {
         let culprits: BTreeSet<WorkerId> = mismatch.workers.iter().copied().collect();
         let others = record.membership.len() - culprits.len();
         let remove = if others > 0 { &culprits & &self.named } else { BTreeSet::new() };
@@ -43,10 +58,14 @@ impl Culprits {
         // newcomers ends the mismatches however many there are, as long as enough members remain.
         let has_veterans = record.membership.len() > record.newcomers.len();
         let only_newcomers = has_veterans && culprits.is_subset(&record.newcomers);
-        if !only_newcomers || others < record.limits.min_workers as usize {
+        let named_hosts: BTreeSet<HostId> = self.named.iter().map(|worker| worker.host).collect();
+        let spares = spares.filter(|spare| !named_hosts.contains(&spare.host)).count();
+        let are_needed = others + spares < record.limits.min_workers as usize;
+        let has_moved = self.note_sides(record, &mismatch) && !only_newcomers;
+        if !only_newcomers || are_needed {
             self.in_a_row += 1;
         }
-        if self.in_a_row == RAISED_ON_ALL_AT {
+        if self.in_a_row >= RAISED_ON_ALL_AT && (are_needed || has_moved) {
             mismatch.raised_on_all = true;
             // The members are likely to be started again, perhaps with a corrected script.
             self.in_a_row = 0;
@@ -58,7 +77,19 @@ impl Culprits {
         Consequences { mismatch, remove, suspect_hosts }
     }
 
+    /// Remembers who sided with most members, and returns whether one who did so before is named now.
+    fn note_sides(&mut self, record: &Record, mismatch: &Mismatch) -> bool {
+        let members: Vec<WorkerId> = record.membership.workers().collect();
+        let sided = self.sided_with_most.entry(mismatch.tensor.clone()).or_default();
+        let has_moved = mismatch.workers.iter().any(|worker| sided.contains(worker));
+        if let Some((_, ranks)) = mismatch.groups.first().filter(|(_, ranks)| 2 * ranks.len() > members.len()) {
+            sided.extend(ranks.iter().filter_map(|rank| members.get(rank.0 as usize)));
+        }
+        has_moved
+    }
+
     pub fn handle_commit(&mut self) {
+        self.sided_with_most.clear();
         self.named.clear();
         self.in_a_row = 0;
     }
@@ -92,6 +123,12 @@ mod tests {
     /// Plays attempts of one step, each written as in [`judge`]. For each it gives the ranks that are removed, or
     /// `all` if the error is raised on all. `commit` is an attempt that succeeds.
     fn play(min_workers: u32, attempts: &[&str]) -> Vec<String> {
+        play_with_spares(min_workers, &[], attempts)
+    }
+
+    /// The same, with a spare on each of these hosts.
+    fn play_with_spares(min_workers: u32, hosts: &[u32], attempts: &[&str]) -> Vec<String> {
+        let spares = || hosts.iter().map(|&disk| WorkerId { host: HostId { disk, boot: 0 }, serial: 2 });
         let mut culprits = Culprits::default();
         let play_one = |members: &&str| {
             if *members == "commit" {
@@ -100,7 +137,8 @@ mod tests {
             }
             let mut record = record(members);
             record.limits.min_workers = min_workers;
-            let Consequences { mismatch, remove, .. } = culprits.handle_mismatch(Time::ZERO, &record, judge(members).0);
+            let Consequences { mismatch, remove, .. } =
+                culprits.handle_mismatch(Time::ZERO, &record, judge(members).0, spares());
             let removed = remove.iter().map(|worker| worker.host.disk.to_string()).collect();
             if mismatch.raised_on_all { "all".into() } else { removed }
         };
@@ -134,9 +172,23 @@ mod tests {
     }
 
     #[test]
+    fn culprits_that_arrive_one_after_another_bring_no_error_on_the_rest() {
+        assert_eq!(play(1, &["aaaaabzzz", "aaaaazbzz", "aaaaazzbz", "aaaaazzzb"]), [""; 4]);
+        assert_eq!(play(1, &["AAAABZZ", "AAAAZBZ", "AAAAZZB"]), [""; 3]);
+    }
+
+    #[test]
+    fn the_job_does_not_need_a_culprit_if_another_host_has_a_spare() {
+        let attempts = ["AAb"; 3];
+        assert_eq!(play_with_spares(3, &[7], &attempts), ["", "2", "2"]);
+        assert_eq!(play_with_spares(3, &[2], &attempts), ["", "2", "all"]);
+    }
+
+    #[test]
     fn only_the_hosts_of_newcomers_are_suspected() {
         let suspects = |members| {
-            let consequences = Culprits::default().handle_mismatch(Time::ZERO, &record(members), judge(members).0);
+            let consequences =
+                Culprits::default().handle_mismatch(Time::ZERO, &record(members), judge(members).0, std::iter::empty());
             consequences.suspect_hosts.iter().map(|host| host.disk).collect::<Vec<_>>()
         };
         assert_eq!([suspects("AAb"), suspects("AAB"), suspects("ab")], [vec![2], vec![], vec![]]);

@@ -299,6 +299,7 @@ impl Leader {
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
             Some(Finding::Drifted(workers)) => return Some(heal(cx, workers)),
+            Some(Finding::Tied(hashes)) => return Some(reload_all(cx, hashes)),
             _ if tick && std::mem::take(&mut self.snapshots.disputed) => return retry(Cause::Audit),
             _ if !negotiation.is_voted() => return None,
             _ => {}
@@ -340,7 +341,7 @@ impl Leader {
 
     fn pronounce(&mut self, cx: &Context, mismatch: Mismatch) -> Body {
         let Consequences { mismatch, remove, suspect_hosts } =
-            self.culprits.handle_mismatch(cx.now, &cx.record, mismatch);
+            self.culprits.handle_mismatch(cx.now, &cx.record, mismatch, self.liveness.ready_learners(cx));
         // From its third strike on, a host waits ever longer before its workers are admitted.
         suspect_hosts.into_iter().for_each(|host| self.liveness.strike(cx.now, liveness::whole(host)));
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
@@ -478,6 +479,17 @@ impl Leader {
         self.steps.drain(..self.steps.len().saturating_sub(RECENT_STEPS));
         self.traces.push(times, membership.clone());
     }
+}
+
+fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Body {
+    let step = cx.record.agreed;
+    let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    proposal.because(format!("one of the states after step {step} has drifted, and a replay must show which"));
+    for &(worker, hash) in hashes {
+        proposal.leave.insert(worker);
+        cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
+    }
+    Body::Propose(proposal)
 }
 
 fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Body {

@@ -327,7 +327,7 @@ impl Liveness {
         });
         // If the job can't go on without them, removing them gains nothing, and `status` would no longer name them.
         let staying = record.membership.len().saturating_sub(proposal.leave.len() + stuck.len());
-        if stuck.is_empty() || staying + self.ready_learners(cx) < record.limits.min_workers as usize {
+        if stuck.is_empty() || staying + self.ready_learners(cx).count() < record.limits.min_workers as usize {
             return;
         }
         for straggler in stuck {
@@ -345,11 +345,12 @@ impl Liveness {
         self.step_began.0 == cx.record.agreed && cx.since(self.step_began.1) >= limit
     }
 
-    fn ready_learners(&self, cx: &Context) -> usize {
+    /// The learners that could be admitted now.
+    pub fn ready_learners<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = WorkerId> + 'a {
         let candidates = cx.fleet.awake(cx.now).flat_map(|(peer, roster)| {
             roster.candidates.iter().map(|member| WorkerId { host: peer.info().id, serial: member.serial })
         });
-        candidates.filter(|worker| !self.is_barred(cx.now, *worker)).count()
+        candidates.filter(|worker| !self.is_barred(cx.now, *worker))
     }
 
     /// `Some` while no member has finished computing, and all are newcomers or the step is overdue.

@@ -212,7 +212,10 @@ impl Host {
             }
             ToHost::Inquire(attempt) => {
                 if let Some(open) = self.attempt.as_ref().filter(|open| open.id == attempt) {
-                    self.cx.send(ToLeader::Report(attempt, Report::Testimony(open.testimony())));
+                    self.cx.send(ToLeader::Report(
+                        attempt,
+                        Report::Testimony(open.testimony(|serial| self.workers.get(&serial)?.tenure)),
+                    ));
                 }
             }
             ToHost::Describe(keys) => {
@@ -221,6 +224,7 @@ impl Host {
             }
             ToHost::Order(order) => self.saving = Saving::begin(&mut self.cx, &self.workers, order),
             ToHost::Heal(serials) => self.for_workers(&serials, Worker::heal),
+            ToHost::Tied { serial, step, hash } => self.for_workers(&[serial], |worker| worker.handle_tie(step, hash)),
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);

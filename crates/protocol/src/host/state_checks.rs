@@ -6,12 +6,16 @@ use std::time::Duration;
 use super::Context;
 use crate::audit::{Audit, Hashes};
 use crate::clock::ms;
+use crate::lineage::Shared;
 use crate::message::ToLeader;
 use crate::record::Record;
 use crate::{AttemptId, Serial, Step, Term, Time, WorkerId};
 
 /// A worker whose state is found wrong this often is given up. One flipped bit is bad luck; three are a cause.
 const MOST_DRIFTS: u32 = 3;
+/// Members that keep replaying one step to different results can't be told apart, and are all given up after this many
+/// ties. It leaves time for one whose result varies to be given up first.
+const MOST_TIES: u32 = 2 * MOST_DRIFTS;
 /// How much a worker that follows the members may hash for each millisecond of the job's time. It is about a fifth of
 /// what one core can, so that the worker still catches up.
 const CHECKED_BYTES_PER_MS: u64 = 1 << 20;
@@ -29,6 +33,16 @@ pub struct StateChecks {
     has_replayed: bool,
     reported: Option<Reported>,
     drifts: u32,
+    tie: Option<Tie>,
+}
+
+/// A state that the worker had when the members differed and nothing said who was right.
+#[derive(Clone, Copy, Debug)]
+struct Tie {
+    step: Step,
+    hash: u64,
+    /// How many ties in a row it has had with this very state.
+    count: u32,
 }
 
 /// The worker's hashes of a committed attempt's result.
@@ -93,15 +107,43 @@ impl StateChecks {
         self.drifts += 1;
     }
 
+    /// A tie is no evidence against anybody. Two different results of one step from this worker are.
+    pub fn handle_tied(&mut self, step: Step, hash: u64) {
+        let earlier = self.tie.filter(|tie| tie.step == step);
+        let repeated = earlier.filter(|tie| tie.hash == hash);
+        if earlier.is_some() && repeated.is_none() {
+            self.handle_drifted();
+        }
+        self.tie = Some(Tie { step, hash, count: repeated.map_or(1, |tie| tie.count + 1) });
+    }
+
+    /// Once a hash is saved for the step of a tie, it says whether this worker had drifted.
+    pub fn settle_tie(&mut self, record: &Record) {
+        let Some(tie) = self.tie else { return };
+        let Some(saved) = record.hash_after(tie.step) else { return };
+        self.tie = None;
+        if saved != tie.hash {
+            self.handle_drifted();
+        }
+    }
+
+    /// A hash of another history says nothing about a tie.
+    pub fn keep_shared(&mut self, shared: Shared) {
+        self.tie.take_if(|tie| !shared.includes(Some(tie.step)));
+    }
+
     /// Why the worker must stop, if it must.
     pub fn verdict(&self) -> Option<String> {
-        (self.drifts >= MOST_DRIFTS).then(|| {
-            format!(
-                "this worker's state has drifted from the job's {MOST_DRIFTS} times, although it was loaded anew each \
-                 time\nhint: `apply` must give the same bits on every worker, and with the settings that the logged \
-                 steps were taken with; nothing else may change the state"
-            )
-        })
+        let what = if self.drifts >= MOST_DRIFTS {
+            format!("this worker's state has drifted from the job's {MOST_DRIFTS} times")
+        } else {
+            let Tie { step, .. } = self.tie.filter(|tie| tie.count >= MOST_TIES)?;
+            format!("this worker's state after step {step} has differed from another member's {MOST_TIES} times")
+        };
+        Some(format!(
+            "{what}, although it was loaded anew each time\nhint: `apply` must give the same bits on every worker, and \
+             with the settings that the logged steps were taken with; nothing else may change the state"
+        ))
     }
 }
 
@@ -137,7 +179,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::commit::CommitRecord;
+    use crate::commit::{CommitRecord, ResultHash};
     use crate::membership::{Crew, HostInfo, Member, Membership};
     use crate::saved::Manifest;
 
@@ -183,6 +225,34 @@ mod tests {
         assert_eq!(hashed(&mut checks, record.clone()), [50]);
         checks.commits(&record, Step(2));
         assert_eq!(hashed(&mut checks, record), [50]);
+    }
+
+    #[test]
+    fn a_tie_is_a_drift_only_for_the_worker_that_the_saved_hash_contradicts() {
+        let (mut sound, mut faulty, mut record) = (StateChecks::default(), StateChecks::default(), job(1, 2));
+        for step in (1..=3).map(Step) {
+            (record.agreed, record.last_agreed.index) = (step, step.0);
+            for (checks, hash) in [(&mut sound, 7), (&mut faulty, 8)] {
+                checks.handle_tied(step, hash);
+                checks.settle_tie(&record);
+                assert_eq!(checks.verdict(), None);
+            }
+            Arc::make_mut(&mut record.commit).result_hash = Some(ResultHash { attempt: record.last_agreed, hash: 7 });
+            [&mut sound, &mut faulty].into_iter().for_each(|checks| checks.settle_tie(&record));
+        }
+        assert_eq!((sound.drifts, faulty.drifts), (0, 3));
+    }
+
+    #[test]
+    fn ties_that_no_replay_ends_give_up_the_worker_whose_result_varies_and_in_the_end_any() {
+        let last_tie = |hash: fn(u64) -> u64| {
+            let mut checks = StateChecks::default();
+            (1..20).find(|tie| {
+                checks.handle_tied(Step(5), hash(*tie));
+                checks.verdict().is_some()
+            })
+        };
+        assert_eq!([last_tie(|tie| tie), last_tie(|_| 7)], [Some(4), Some(6)]);
     }
 
     #[test]

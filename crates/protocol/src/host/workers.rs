@@ -14,6 +14,7 @@ use crate::lineage::Shared;
 use crate::local::{Crews, Ending, Introduction, JobEnd, ToAgent, ToWorker};
 use crate::membership::Member;
 use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
+use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::record::{Cause, Verdict};
 use crate::saved::AgreedStep;
@@ -49,6 +50,7 @@ pub struct Worker {
     /// It waits for the commit of what it has been given.
     is_flushing: bool,
     knows_members_of: Option<Epoch>,
+    pub tenure: Option<Tenure>,
     rest: Option<Rest>,
     released: bool,
     /// It is to leave at the next boundary; and has been told to end its loop.
@@ -81,6 +83,13 @@ impl Worker {
     pub fn heal(&mut self) {
         if !std::mem::replace(&mut self.healing, true) {
             self.checks.handle_drifted();
+        }
+        self.forget_state();
+    }
+
+    pub fn handle_tie(&mut self, step: Step, hash: u64) {
+        if !std::mem::replace(&mut self.healing, true) {
+            self.checks.handle_tied(step, hash);
         }
         self.forget_state();
     }
@@ -138,6 +147,7 @@ impl Worker {
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         if took_part {
             self.reached = step;
+            self.tenure = Some(Tenure { first: self.tenure.map_or(epoch, |tenure| tenure.first), last: epoch });
         }
     }
 
@@ -301,6 +311,7 @@ impl Host {
                 let why = "the job has gone back to its very beginning, so this worker must be started again";
                 cx.tell(serial, ToWorker::Incompatible(why.into()));
             }
+            worker.checks.keep_shared(shared);
             // The step whose hash was to check the replay may be among those given up.
             let is_unchecked = worker.checks.is_deferred() && worker.sent == Some(cx.record.agreed);
             if !shared.includes(worker.sent) || is_unchecked {
@@ -389,6 +400,7 @@ impl Host {
     fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let Self { cx, supply, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
+        worker.checks.settle_tie(&cx.record);
         if let Some(why) = worker.checks.verdict() {
             if !std::mem::replace(&mut worker.given_up, true) {
                 cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });

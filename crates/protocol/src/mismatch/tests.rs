@@ -32,8 +32,10 @@ pub fn judge(members: &str) -> (Mismatch, bool) {
     };
     let act = |letter| match letter {
         'z' => Conduct::default(),
-        'x' => Conduct { submitted: vec![submit("w", 'a'), submit("loss", 'a')], posture: Posture::Closed },
-        _ => Conduct { submitted: vec![submit("w", letter)], posture: Posture::Closed },
+        'x' => {
+            Conduct { submitted: vec![submit("w", 'a'), submit("loss", 'a')], posture: Posture::Closed, tenure: None }
+        }
+        _ => Conduct { submitted: vec![submit("w", letter)], posture: Posture::Closed, tenure: None },
     };
     let conduct: Vec<Conduct> = members.to_lowercase().chars().map(act).collect();
     let record = record(members);

@@ -12,7 +12,7 @@ use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
 use crate::local::{ARENA_TENSORS, AttemptStart, Finish};
 use crate::message::{Cadence, Closing, Progress, Report, Stage, ToLeader, Trouble};
-use crate::mismatch::{Conduct, Posture};
+use crate::mismatch::{Conduct, Posture, Tenure};
 use crate::piece::{Buffer, SHARD_BYTES};
 use crate::plan::StepProfile;
 use crate::saved::{AgreedStep, Extent, Finishes};
@@ -317,10 +317,11 @@ impl Attempt {
         self.seat_of(serial).is_some_and(|seat| self.seats[seat].last)
     }
 
-    pub fn testimony(&self) -> Vec<Conduct> {
-        let conduct = |(seat, Seat { posture, .. }): (usize, &Seat)| Conduct {
+    pub fn testimony(&self, tenure: impl Fn(Serial) -> Option<Tenure>) -> Vec<Conduct> {
+        let conduct = |(seat, Seat { serial, posture, .. }): (usize, &Seat)| Conduct {
             submitted: self.tally.submitted_by(seat),
             posture: *posture,
+            tenure: tenure(*serial),
         };
         self.seats.iter().enumerate().map(conduct).collect()
     }

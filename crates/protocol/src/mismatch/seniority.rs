@@ -1,0 +1,75 @@
+//! Whose submissions count as the job's when members disagree. See journal/mismatch.md.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Conduct;
+use crate::membership::Membership;
+use crate::{Epoch, WorkerId};
+
+/// The epochs of the first and the last agreed step that a worker has taken part in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tenure {
+    pub first: Epoch,
+    pub last: Epoch,
+}
+
+/// For each rank, whether it is a veteran. Those are the members of the last step.
+///
+/// But one host that has had the job to itself has only agreed with itself. If members are back who took steps before
+/// any of its workers did, they are the veterans. The same holds against one host that has not taken a step yet.
+pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, conduct: &[&Conduct]) -> Vec<bool> {
+    let members = || membership.workers().zip(conduct.iter().map(|member| member.tenure));
+    let mut successors: Vec<_> = members().filter(|(worker, _)| !newcomers.contains(worker)).collect();
+    if successors.is_empty() {
+        successors.extend(members().filter(|(_, tenure)| tenure.is_none()));
+    }
+    let hosts: BTreeSet<_> = successors.iter().map(|(worker, _)| worker.host).collect();
+    let took_over = successors.iter().filter_map(|(_, tenure)| Some(tenure.as_ref()?.first)).min();
+    let came_before = |tenure: Tenure| took_over.is_none_or(|first| tenure.last < first);
+    let predecessors: Vec<bool> = members().map(|(_, tenure)| tenure.is_some_and(came_before)).collect();
+    if hosts.len() == 1 && predecessors.contains(&true) {
+        return predecessors;
+    }
+    membership.workers().map(|worker| !newcomers.contains(&worker)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mismatch::tests::record;
+
+    /// Each member has its own host. A capital letter was in the last step. `o` took steps in epochs 1 to 2 only, `n` from
+    /// epoch 3 on, `l` all along, and `f` none. Returns the letters of the veterans.
+    fn veterans_among(members: &str) -> String {
+        let tenure = |letter| match letter {
+            'o' => Some(Tenure { first: Epoch(1), last: Epoch(2) }),
+            'n' => Some(Tenure { first: Epoch(3), last: Epoch(4) }),
+            'l' => Some(Tenure { first: Epoch(1), last: Epoch(4) }),
+            _ => None,
+        };
+        let act = |letter| Conduct { tenure: tenure(letter), ..Conduct::default() };
+        let (record, conduct) = (record(members), Vec::from_iter(members.to_lowercase().chars().map(act)));
+        let veterans = veterans(&record.membership, &record.newcomers, &Vec::from_iter(&conduct));
+        members.chars().zip(veterans).filter_map(|(letter, is_veteran)| is_veteran.then_some(letter)).collect()
+    }
+
+    #[test]
+    fn those_who_came_before_outrank_one_host_and_no_more() {
+        let table = [
+            ("Nf", "N"),
+            ("No", "o"),
+            ("Noof", "oo"),
+            ("NNo", "NN"),
+            ("Lo", "L"),
+            ("Nn", "N"),
+            ("of", "o"),
+            ("off", ""),
+            ("ff", ""),
+        ];
+        for (members, expected) in table {
+            assert_eq!(veterans_among(members), expected, "{members}");
+        }
+    }
+}
