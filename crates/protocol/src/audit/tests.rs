@@ -107,7 +107,7 @@ fn who_is_believed() {
     let rows = [
         (vec![&a, &a, &b], 0, None, drifted(&[2])),
         (vec![&a, &b, &b], 2, None, drifted(&[1, 2])),
-        (vec![&a, &b], 0, None, drifted(&[0, 1])),
+        (vec![&a, &b], 0, None, Finding::Tied(vec![(worker(0), whole(&a)), (worker(1), whole(&b))])),
         (vec![&a, &b], 0, Some(&a), drifted(&[1])),
         (vec![&a, &b, &b], 0, Some(&a), drifted(&[1, 2])),
         (vec![&b, &b], 2, Some(&a), drifted(&[0, 1])),
