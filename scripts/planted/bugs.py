@@ -115,6 +115,9 @@ SPARE_FINISHES = [
 ]
 LEAVING_FINISHES = [Edit("protocol/src/coordinator/finish.rs", "rest == Rest::Ended)", "rest != Rest::Aside)")]
 
+# The members of the last step outweigh all others, even if they are one host that had the job to itself.
+NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 && predecessors.contains(&true)")]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
@@ -138,6 +141,7 @@ BUGS = [
     Bug("joiner-behind", BEHIND, "churn"),
     Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),
     Bug("reshape", RESHAPE, "churn"),
+    Bug("no-seniority", NO_SENIORITY, "churn", ("simulator",)),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

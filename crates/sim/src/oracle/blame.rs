@@ -2,16 +2,24 @@
 //! `progress` bounds how long that takes.
 
 use instep_protocol::mismatch::Mismatch;
-use instep_protocol::{AttemptId, Epoch, Rank, Step, WorkerId};
+use instep_protocol::{AttemptId, Epoch, JobId, Rank, Step, WorkerId};
 
 use super::records::Origin;
-use super::{Oracle, Seen, Violation, demand};
+use super::{Entrant, Oracle, Seen, Violation, demand};
 use crate::worker::name;
 
 impl Seen {
     fn culprits(&self) -> Vec<Rank> {
         let mistaken = (0..).zip(&self.entrants).filter(|(_, entrant)| entrant.as_ref().is_some_and(|it| it.mistaken));
         mistaken.map(|(rank, _)| Rank(rank)).collect()
+    }
+}
+
+impl Entrant {
+    /// Whether it took its last step before the other took any.
+    fn came_before(&self, other: &Self) -> bool {
+        let Some(own) = &self.epochs else { return false };
+        other.epochs.as_ref().is_none_or(|theirs| own.end() < theirs.start())
     }
 }
 
@@ -68,18 +76,37 @@ impl Oracle {
         Ok(())
     }
 
-    /// Whether the other members surely count for more than this one. Members of the step before count first.
+    /// Whether a worker has surely been a member from the attempt `before` until `seen`. In an epoch that no worker saw,
+    /// anyone may have been away, and so have come back as a newcomer.
+    pub(super) fn has_stayed(&self, job: JobId, before: &Seen, seen: &Seen, worker: &WorkerId) -> bool {
+        let first = |epoch| self.epochs.get(&(job, Epoch(epoch))).and_then(|first| self.attempts.get(first));
+        let was_in = |epoch| first(epoch).is_some_and(|first| first.members.contains(worker));
+        before.members.contains(worker) && (before.epoch.0 + 1..seen.epoch.0).all(was_in)
+    }
+
+    /// Whether the other members surely count for more than this one. Members of the step before count first, unless
+    /// they are all on one host and somebody is back who took steps before them.
     fn is_outweighed(&self, origin: Origin, seen: &Seen, culprit: WorkerId) -> bool {
         let Origin { job, parent, .. } = origin;
         let Some(before) = self.attempts.get(&parent).filter(|_| seen.step > Step(1)) else {
             return seen.members.len() > 2;
         };
-        // In an epoch that no worker saw, anyone may have been away, and so have come back as a newcomer.
-        let has_stayed = |worker: &WorkerId| {
-            let first = |epoch| self.epochs.get(&(job, Epoch(epoch))).and_then(|first| self.attempts.get(first));
-            let was_in = |epoch| first(epoch).is_some_and(|first| first.members.contains(worker));
-            before.members.contains(worker) && (before.epoch.0 + 1..seen.epoch.0).all(was_in)
-        };
+        let has_stayed = |worker: &WorkerId| self.has_stayed(job, before, seen, worker);
+        let entrants = || seen.entrants.iter().flatten();
+        let choices: [&dyn Fn(&&Entrant) -> bool; 3] =
+            [&|it| has_stayed(&it.id), &|it| before.members.contains(&it.id), &|it| it.epochs.is_none()];
+        let mut successors = choices.into_iter().map(|is_one| Vec::from_iter(entrants().filter(is_one)));
+        let successors = successors.find(|all| !all.is_empty()).unwrap_or_default();
+        if successors.iter().all(|it| it.id.host == successors[0].id.host) {
+            let predecessors = entrants().filter(|it| successors.iter().all(|later| it.came_before(later)));
+            match Vec::from_iter(predecessors.map(|it| it.id))[..] {
+                [only] if only == culprit => return false,
+                [_, ..] if matches!(successors[..], [only] if only.id == culprit && has_stayed(&culprit)) => {
+                    return true;
+                }
+                _ => {}
+            }
+        }
         let has_veteran_rival = seen.members.iter().any(|worker| *worker != culprit && has_stayed(worker));
         let is_newcomer = !before.members.contains(&culprit);
         if seen.members.len() > 2 { has_veteran_rival || is_newcomer } else { has_veteran_rival && is_newcomer }

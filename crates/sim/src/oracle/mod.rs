@@ -16,6 +16,7 @@ mod takeovers;
 mod violation;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -52,6 +53,8 @@ pub struct Entrant {
     pub mistaken: bool,
     /// What it has submitted may depend on something that it saw of an earlier attempt.
     pub tied: bool,
+    /// The epochs of the first and the last step that it has computed and applied.
+    pub epochs: Option<RangeInclusive<Epoch>>,
 }
 
 /// An attempt, as its workers saw it.

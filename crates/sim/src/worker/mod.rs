@@ -6,6 +6,7 @@ mod script;
 mod state;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use instep_protocol::local::{Introduction, ToWorker};
 use instep_protocol::message::Rest;
 use instep_protocol::tensor::Key;
 use instep_protocol::worker::{self, Error, Next};
-use instep_protocol::{AttemptId, Step, Time, WorkerId, encode};
+use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId, encode};
 
 pub use self::ending::Loop;
 use self::process::Simulated;
@@ -91,6 +92,8 @@ pub struct User {
     misreplayed: bool,
     /// It has told its host of a wrong state since its last attempt. The host may answer after it has sent another load.
     has_reported_drift: bool,
+    /// The epochs of the first and the last step that it has computed and applied.
+    epochs: Option<RangeInclusive<Epoch>>,
     pub noticed: bool,
     pub whim: Option<Whim>,
     /// It is in the user's code, and handles no message.
@@ -162,6 +165,7 @@ impl Worker {
             checkable: Vec::new(),
             misreplayed: false,
             has_reported_drift: false,
+            epochs: None,
             noticed: false,
             whim: None,
             busy: false,

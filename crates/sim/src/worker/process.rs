@@ -75,6 +75,7 @@ impl<'a> Simulated<'a> {
             advances: user.step.advances,
             mistaken: user.step.mistaken,
             tied: user.step.tied,
+            epochs: user.epochs.clone(),
         };
         let judged = world.oracle.enters(start, members, entrant);
         world.check(judged);
@@ -152,6 +153,9 @@ impl Process for Simulated<'_> {
             tensors.iter().fold(step.0, |sum, (signature, data)| sum.wrapping_add(part_hash(signature.key().0, data)));
         user.state.apply(update);
         user.drifted_as_learner &= replayed;
+        if !replayed {
+            user.epochs = Some(user.epochs.as_ref().map_or(epoch, |epochs| *epochs.start())..=epoch);
+        }
         if std::mem::take(&mut user.drifts) {
             user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
             user.drifted = Some(step);
