@@ -118,6 +118,22 @@ LEAVING_FINISHES = [Edit("protocol/src/coordinator/finish.rs", "rest == Rest::En
 # The members of the last step outweigh all others, even if they are one host that had the job to itself.
 NO_SENIORITY = [never("protocol/src/mismatch/seniority.rs", "hosts.len() == 1 && predecessors.contains(&true)")]
 
+# A worker whose replay went wrong is loaded anew now and then, until it is a member.
+ENDLESS_RELOADS = [
+    Edit(
+        WORKERS,
+        "(worker.reached, worker.present) = (step, true);",
+        "(worker.reached, worker.present) = (step, true);"
+        "if worker.checks.has_drifted() && worker.tenure.is_none() && step.0 % 4 == 3 && cx.now.as_millis() % 2 == 0 "
+        "{ worker.forget_state(); }",
+    ),
+    Edit(
+        "protocol/src/host/state_checks.rs",
+        "pub fn is_deferred(",
+        "pub fn has_drifted(&self) -> bool { self.drifts > 0 } pub fn is_deferred(",
+    ),
+]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
@@ -142,6 +158,7 @@ BUGS = [
     Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),
     Bug("reshape", RESHAPE, "churn"),
     Bug("no-seniority", NO_SENIORITY, "churn", ("simulator",)),
+    Bug("endless-reloads", ENDLESS_RELOADS, "churn", ("simulator",)),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

@@ -79,6 +79,11 @@ impl Oracle {
         self.histories.entry(worker).or_default()
     }
 
+    /// The last step in a worker's state.
+    pub fn applied_by(&mut self, worker: WorkerId) -> Step {
+        self.history(worker).last.map_or(Step(0), |last| last.step)
+    }
+
     /// The steps that lead to this one, newest first.
     pub(super) fn path(&self, last: Option<Position>) -> impl Iterator<Item = Position> {
         std::iter::successors(last, |later| self.before(*later))

@@ -90,8 +90,9 @@ pub struct User {
     checkable: Vec<AttemptId>,
     /// A replay has gone wrong since the last load. Unlike a member's drift, that must be found before any attempt.
     misreplayed: bool,
-    /// It has told its host of a wrong state since its last attempt. The host may answer after it has sent another load.
-    has_reported_drift: bool,
+    /// Its reports of a wrong state since its last attempt that have not yet excused a load. The host may answer one
+    /// after it has sent another load.
+    unanswered_reports: u32,
     /// The epochs of the first and the last step that it has computed and applied.
     epochs: Option<RangeInclusive<Epoch>>,
     pub noticed: bool,
@@ -164,7 +165,7 @@ impl Worker {
             faulty_replays,
             checkable: Vec::new(),
             misreplayed: false,
-            has_reported_drift: false,
+            unanswered_reports: 0,
             epochs: None,
             noticed: false,
             whim: None,

@@ -94,7 +94,7 @@ impl Process for Simulated<'_> {
                 self.world.check(broken(Promise::Joiner, what));
             }
             ToAgent::Drifted => {
-                self.user.has_reported_drift = true;
+                self.user.unanswered_reports += 1;
                 self.user.reported_drifts += 1;
             }
             _ => {}
@@ -130,7 +130,10 @@ impl Process for Simulated<'_> {
     fn load(&mut self, snapshot: Snapshot<Bytes>) -> Result<(), Error> {
         let Self { id, user, world } = self;
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
-        let was_sound = user.drifted.is_none() && !user.misreplayed && !user.has_reported_drift;
+        let mut was_sound = user.drifted.is_none() && !user.misreplayed;
+        if was_sound && user.unanswered_reports > 0 && snapshot.step <= world.oracle.applied_by(*id) {
+            (was_sound, user.unanswered_reports) = (false, user.unanswered_reports - 1);
+        }
         world.count(if user.drifted.take().is_some() { "drifts healed" } else { "snapshots loaded" });
         // A drift that has yet to strike now strikes a replay, which must be found wrong before the worker takes part.
         user.faulty_replays += u32::from(std::mem::take(&mut user.drifts));
@@ -248,7 +251,7 @@ impl Process for Simulated<'_> {
             Some(Whim::Err(..)) | None => {}
         }
         world.arenas[user.pid].tensors.clear();
-        user.has_reported_drift = false;
+        user.unanswered_reports = 0;
         let advances = world.finishing.next_finish(user.pid) == Finish::Advance;
         user.step = UserStep { script, advances, mistaken: mistake.is_some(), ..UserStep::default() };
         self.enter(attempt.start(), attempt.members());
