@@ -134,6 +134,11 @@ ENDLESS_RELOADS = [
     ),
 ]
 
+# Two members that differ are both loaded anew, even if a saved hash or seniority says who is right.
+EVERY_PAIR_TIES = [
+    Edit(AUDIT, "if believed.is_none() && groups", "if (believed.is_none() || self.by_worker.len() == 2) && groups")
+]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
@@ -159,6 +164,7 @@ BUGS = [
     Bug("reshape", RESHAPE, "churn"),
     Bug("no-seniority", NO_SENIORITY, "churn", ("simulator",)),
     Bug("endless-reloads", ENDLESS_RELOADS, "churn", ("simulator",)),
+    Bug("every-pair-ties", EVERY_PAIR_TIES, "churn", ("simulator",)),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

@@ -55,6 +55,8 @@ pub struct Entrant {
     pub tied: bool,
     /// The epochs of the first and the last step that it has computed and applied.
     pub epochs: Option<RangeInclusive<Epoch>>,
+    /// The attempt is the open one in the job's ledger, which has a hash of the state before it.
+    pub is_hash_saved: bool,
 }
 
 /// An attempt, as its workers saw it.

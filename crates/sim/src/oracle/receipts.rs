@@ -19,7 +19,8 @@ use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
 use rustc_hash::FxHashSet;
 
-use super::{Application, Applied, Harm, Oracle, Promise, Violation, broken_as, demand};
+use super::records::Origin;
+use super::{Application, Applied, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
 use crate::storage::Storage;
 use crate::worker::{State, name};
 
@@ -72,6 +73,8 @@ pub struct WorkerHistory {
     /// The last value of `committed()` that was judged, and the state that went with it.
     judged: (Step, Option<Position>),
     has_left_loop: bool,
+    /// The attempts whose tie has already excused a load.
+    ties: FxHashSet<AttemptId>,
 }
 
 impl Oracle {
@@ -223,12 +226,26 @@ impl Oracle {
         Ok(())
     }
 
-    /// Whether the worker's state after `step` was compared with only one other, which had drifted. Neither is believed.
-    fn is_in_tie(&self, worker: WorkerId, step: Step) -> bool {
-        let pairs = self.attempts.values().filter(|seen| seen.step == step.next() && seen.members.len() == 2);
-        let mut entrants =
-            pairs.filter(|seen| seen.members.contains(&worker)).flat_map(|seen| &seen.entrants).flatten();
-        entrants.any(|entrant| entrant.id != worker && entrant.state.is_none())
+    /// Whether the worker's state after `step` was compared with only one other, which had drifted, and neither a saved hash
+    /// nor seniority said who was right. That excuses one load.
+    fn take_tie(&mut self, worker: WorkerId, step: Step) -> bool {
+        let is_tie = |(attempt, seen): &(&AttemptId, &Seen)| {
+            let [Some(first), Some(second)] = &seen.entrants[..] else { return false };
+            let (own, other) = if first.id == worker { (first, second) } else { (second, first) };
+            let Origin { job, parent, .. } = self.records.origin(**attempt);
+            let is_senior = |one: &WorkerId, another| {
+                let before = self.attempts.get(&parent);
+                before.is_some_and(|it| self.has_stayed(job, it, seen, one) && !it.members.contains(another))
+            };
+            let are_equals = !is_senior(&own.id, &other.id) && !is_senior(&other.id, &own.id);
+            own.id == worker && other.state.is_none() && !own.is_hash_saved && are_equals
+        };
+        let at_step = self.attempts.iter().filter(|(_, seen)| seen.step == step.next());
+        let ties: Vec<AttemptId> = at_step.filter(is_tie).map(|(attempt, _)| *attempt).collect();
+        let used = &mut self.history(worker).ties;
+        let before = used.len();
+        used.extend(ties);
+        used.len() > before
     }
 
     /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
@@ -247,7 +264,7 @@ impl Oracle {
             let took_part = !was_replayed && self.attempts[&had.attempt].members.contains(&worker);
             let is_unchecked = !took_part && self.records.has_term_after(had.step);
             let has_cause =
-                is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.is_in_tie(worker, had.step);
+                is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.take_tie(worker, had.step);
             demand!(
                 has_cause,
                 Progress as NeedlessReload,

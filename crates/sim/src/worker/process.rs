@@ -16,6 +16,7 @@ use instep_protocol::{AttemptId, Step, WorkerId};
 use super::script::{self, Move};
 use super::state::{read_round, shards_of};
 use super::{Input, SOCKET_DELAY, State, User, UserStep, Whim, name};
+use crate::ledger::LedgerId;
 use crate::oracle::{Application, Entrant, broken};
 use crate::scenario::Scenario;
 use crate::world::{Event, Pid, World, ms, trace};
@@ -67,6 +68,7 @@ impl<'a> Simulated<'a> {
         user.step.attempt = start.attempt;
         let arena = &mut world.arenas[user.pid];
         arena.attempt = start.attempt;
+        let ledger = &world.ledgers[LedgerId::FLEET.0].state;
         let entrant = Entrant {
             id: *id,
             samples: start.samples.clone(),
@@ -76,6 +78,7 @@ impl<'a> Simulated<'a> {
             mistaken: user.step.mistaken,
             tied: user.step.tied,
             epochs: user.epochs.clone(),
+            is_hash_saved: ledger.attempt == start.attempt && ledger.hash_after(ledger.agreed).is_some(),
         };
         let judged = world.oracle.enters(start, members, entrant);
         world.check(judged);
