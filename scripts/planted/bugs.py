@@ -139,6 +139,11 @@ EVERY_PAIR_TIES = [
     Edit(AUDIT, "if believed.is_none() && groups", "if (believed.is_none() || self.by_worker.len() == 2) && groups")
 ]
 
+# A tie counts as a drift for both members.
+TIE_CHARGES_BOTH = [
+    Edit("protocol/src/host/state_checks.rs", "if saved != tie.hash {", "if saved != tie.hash || true {")
+]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
@@ -165,6 +170,7 @@ BUGS = [
     Bug("no-seniority", NO_SENIORITY, "churn", ("simulator",)),
     Bug("endless-reloads", ENDLESS_RELOADS, "churn", ("simulator",)),
     Bug("every-pair-ties", EVERY_PAIR_TIES, "churn", ("simulator",)),
+    Bug("tie-charges-both", TIE_CHARGES_BOTH, "churn", ("simulator",)),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

@@ -82,6 +82,8 @@ pub struct User {
     drifted_as_learner: bool,
     /// How often it has told its host of a state that was indeed wrong.
     reported_drifts: u32,
+    /// Its state had drifted when it was last compared with just one other, and it has not taken two steps in one epoch since.
+    was_wrong_in_tie: bool,
     /// How many calls of `apply` have gone wrong.
     wrong_applies: u32,
     /// How many more of its replays go wrong, each in one word of one step.
@@ -109,8 +111,10 @@ pub struct User {
 impl User {
     /// Only then may its host give it up. A worker whose state is right again must be kept, unless it has itself
     /// reported three wrong states: a load that was sent before the third report may be handled before the answer.
+    /// After a tie of two, it is found to have been wrong only once it has been loaded anew.
     fn is_wrong_for_the_third_time(&self) -> bool {
-        self.wrong_applies >= 3 && (self.drifted.is_some() || self.misreplayed || self.reported_drifts >= 3)
+        let is_found_late = self.reported_drifts >= 3 || self.was_wrong_in_tie;
+        self.wrong_applies >= 3 && (self.drifted.is_some() || self.misreplayed || is_found_late)
     }
 
     /// The last step that it may apply with its drift unnoticed. A member hashes one word in turn before each step.
@@ -161,6 +165,7 @@ impl Worker {
             drifted: None,
             drifted_as_learner: false,
             reported_drifts: 0,
+            was_wrong_in_tie: false,
             wrong_applies: 0,
             faulty_replays,
             checkable: Vec::new(),

@@ -68,6 +68,7 @@ impl<'a> Simulated<'a> {
         user.step.attempt = start.attempt;
         let arena = &mut world.arenas[user.pid];
         arena.attempt = start.attempt;
+        user.was_wrong_in_tie |= user.drifted.is_some() && members.len() == 2;
         let ledger = &world.ledgers[LedgerId::FLEET.0].state;
         let entrant = Entrant {
             id: *id,
@@ -160,6 +161,8 @@ impl Process for Simulated<'_> {
         user.state.apply(update);
         user.drifted_as_learner &= replayed;
         if !replayed {
+            // The verdict follows the step that saves the hash.
+            user.was_wrong_in_tie &= user.epochs.as_ref().is_none_or(|epochs| *epochs.end() != epoch);
             user.epochs = Some(user.epochs.as_ref().map_or(epoch, |epochs| *epochs.start())..=epoch);
         }
         if std::mem::take(&mut user.drifts) {
