@@ -1,10 +1,24 @@
 //! What a script has the users' programs do.
 
+use std::time::Duration;
+
 use super::Script;
 use crate::nemesis::Reach;
-use crate::worker::Whim;
+use crate::worker::{Mistake, Whim};
 
 impl Script {
+    /// One worker spends this long in `job.aside()` after its next step.
+    pub fn make_step_aside(&mut self, host: usize, worker: usize, time: Duration) {
+        self.note(&format!("worker {worker} of m{host} will step aside"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Aside(time));
+    }
+
+    /// One worker submits a tensor of another type in every step from now on.
+    pub fn make_stale(&mut self, host: usize, worker: usize) {
+        self.note(&format!("worker {worker} of m{host} has another script"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Err(Mistake::DType, u32::MAX));
+    }
+
     /// One worker leaves after its next step, as by `break` or `sys.exit(0)`.
     pub fn make_leave(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} will leave its loop"), Reach::Workers);

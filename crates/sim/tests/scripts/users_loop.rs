@@ -57,3 +57,35 @@ fn with_a_store_a_host_that_was_away_at_the_end_waits_for_the_last_state() {
         job.run_until("its loop has finished too", |job| job.count("loops finished") == 3);
     });
 }
+
+#[test]
+fn of_two_members_only_the_one_that_drifts_is_given_up() {
+    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+        for _ in 0..3 {
+            assert_eq!(job.count("workers given up for drifting"), 0);
+            let healed = job.count("drifts healed");
+            job.make_drift(1, 0);
+            job.run_until("the state is loaded anew", |job| job.count("drifts healed") > healed);
+            job.run_steps(5);
+            job.run_until_members(2);
+        }
+        assert_eq!(job.count("workers given up for drifting"), 1);
+    });
+}
+
+#[test]
+fn a_stale_host_that_took_steps_alone_does_not_outvote_the_first_worker_to_come_back() {
+    Setup { hosts: 2, late_hosts: 1, ..Setup::default() }.play(|job| {
+        job.make_step_aside(0, 0, secs(5));
+        job.make_step_aside(1, 0, secs(10));
+        job.run_until("all are aside", |job| job.status().members.is_empty());
+        job.start_host(2);
+        job.run_until("its worker runs", |job| !job.applied_on(2).is_empty());
+        job.make_stale(2, 0);
+        job.run_steps(3);
+        let stale = job.status().members;
+        job.run_until("there is a mismatch", |job| job.status().mismatches > 0);
+        assert_eq!(job.status().last_mismatch.unwrap().workers, stale);
+        job.run_steps(3);
+    });
+}
