@@ -1,6 +1,6 @@
 """The bugs, each as a few replacements of text. Nothing in the runtime knows of them."""
 
-from .edits import Bug, Edit, never
+from .edits import Bug, Edit, never, scripted
 from .scripted import SCRIPTED
 
 SUM = "reduce/src/sum.rs"
@@ -167,10 +167,16 @@ BUGS = [
     Bug("joiner-behind", BEHIND, "churn"),
     Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),
     Bug("reshape", RESHAPE, "churn"),
-    Bug("no-seniority", NO_SENIORITY, "churn", ("simulator",)),
+    scripted(
+        "no-seniority",
+        NO_SENIORITY,
+        "a_stale_host_that_took_steps_alone_does_not_outvote_the_first_worker_to_come_back",
+    ),
     Bug("endless-reloads", ENDLESS_RELOADS, "churn", ("simulator",)),
-    Bug("every-pair-ties", EVERY_PAIR_TIES, "churn", ("simulator",)),
-    Bug("tie-charges-both", TIE_CHARGES_BOTH, "churn", ("simulator",)),
+    scripted(
+        "every-pair-ties", EVERY_PAIR_TIES, "a_veteran_keeps_its_state_when_its_only_partner_joins_with_a_wrong_one"
+    ),
+    scripted("tie-charges-both", TIE_CHARGES_BOTH, "of_two_members_only_the_one_that_drifts_is_given_up"),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

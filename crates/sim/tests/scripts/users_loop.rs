@@ -89,3 +89,14 @@ fn a_stale_host_that_took_steps_alone_does_not_outvote_the_first_worker_to_come_
         job.run_steps(3);
     });
 }
+
+#[test]
+fn a_veteran_keeps_its_state_when_its_only_partner_joins_with_a_wrong_one() {
+    Setup { hosts: 1, late_hosts: 1, ..Setup::default() }.play(|job| {
+        job.start_host(1);
+        job.run_until("the learner is admitted", |job| job.ledger().membership.len() == 2);
+        job.make_drift(1, 0);
+        job.run_until("its state is loaded anew", |job| job.count("drifts healed") == 1);
+        job.run_until_members(2);
+    });
+}
