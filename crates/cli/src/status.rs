@@ -136,6 +136,7 @@ fn concern(host: &HostStatus) -> u8 {
     let any = |state| host.workers.iter().any(|(_, theirs)| *theirs == state);
     match () {
         () if host.disk_failing || host.silent_ms >= SILENT_MS || any(WorkerState::Silent) => 0,
+        () if any(WorkerState::Stalled) => 0,
         () if any(WorkerState::Learning) || any(WorkerState::Resting) => 1,
         () if any(WorkerState::Computing) => 2,
         () => 3,

@@ -44,6 +44,8 @@ pub enum Command {
     Status,
     /// Where the newest snapshot is, for `instep export`.
     Snapshot,
+    /// Begins or renews an export's hold. Answered with [`Answer::Done`].
+    Hold(crate::piece::ExportHold),
     Resize {
         min_workers: Option<u32>,
         max_workers: Option<u32>,
@@ -147,6 +149,8 @@ pub enum ToLeader {
     Pieces(Vec<PieceKey>),
     /// The host refuses this leader: it has promised a later term, or knows of committed steps that the leader lacks.
     Ahead,
+    /// The store has refused one of the host's writes for lack of room.
+    StoreFull,
     /// The host has no workers left, and will go when dismissed.
     Goodbye,
     /// Hashes of a committed attempt's result, from workers that took part in it.
@@ -221,7 +225,7 @@ pub struct Heartbeat {
     pub stage: Stage,
     /// Members whose processes have shown no sign of life, and for how long.
     pub silent: Vec<(Serial, Duration)>,
-    /// The oldest state that a learner is catching up from.
+    /// The oldest state that a learner is catching up from, while it is downloading or applying.
     pub lease: Option<Step>,
     pub disk_failing: bool,
     /// It was told to copy pieces, and neither their sources nor any member answers it.
@@ -254,6 +258,8 @@ pub struct Roster {
     pub going: Vec<Serial>,
     /// Members that are behind, while the host keeps failing to fetch what they lack.
     pub stranded: Vec<Serial>,
+    /// Workers that are no members, and have stopped applying what they are sent.
+    pub stalled: Vec<Serial>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     pub pace: Pace,

@@ -68,6 +68,19 @@ impl ObjectName {
     }
 }
 
+/// An export's request to keep the snapshot that it is reading. It counts only while `bytes_read` keeps growing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ExportHold {
+    pub job: JobId,
+    /// Drawn at random for each reading of a snapshot.
+    pub export: u64,
+    /// The snapshot's id.
+    pub snapshot: u64,
+    /// The snapshot's step.
+    pub step: Step,
+    pub bytes_read: u64,
+}
+
 /// Where one piece can be read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Location {

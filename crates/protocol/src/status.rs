@@ -98,13 +98,15 @@ pub enum WorkerState {
     Waiting,
     Silent,
     Learning,
+    /// It is no member, and has stopped applying steps although its process lives.
+    Stalled,
     Spare,
     Resting,
 }
 
 impl WorkerState {
-    pub const ALL: [Self; 6] =
-        [Self::Computing, Self::Waiting, Self::Silent, Self::Learning, Self::Spare, Self::Resting];
+    pub const ALL: [Self; 7] =
+        [Self::Computing, Self::Waiting, Self::Silent, Self::Learning, Self::Stalled, Self::Spare, Self::Resting];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -112,6 +114,7 @@ impl WorkerState {
             Self::Waiting => "waiting",
             Self::Silent => "silent",
             Self::Learning => "learning",
+            Self::Stalled => "stalled",
             Self::Spare => "spare",
             Self::Resting => "resting",
         }

@@ -45,6 +45,9 @@ impl Store {
                 let (pieces, _) = self.objects.get(&object).cloned().unwrap_or_default();
                 mangler.pass(Channel::Saved, &pieces).map(StoreAnswer::Pieces)
             }
+            StoreRequest::ListHolds => Some(StoreAnswer::Holds(Vec::new())),
+            StoreRequest::DeleteHolds(_) => Some(StoreAnswer::Done),
+            StoreRequest::FreeBytes => Some(StoreAnswer::FreeBytes(None)),
             StoreRequest::Delete { records, objects } => {
                 self.records.retain(|sequence, _| !records.contains(sequence));
                 self.objects.retain(|object, _| !objects.contains(object));

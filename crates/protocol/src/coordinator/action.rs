@@ -8,7 +8,7 @@ use crate::HostId;
 use crate::commit::CommitRecord;
 use crate::membership::Limits;
 use crate::message::ToHost;
-use crate::piece::{ObjectName, PieceKey};
+use crate::piece::{ExportHold, ObjectName, PieceKey};
 use crate::record::Item;
 use crate::transfer::Failure;
 
@@ -90,6 +90,12 @@ pub enum StoreRequest {
     CopyObject { from: String, object: ObjectName },
     /// Answered with `Done`.
     Delete { records: Vec<u64>, objects: Vec<ObjectName> },
+    /// The holds that exports have put in the store. Answered with `Holds`.
+    ListHolds,
+    /// Answered with `Done`.
+    DeleteHolds(Vec<ExportHold>),
+    /// Answered with `FreeBytes`.
+    FreeBytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -105,6 +111,9 @@ pub enum StoreAnswer {
     Objects(BTreeMap<ObjectName, u64>),
     /// The pieces that pass their checksums.
     Pieces(Vec<PieceKey>),
+    Holds(Vec<ExportHold>),
+    /// How much more the store can take, if it can say. A bucket can't.
+    FreeBytes(Option<u64>),
     /// The URL is wrong, or the store has no conditional put.
     Unsuitable(String),
     /// The request may or may not have taken effect, and may still do so.

@@ -9,6 +9,7 @@ use twox_hash::XxHash3_64;
 use super::action::{Action, Config, StoreRequest};
 use super::decisions::Decisions;
 use super::durability::StoreHealth;
+use super::durability::retention::{Holds, Room};
 use super::fleet::{Fleet, Peer};
 use super::store_calls::{OnFailure, StoreCalls};
 use crate::clock::ms;
@@ -29,6 +30,8 @@ pub struct Context {
     pub committed: Arc<CommitRecord>,
     pub store_health: StoreHealth,
     pub store_calls: StoreCalls,
+    pub holds: Holds,
+    pub room: Room,
     /// The nonce of the last fence that this process sent to a store, which a ledger may have lost.
     pub last_fence: Option<u64>,
     pub decisions: Decisions,
@@ -59,7 +62,6 @@ impl Context {
     }
 
     /// Sends a request whose answer may be a failure, of any kind but SlowDown. That is waited out.
-    #[allow(dead_code)]
     pub fn call_store_once(&mut self, url: &str, request: StoreRequest) {
         self.out.push_back(self.store_calls.start(self.now, url, request, OnFailure::Report));
     }

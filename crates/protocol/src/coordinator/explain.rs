@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::durability::Protection;
+use super::durability::{Protection, retention};
 use super::leader::Leader;
 use super::{Context, Coordinator, Role, finish, liveness};
 use crate::clock::ms;
@@ -81,7 +81,10 @@ impl Coordinator {
         }
         match &self.role {
             Role::Recovering(recovery) => match cx.store_calls.trouble(cx.now) {
-                Some(trouble) => Some(Holdup { reason: store_trouble(&trouble), data_lost: false }),
+                Some(trouble) => {
+                    let reason = retention::holdup(cx).unwrap_or_else(|| store_trouble(&trouble));
+                    Some(Holdup { reason, data_lost: false })
+                }
                 None => Some(recovery.holdup.clone()),
             },
             Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
@@ -233,6 +236,7 @@ fn hosts(cx: &Context) -> Vec<HostStatus> {
                 WorkerState::Computing
             }
             true => WorkerState::Waiting,
+            false if roster.stalled.contains(&serial) => WorkerState::Stalled,
             false if roster.candidates.iter().any(|candidate| candidate.serial == serial) => WorkerState::Spare,
             false => WorkerState::Learning,
         };

@@ -116,6 +116,7 @@ impl Leader {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 peer.take_roster(cx.now, roster);
             }
+            ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
             ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
             ToLeader::Signatures(signatures) => {

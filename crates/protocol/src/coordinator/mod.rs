@@ -33,6 +33,7 @@ use std::time::Duration;
 
 pub use self::action::{Action, Config, Page, StoreAnswer, StoreRequest};
 use self::context::{Context, Restart};
+use self::durability::retention;
 use self::fleet::Peer;
 use self::handover::Handover;
 use self::leader::Leader;
@@ -41,6 +42,7 @@ use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::message::{Answer, Command, Hello, ToHost, ToLeader};
 use crate::record::{Entry, Item, Record};
+use crate::transfer::FailureKind;
 use crate::{HostId, Time};
 
 pub const TICK: Duration = ms(5);
@@ -169,10 +171,13 @@ impl Coordinator {
     /// Answers the [`Action::Store`] with this id.
     pub fn handle_store(&mut self, now: Time, id: u64, answer: StoreAnswer) {
         self.advance_clock(now);
+        if matches!(&answer, StoreAnswer::Failed(failure) if failure.kind == FailureKind::Full) {
+            retention::handle_refused(&mut self.cx, id);
+        }
         let Some(answered) = self.cx.store_calls.handle(self.cx.now, id, answer) else { return };
         match &mut self.role {
             Role::Recovering(recovery) => recovery.handle_store(&mut self.cx, answered),
-            Role::Leading(leader) => leader.durability.handle_store(&mut self.cx, answered),
+            Role::Leading(leader) => leader.durability.handle_store(&mut self.cx, answered, &leader.snapshots),
             Role::Standby(_) | Role::Claiming => {}
         }
         self.drive(false);
@@ -211,6 +216,10 @@ impl Coordinator {
                 Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
             }
             (Role::Leading(_), Command::Snapshot) => Answer::Refused("the job has no committed state yet".into()),
+            (Role::Leading(_), Command::Hold(hold)) => {
+                self.cx.holds.handle_export(self.cx.now, hold);
+                Answer::Done(String::new())
+            }
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.traces.page(from)),
             (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
             // It may be in the entry that is on its way, and must not make a second epoch.
@@ -336,6 +345,7 @@ impl Coordinator {
         }
         self.role = Role::Standby(Watch::default());
         self.cx.store_calls.abandon();
+        self.cx.room = Default::default();
         (self.cx.committed, self.cx.store_health, self.cx.restart) = Default::default();
     }
 

@@ -96,6 +96,11 @@ impl StoreCalls {
         self.calls.retain(|_, call| call.url != url);
     }
 
+    /// The store and the request of a call that is pending.
+    pub fn get(&self, id: u64) -> Option<(&str, &StoreRequest)> {
+        self.calls.get(&id).map(|call| (&*call.url, &call.request))
+    }
+
     pub fn is_pending(&self, test: impl Fn(&StoreRequest) -> bool) -> bool {
         self.calls.values().any(|call| test(&call.request))
     }

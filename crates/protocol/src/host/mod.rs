@@ -6,6 +6,7 @@
 
 mod action;
 mod attempt;
+mod catch_up;
 mod context;
 mod copying;
 mod disk;
@@ -41,7 +42,7 @@ use crate::message::{
 };
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
-use crate::transfer::{Failure, Moved};
+use crate::transfer::{Failure, FailureKind, Moved};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Time};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
@@ -354,6 +355,9 @@ impl Host {
 
     /// A write is synced, or could not be.
     pub fn handle_written(&mut self, id: WriteId, sink: Sink, outcome: Result<(), Failure>) {
+        if sink == Sink::Store && outcome.as_ref().is_err_and(|failure| failure.kind == FailureKind::Full) {
+            self.cx.send(ToLeader::StoreFull);
+        }
         if sink == Sink::Disk {
             self.cx.disk.write_ended(self.cx.now, id, outcome.is_ok());
         }
@@ -439,6 +443,8 @@ impl Host {
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
         self.copying.do_chores(&mut self.cx);
         if self.cx.disk.needs_probe(self.cx.now) {
+            // The disk may be full, so it keeps nothing for learners. Trimming takes no room, and no new commit record.
+            self.cx.out.extend(self.cx.committed.snapshot.as_ref().map(|it| Action::Trim { before: it.step }));
             self.cx.out.push_back(Action::ProbeDisk);
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));

@@ -12,10 +12,11 @@ use crate::message::ToLeader;
 use crate::piece::{Location, Replicas};
 use crate::record::Record;
 use crate::saved::{AgreedStep, Manifest};
+use crate::transfer::Flow;
 use crate::{AttemptId, Step, Time};
 
-/// A worker this many steps behind a snapshot loads it instead of replaying.
-const WORTH_LOADING: u64 = 32;
+/// A worker this many steps behind a snapshot loads it instead of replaying, unless it is gaining on the job.
+pub const WORTH_LOADING: u64 = 32;
 /// How long after a step is agreed the shards that were passed on may still arrive. After that, members are asked.
 const PASSING: Duration = ms(50);
 /// The pause after an unsaved step was not found. It grows while members are asked in vain.
@@ -64,6 +65,9 @@ pub struct Supply {
     retry_at: Time,
     directory: Vec<HostInfo>,
     kept: Keep,
+    /// When a worker was last loading or applying, or nothing was asked for.
+    progressed: Time,
+    /// The oldest state that the leader is asked to keep the log for.
     pub lease: Option<Step>,
 }
 
@@ -98,11 +102,16 @@ impl Supply {
 
     /// Fetches what a worker with the state after `state` needs, and returns the first of it that is here.
     pub fn next(&mut self, cx: &mut Context, state: Option<Step>) -> Option<Feed> {
+        self.next_for(cx, state, true)
+    }
+
+    /// The same. Unless the worker `may_skip` steps, it loads a snapshot only if the log can't take it further.
+    pub fn next_for(&mut self, cx: &mut Context, state: Option<Step>, may_skip: bool) -> Option<Feed> {
         let newest = cx.committed.snapshot.clone()?;
         let replays = state.filter(|&state| {
             let shortcut = cx.record.finished
                 || self.has_gap(state, newest.step)
-                || newest.step.0.saturating_sub(state.0) > WORTH_LOADING;
+                || (may_skip && newest.step.0.saturating_sub(state.0) > WORTH_LOADING);
             (state > cx.committed.step || cx.committed.replays_from(state)) && !(shortcut && newest.step > state)
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
@@ -224,6 +233,11 @@ impl Supply {
         cx.out.push_back(Action::Fetch { what, pieces, peers });
     }
 
+    /// A worker is loading or applying what it was given, which keeps the lease as a download does.
+    pub fn note_progress(&mut self, now: Time) {
+        self.progressed = now;
+    }
+
     /// Ends a pass over the workers, and lets go of what none asked for. Workers that are still starting will want
     /// the image, so it is fetched for them once, and kept. The last one is fetched in any case, since its keepers
     /// are about to go.
@@ -241,8 +255,12 @@ impl Supply {
         }
         let asked = std::mem::take(&mut self.asked);
         let oldest = asked.first().copied();
-        self.lease =
+        let wanted =
             oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
+        if wanted.is_none() {
+            self.progressed = cx.now;
+        }
+        self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
         let reach = 2 * depth(&cx.record);
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         self.steps.retain(|step, _| {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::{Attempt, Scribble};
+use super::catch_up::CatchUp;
 use super::missed_end::MissedEnd;
 use super::state_checks::{self, StateChecks};
 use super::supply::{self, Feed};
@@ -38,6 +39,7 @@ pub struct Worker {
     present: bool,
     healing: bool,
     checks: StateChecks,
+    catch_up: CatchUp,
     candidate: bool,
     /// The attempt that it was offered and has had no verdict on.
     opened: Option<AttemptId>,
@@ -238,6 +240,7 @@ impl Host {
             ToAgent::Reached(step) => {
                 worker.stop_resting();
                 (worker.reached, worker.present) = (step, true);
+                worker.catch_up.handle_reached(cx, step);
             }
             ToAgent::Resume => {
                 worker.stop_resting();
@@ -416,7 +419,13 @@ impl Host {
                 worker.end(cx, serial, Ending::Preempted);
             }
         }
-        let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member);
+        let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.present);
+        worker.catch_up.watch(cx.now, is_awaited && !member && worker.rest.is_none());
+        let is_stalled = worker.catch_up.has_stalled(cx);
+        let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member) || is_stalled;
+        if worker.catch_up.is_working() && !away {
+            supply.note_progress(cx.now);
+        }
         if worker.is_done() || worker.opened.is_some() || (away && !cx.record.finished) {
             worker.candidate = false;
             return;
@@ -426,7 +435,8 @@ impl Host {
         while worker.sent < Some(released) {
             let has_room =
                 worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
-            match supply.next(cx, worker.sent).filter(|_| has_room && !away) {
+            let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
+            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away) {
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
@@ -435,6 +445,7 @@ impl Host {
                     cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
                     (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
                     worker.checks.handle_loaded();
+                    worker.catch_up.handle_load(cx.now, &manifest);
                 }
                 None => break,
             }
@@ -497,7 +508,10 @@ impl Host {
         let active = |worker: &Worker| {
             worker.rest.is_none() && !worker.going && !worker.ended && worker.silence(cx.now).is_none()
         };
-        let learners = || self.workers.iter().filter(|(serial, worker)| !crew.contains(serial) && active(worker));
+        let stalled = self.workers.iter().filter(|(_, worker)| worker.catch_up.has_stalled(cx));
+        let stalled: Vec<Serial> = stalled.map(|(serial, _)| *serial).collect();
+        let is_learner = |serial: &Serial| !crew.contains(serial) && !stalled.contains(serial);
+        let learners = || self.workers.iter().filter(|(serial, worker)| is_learner(serial) && active(worker));
         let pace = learners().next().map_or(cx.record.pace, |(_, worker)| worker.introduction.pace);
         let ready = learners().filter(|(_, worker)| worker.candidate && worker.introduction.pace == pace);
         let member = |(&serial, worker): (&Serial, &Worker)| Member {
@@ -538,6 +552,7 @@ impl Host {
             coming,
             listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),
             founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
+            stalled,
         }
     }
 }

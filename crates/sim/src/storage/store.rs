@@ -1,12 +1,12 @@
 //! An object store with put-if-absent. A request may fail before or after it takes effect, or take effect much later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
-use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
-use instep_protocol::transfer::Failure;
+use instep_protocol::piece::{ExportHold, Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::transfer::{Failure, FailureKind};
 use instep_protocol::{JobId, Time};
 use rustc_hash::FxHashSet;
 
@@ -15,6 +15,9 @@ use crate::Violation;
 use crate::control::Input;
 use crate::oracle::{Authority, demand};
 use crate::world::{Event, Pid, World, ms, trace};
+
+/// The size that every commit record is said to have. It is in proportion to the simulator's steps.
+const RECORD_BYTES: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StoreId(pub usize);
@@ -65,6 +68,7 @@ pub struct StoreContents {
     pub has_folders: bool,
     pub records: BTreeMap<u64, Slot>,
     pub objects: BTreeMap<ObjectName, Object>,
+    pub holds: BTreeSet<ExportHold>,
 }
 
 impl StoreContents {
@@ -99,6 +103,11 @@ impl StoreContents {
         None
     }
 
+    /// What counts against a quota.
+    pub fn bytes(&self) -> u64 {
+        self.objects.values().map(size_of_object).sum::<u64>() + RECORD_BYTES * self.records.len() as u64
+    }
+
     pub fn newest(&self) -> Option<&Slot> {
         self.records.values().next_back()
     }
@@ -106,6 +115,16 @@ impl StoreContents {
     pub fn sound_records(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
         self.records.values().filter(|slot| !slot.is_damaged).map(|slot| &slot.record)
     }
+}
+
+/// A limit on the bytes in a store.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Quota {
+    pub bytes: u64,
+    /// It applies until then.
+    pub until: Time,
+    /// The store says how much of it is free, as a directory does and a bucket doesn't.
+    pub is_known: bool,
 }
 
 #[derive(Default)]
@@ -116,6 +135,7 @@ pub struct Store {
     pub down_until: Time,
     /// Until then, half of all requests are answered with an error, whatever becomes of them.
     pub flaky_until: Time,
+    pub quota: Quota,
     /// A fault has left it without any record.
     pub was_emptied: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
@@ -212,7 +232,22 @@ impl World {
         }
     }
 
+    /// `None` if the store has no quota.
+    fn free_bytes(&self, store: StoreId) -> Option<u64> {
+        let Store { quota, contents, .. } = self.storage.store(store);
+        (self.now < quota.until).then(|| quota.bytes.saturating_sub(contents.bytes()))
+    }
+
+    fn find_room(&mut self, store: StoreId, bytes: u64) -> Result<(), Failure> {
+        if self.free_bytes(store).is_none_or(|free| free >= bytes) {
+            return Ok(());
+        }
+        self.count("writes that a full store refused");
+        Err(Failure::new(FailureKind::Full, "the store's quota is used up"))
+    }
+
     pub fn land_put(&mut self, put: &Put) -> Result<(), Failure> {
+        self.find_room(put.store, put.pieces.iter().map(|(_, piece)| PIECE_HEADER_BYTES + piece.len).sum())?;
         let contents = &mut self.storage.store_mut(put.store).contents;
         if !contents.has_folders {
             return Err("the store's folders don't exist".into());
@@ -267,6 +302,14 @@ impl World {
                 StoreAnswer::Pieces(sound.map(|stored| stored.key).collect())
             }
             StoreRequest::CopyObject { from, object } => self.copy_object(StoreId::parse(from), call.store, *object),
+            StoreRequest::ListHolds => StoreAnswer::Holds(contents.holds.iter().copied().collect()),
+            StoreRequest::DeleteHolds(holds) => {
+                contents.holds.retain(|hold| !holds.contains(hold));
+                StoreAnswer::Done
+            }
+            StoreRequest::FreeBytes => StoreAnswer::FreeBytes(
+                self.free_bytes(call.store).filter(|_| self.storage.store(call.store).quota.is_known),
+            ),
             StoreRequest::Delete { records, objects } => {
                 let judged = self.delete(call.store, records, objects);
                 self.check(judged);
@@ -289,6 +332,9 @@ impl World {
     }
 
     fn land_record(&mut self, call: &StoreCall, sequence: u64, record: &Arc<CommitRecord>) -> StoreAnswer {
+        if let Err(failure) = self.find_room(call.store, RECORD_BYTES) {
+            return StoreAnswer::Failed(failure);
+        }
         trace!(self, Story, "store{} {sequence}: {}", call.store.0, crate::ledger::describe_record(record));
         self.note_record(Authority::Store(call.store), call.control, record);
         let is_stale = self.storage.store(call.store).contents.records.range(sequence..).next().is_some();

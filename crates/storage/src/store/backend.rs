@@ -95,6 +95,22 @@ impl Backend {
         }
     }
 
+    /// Makes one more folder in a store that exists.
+    pub async fn add_folder(&self, folder: &'static str) -> Answer<()> {
+        match self {
+            Self::Directory(directory) => directory.add_folder(folder).await,
+            Self::Bucket(_) => Ok(()),
+        }
+    }
+
+    /// `None` if that can't be known.
+    pub async fn free_bytes(&self) -> Answer<Option<u64>> {
+        match self {
+            Self::Directory(directory) => directory.free_bytes().await,
+            Self::Bucket(_) => Ok(None),
+        }
+    }
+
     /// A name that is not there counts as deleted.
     pub async fn delete(&self, folder: &'static str, names: Vec<String>) -> Answer<()> {
         match self {

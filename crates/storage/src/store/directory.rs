@@ -49,6 +49,27 @@ impl Directory {
         self.run(create).await?.map_err(unsuitable_if_lasting)
     }
 
+    /// It fails if the store's own directory is not there, since that may be a share that is not mounted.
+    pub async fn add_folder(&self, folder: &'static str) -> Answer<()> {
+        self.run(move |root| match fs::create_dir(root.join(folder)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            other => other.doing("create", &root.join(folder)),
+        })
+        .await
+    }
+
+    /// Some file systems in user space say that they have no blocks at all.
+    pub async fn free_bytes(&self) -> Answer<Option<u64>> {
+        self.run(|root| {
+            let dir = root.join(DATA);
+            let space = rustix::fs::statvfs(&dir).map_err(io::Error::from).doing("measure", &dir)?;
+            // The blocks that are reserved for the superuser are of use if we are that.
+            let blocks = if rustix::process::geteuid().is_root() { space.f_bfree } else { space.f_bavail };
+            Ok((space.f_blocks > 0).then(|| blocks.saturating_mul(space.f_frsize)))
+        })
+        .await
+    }
+
     pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
         let path = self.root.join(path);
         self.run(move |_| {

@@ -5,6 +5,7 @@ mod backend;
 mod bucket;
 mod copy;
 mod directory;
+mod holds;
 mod name;
 mod object;
 mod records;

@@ -38,6 +38,13 @@ impl Store {
                 Ok(source) => self.copy_object(&source, object).await.map(StoreAnswer::Pieces),
                 Err(error) => Err(error.into()),
             },
+            StoreRequest::ListHolds => within(READ_DEADLINE, self.list_holds()).await.map(StoreAnswer::Holds),
+            StoreRequest::DeleteHolds(holds) => {
+                within(READ_DEADLINE, self.delete_holds(&holds)).await.map(|()| StoreAnswer::Done)
+            }
+            StoreRequest::FreeBytes => {
+                within(READ_DEADLINE, self.0.backend.free_bytes()).await.map(StoreAnswer::FreeBytes)
+            }
             StoreRequest::Delete { records, objects } => within(READ_DEADLINE, self.delete(records, objects)).await,
         };
         answer.unwrap_or_else(|error| {

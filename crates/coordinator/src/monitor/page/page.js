@@ -1,6 +1,6 @@
 // Asks for /status.json every second, and shows it.
 
-const STATES = ["computing", "waiting", "learning", "spare", "resting", "silent"];
+const STATES = ["computing", "waiting", "learning", "stalled", "spare", "resting", "silent"];
 const show = (id, ...children) => document.getElementById(id).replaceChildren(...children);
 const key = (colour, text) => html("span", {}, html("i", { style: `background: var(--${colour})` }), text);
 

@@ -8,7 +8,7 @@ mod disk_copies;
 mod placement;
 mod read_back;
 mod records;
-mod retention;
+pub mod retention;
 mod scrub;
 mod segments;
 mod snapshot_copies;
@@ -38,7 +38,7 @@ use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::clock::ms;
-use crate::commit::{CommitUpdate, ResultHash, Witnesses};
+use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
 use crate::message::{Answer, Sink, ToLeader};
 use crate::piece::PieceKind;
 use crate::record::Body;
@@ -103,7 +103,7 @@ impl Durability {
 
     /// Whether a step that every member host has voted for may be agreed now.
     pub fn may_agree(&mut self, cx: &mut Context, step: &Arc<AgreedStep>) -> bool {
-        if self.pauses_steps() {
+        if self.pauses_steps() || !(retention::has_room_for_step(cx) || self.segments.has_saved(step.step)) {
             return false;
         }
         let is_new = self.segments.push(step, cx.record.membership.crews.iter().map(|crew| crew.host.id));
@@ -188,9 +188,9 @@ impl Durability {
                 self.segments.advance(cx);
             }
             ToLeader::Witnessed(id) => {
-                let before = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.id);
+                let before = cx.committed.clone();
                 if self.records.handle_witnessed(cx, host, id) {
-                    self.handle_committed(cx, before);
+                    self.handle_committed(cx, &before);
                 }
             }
             ToLeader::StoreChecked { probe, error } => store_checks::handle_checked(cx, host, probe, error),
@@ -198,7 +198,7 @@ impl Durability {
         }
     }
 
-    pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+    pub fn handle_store(&mut self, cx: &mut Context, answered: Answered, snapshots: &Snapshots) {
         if self.records.read_back.handle_store(cx, &answered) {
             return;
         }
@@ -213,7 +213,8 @@ impl Durability {
                 self.records.handle_store(cx, answer);
             }
             _ => {
-                self.deleter.handle_store(cx, &answered);
+                let saving: Vec<u64> = self.segments.ids().chain(snapshots.taking_id()).collect();
+                self.deleter.handle_store(cx, &answered, &saving);
                 self.scrub.handle_store(cx, answered);
             }
         }
@@ -222,19 +223,20 @@ impl Durability {
     /// The ledger has a new commit record, and the hosts have been sent it.
     pub fn handle_recorded(&mut self, cx: &mut Context) {
         self.segments.handle_recorded(cx.record.commit.step);
-        let before = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.id);
+        let before = cx.committed.clone();
         if self.records.handle_recorded(cx) {
-            self.handle_committed(cx, before);
+            self.handle_committed(cx, &before);
         }
     }
 
-    fn handle_committed(&mut self, cx: &mut Context, snapshot_before: Option<u64>) {
+    fn handle_committed(&mut self, cx: &mut Context, before: &CommitRecord) {
+        let snapshot_before = before.snapshot.as_ref().map(|snapshot| snapshot.id);
+        self.deleter.handle_committed(cx, before);
         self.is_stale = true;
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.record.term) {
             self.scrub.handle_snapshot(cx);
-            self.deleter.handle_snapshot();
         }
         if let Some((id, report)) = self.outcome.take() {
             cx.note(format!("an operator's decision is carried out: {}", report.replace('\n', " ")));
@@ -258,6 +260,7 @@ impl Durability {
         self.store_change = change.and_then(|it| it.advance(cx));
         store_checks::start_due(cx, self.scrub.fence().id);
         self.scrub.handle_tick(cx);
+        self.deleter.handle_tick(cx);
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
@@ -321,8 +324,9 @@ impl Durability {
             let is_closing = closing.is_some();
             let update = closing.unwrap_or_else(|| self.next_update(cx, snapshots));
             let is_due = update != CommitUpdate::default() || self.records.is_due(cx);
-            if is_due && self.records.begin(cx, update) && is_closing {
-                self.store_change.iter_mut().for_each(PendingChange::handle_closing);
+            if is_due && self.records.begin(cx, update.clone()) {
+                self.deleter.handle_proposed(&update);
+                self.store_change.iter_mut().filter(|_| is_closing).for_each(PendingChange::handle_closing);
             }
         }
         self.records.take_entry().map(Body::Commit)
@@ -358,7 +362,9 @@ impl Durability {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
-        let reason = if let Some(trouble) = cx.own_store_trouble() {
+        let reason = if let Some(room) = retention::holdup(cx) {
+            room
+        } else if let Some(trouble) = cx.own_store_trouble() {
             store_trouble(&trouble)
         } else if let Some(set) = &self.records.missing {
             format!(

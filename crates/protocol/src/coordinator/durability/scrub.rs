@@ -71,19 +71,11 @@ impl Scrub {
         if cx.committed.id.term != cx.record.term {
             return;
         }
-        let is_scrub = |request: &StoreRequest| {
-            !matches!(
-                request,
-                StoreRequest::CreateRecord { .. }
-                    | StoreRequest::ReadObject(_)
-                    | StoreRequest::FindObjects(_)
-                    | StoreRequest::CopyObject { .. }
-            )
-        };
+        let is_scrub =
+            |request: &StoreRequest| matches!(request, StoreRequest::GetRecord(_) | StoreRequest::RepairRecord(_));
         if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(is_scrub) {
             self.listing = Some(cx.committed.clone());
             cx.call_store(&url, StoreRequest::ListObjects);
-            cx.call_store(&url, StoreRequest::ListRecords);
             cx.call_store(&url, StoreRequest::GetRecord(self.fence.id.sequence));
         }
         // Only members can repair anything, so an idle job is not read over and over.

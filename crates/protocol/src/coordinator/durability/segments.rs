@@ -111,6 +111,11 @@ impl SegmentWriter {
         self.writing.take_if(|writing| writing.segment.last > agreed);
     }
 
+    /// The ids of the segments that are saved or being saved, and that no record in the ledger names yet.
+    pub fn ids(&self) -> impl Iterator<Item = u64> {
+        self.saved.iter().map(|segment| segment.id).chain(self.writing.iter().map(|writing| writing.segment.id))
+    }
+
     pub fn has_saved(&self, step: Step) -> bool {
         self.saved.last().is_some_and(|segment| segment.last >= step)
     }

@@ -114,6 +114,11 @@ impl Snapshots {
         self.taking.is_some()
     }
 
+    /// The id in the names of the objects that are being written.
+    pub fn taking_id(&self) -> Option<u64> {
+        self.taking.as_ref().map(|taking| taking.manifest.id)
+    }
+
     pub fn involves(&self, host: HostId) -> bool {
         self.taking.as_ref().is_some_and(|taking| taking.writers.contains_key(&host))
     }
@@ -122,6 +127,7 @@ impl Snapshots {
         (cx.record.commit.store.is_none() && protection.lacks_copies)
             || !cx.store_health.damaged.is_empty()
             || protection.is_log_too_long()
+            || retention::needs_snapshot(cx)
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
     }
 
@@ -135,7 +141,7 @@ impl Snapshots {
         let logged = cx.record.commit.log_since_snapshot().map(|segment| segment.bytes());
         let bytes = logged.chain(cx.record.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
         let age = cx.since(self.ended);
-        let is_worth = bytes >= 2 * self.state_bytes && !retention::postpones_snapshot(cx);
+        let is_worth = bytes >= 2 * self.state_bytes;
         let long = (age >= USUAL_AGE && is_worth)
             || age >= GREATEST_AGE
             || protection.log_description >= USUAL_LOG_DESCRIPTION;

@@ -1,0 +1,255 @@
+//! The requests with which the leader deletes from its store, and learns of exports and of free space.
+//!
+//! What a record releases is deleted by name, so no listing of the data has to keep up with the job. The scrub's listings
+//! find the rest: probes, the remains of failed writes, and whatever an earlier leader or a failed deletion has left.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::objects::Retained;
+use super::old_records::OldRecords;
+use super::shortage;
+use crate::Time;
+use crate::clock::ms;
+use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
+use crate::coordinator::fleet::StoreAccess;
+use crate::coordinator::store_calls::Answered;
+use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
+use crate::piece::{ExportHold, ObjectName};
+use crate::saved::{Manifest, Segment};
+
+/// The pause between two listings of the records, and of the holds while there are any.
+const LIST_EVERY: Duration = ms(2_000);
+/// The pause between two measurements of the free space: as a rule, while room is short, and if the store can't say.
+const MEASURE_EVERY: Duration = ms(1_000);
+const MEASURE_WHILE_SHORT: Duration = ms(100);
+const MEASURE_IN_VAIN: Duration = ms(60_000);
+
+#[derive(Clone, Debug)]
+pub struct Deleter {
+    records: OldRecords,
+    /// The sequence number of the newest record when the listing of records in progress began.
+    listing_records: Option<u64>,
+    next_record_listing: Time,
+    fence_witnesses: Witnesses,
+    /// The ids in the record that is on its way.
+    proposed: Vec<u64>,
+    /// Objects that an export may just have begun to read. They go after a listing of the holds that begins later.
+    unchecked: BTreeSet<ObjectName>,
+    /// Those for which that listing is in progress.
+    checking: Option<BTreeSet<ObjectName>>,
+    next_hold_listing: Time,
+    /// `None` while a measurement is in progress.
+    next_measurement: Option<Time>,
+    has_snapshot: bool,
+    was_short_of_room: bool,
+    /// A failed deletion has been reported.
+    has_warned: bool,
+}
+
+impl Deleter {
+    /// `adopted` is the sequence number of the record that this term's fence was made from.
+    pub fn new(cx: &Context, adopted: u64) -> Self {
+        let fence = &cx.record.commit;
+        let last_fence = fence.lineage.fences().nth_back(1).map_or(adopted, |fence| fence.sequence);
+        Self {
+            records: OldRecords::new(fence.id.sequence, last_fence.saturating_add(1)..=adopted),
+            listing_records: None,
+            next_record_listing: cx.now,
+            fence_witnesses: fence.quorums.all().flatten().copied().collect(),
+            proposed: Vec::new(),
+            unchecked: BTreeSet::new(),
+            checking: None,
+            next_hold_listing: cx.now,
+            next_measurement: Some(cx.now),
+            has_snapshot: false,
+            was_short_of_room: false,
+            has_warned: false,
+        }
+    }
+
+    /// A record with this update is on its way.
+    pub fn handle_proposed(&mut self, update: &CommitUpdate) {
+        self.proposed.extend(update.segments.iter().map(|segment| segment.id));
+        self.proposed.extend(update.snapshot.iter().map(|new| new.manifest.id));
+    }
+
+    /// The committed record has taken the place of `before`.
+    pub fn handle_committed(&mut self, cx: &mut Context, before: &CommitRecord) {
+        self.proposed.clear();
+        let committed = cx.committed.clone();
+        // The record before a term's fence is blank.
+        if before.id.term != committed.id.term {
+            return;
+        }
+        let added = committed.log.iter().rev().take_while(|segment| segment.last > before.step);
+        cx.room.handle_committed(added.map(|segment| segment.bytes()).fold(0, u64::saturating_add));
+        let id = |record: &CommitRecord| record.snapshot.as_ref().map(|snapshot| snapshot.id);
+        let Some(snapshot) = committed.snapshot.as_ref().filter(|_| id(before) != id(&committed)) else { return };
+        self.has_snapshot = true;
+        cx.room.handle_committed(snapshot.bytes);
+        let mut replaced = cx.holds.handle_replaced(before.snapshot.clone(), &committed);
+        replaced.extend_from_slice(cx.holds.replaced());
+        self.let_go(cx, before, &replaced);
+        cx.room.handle_snapshot();
+    }
+
+    /// Deletes whatever is not kept of these snapshots, and of the log of this record. What has once been committed is
+    /// never being saved.
+    fn let_go(&mut self, cx: &mut Context, record: &CommitRecord, snapshots: &[Arc<Manifest>]) {
+        if cx.config.store.is_some() {
+            self.delete(cx, record.log.iter().flat_map(parts), &[]);
+            let slices = snapshots.iter().flat_map(|snapshot| snapshot.locations()).map(|location| location.object);
+            self.delete_unless_exported(cx, slices, &[]);
+        }
+    }
+
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        let Some(url) = cx.config.store.clone() else { return };
+        let is_short = shortage(cx).is_some();
+        if is_short && !self.was_short_of_room {
+            let (committed, replaced) = (cx.committed.clone(), cx.holds.replaced().to_vec());
+            self.let_go(cx, &committed, &replaced);
+        }
+        self.was_short_of_room = is_short;
+        if self.listing_records.is_none() && cx.now >= self.next_record_listing {
+            self.listing_records = Some(cx.record.commit.id.sequence);
+            cx.call_store(&url, StoreRequest::ListRecords);
+        }
+        let follows_exports = cx.now >= self.next_hold_listing && cx.holds.live_exports(cx.now).next().is_some();
+        if self.checking.is_none() && (follows_exports || !self.unchecked.is_empty()) {
+            self.checking = Some(std::mem::take(&mut self.unchecked));
+            cx.call_store_once(&url, StoreRequest::ListHolds);
+        }
+        if self.next_measurement.take_if(|at| cx.now >= *at).is_some() {
+            cx.room.handle_measuring();
+            cx.call_store_once(&url, StoreRequest::FreeBytes);
+        }
+    }
+
+    /// Sees every answer from the job's store, whoever asked. `saving` has the ids of the segments and the snapshot that
+    /// are being saved.
+    pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: &Answered, saving: &[u64]) {
+        match (request, answer) {
+            (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
+                self.delete_unless_exported(cx, objects.keys().copied(), saving);
+            }
+            (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.handle_records(cx, url, numbers),
+            (StoreRequest::ListRecords, _) => self.handle_records(cx, url, &[]),
+            (StoreRequest::ListHolds, StoreAnswer::Holds(holds)) => self.handle_holds(cx, url, holds, saving),
+            // The job must not grow for an export's sake. One that loses its snapshot starts again.
+            (StoreRequest::ListHolds, _) => self.handle_holds(cx, url, &[], saving),
+            (StoreRequest::FreeBytes, answer) => self.handle_free_bytes(cx, answer),
+            (StoreRequest::Delete { records, .. }, StoreAnswer::Failed(error)) => {
+                if !records.is_empty() {
+                    self.records.handle_undeleted(records);
+                }
+                if !std::mem::replace(&mut self.has_warned, true) {
+                    cx.note(format!(
+                        "warning: the store grows, since what is no longer needed can't be deleted: {error}"
+                    ));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_records(&mut self, cx: &mut Context, url: &str, listed: &[u64]) {
+        let newest = cx.record.commit.id.sequence;
+        if listed.last().is_some_and(|highest| *highest > newest.saturating_add(1)) {
+            cx.restart = Some(Restart { why: "another leader has written to the store".into(), is_trusted: false });
+            return;
+        }
+        let Some(newest_then) = self.listing_records.take() else { return };
+        self.next_record_listing = cx.now + LIST_EVERY;
+        let records = self.records.choose(listed, newest_then, newest);
+        if !records.is_empty() {
+            cx.call_store(url, StoreRequest::Delete { records, objects: Vec::new() });
+        }
+    }
+
+    fn handle_holds(&mut self, cx: &mut Context, url: &str, listed: &[ExportHold], saving: &[u64]) {
+        let mut ours: Vec<ExportHold> = listed.iter().copied().filter(|hold| hold.job == cx.committed.job).collect();
+        for hold in &ours {
+            cx.holds.handle_export(cx.now, *hold);
+        }
+        ours.retain(|hold| cx.holds.live_exports(cx.now).all(|live| live.export != hold.export));
+        if !ours.is_empty() {
+            cx.call_store_once(url, StoreRequest::DeleteHolds(ours));
+        }
+        self.next_hold_listing = cx.now + LIST_EVERY;
+        let checked = self.checking.take().unwrap_or_default();
+        self.delete(cx, checked.into_iter(), saving);
+    }
+
+    fn handle_free_bytes(&mut self, cx: &mut Context, answer: &StoreAnswer) {
+        cx.room.handle_measured(if let StoreAnswer::FreeBytes(free) = answer { *free } else { None });
+        let pause = match answer {
+            StoreAnswer::FreeBytes(None) => MEASURE_IN_VAIN,
+            StoreAnswer::FreeBytes(_) if shortage(cx).is_some() => MEASURE_WHILE_SHORT,
+            _ => MEASURE_EVERY,
+        };
+        self.next_measurement = Some(cx.now + pause);
+    }
+
+    fn delete_unless_exported(&mut self, cx: &mut Context, objects: impl Iterator<Item = ObjectName>, saving: &[u64]) {
+        if shortage(cx).is_some() {
+            return self.delete(cx, objects, saving);
+        }
+        let retained = self.retained(cx, saving);
+        self.unchecked.extend(objects.filter(|object| retained.lets_go(object)));
+    }
+
+    fn delete(&self, cx: &mut Context, objects: impl Iterator<Item = ObjectName>, saving: &[u64]) {
+        let retained = self.retained(cx, saving);
+        let objects: Vec<_> = objects.filter(|object| retained.lets_go(object)).collect();
+        if let Some(url) = cx.config.store.clone().filter(|_| !objects.is_empty()) {
+            cx.call_store(&url, StoreRequest::Delete { records: Vec::new(), objects });
+        }
+    }
+
+    fn retained<'a>(&self, cx: &'a Context, saving: &[u64]) -> Retained<'a> {
+        let committed = &cx.committed;
+        let mut needed: BTreeSet<u64> = saving.iter().chain(&self.proposed).copied().collect();
+        needed.extend(committed.snapshot.iter().map(|snapshot| snapshot.id));
+        needed.extend(committed.log_since_snapshot().map(|segment| segment.id));
+        for peer in cx.fleet.iter() {
+            if let StoreAccess::Checking { probe, .. } = &peer.store {
+                needed.insert(probe.id);
+            }
+        }
+        let replaced = cx.holds.replaced().iter().map(|snapshot| snapshot.id);
+        let following: Witnesses = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id.disk).collect();
+        Retained {
+            committed,
+            needed,
+            held: committed.log.iter().map(|segment| segment.id).chain(replaced).collect(),
+            exported: cx.holds.exported(cx.now, committed),
+            is_short_of_room: shortage(cx).is_some(),
+            has_snapshot: self.has_snapshot,
+            has_all_witnesses: self.fence_witnesses.is_subset(&following),
+        }
+    }
+}
+
+/// The store has no room for the coordinator's own request. If that is a starting leader's fence, there is no [`Deleter`]
+/// yet. So the segments that the fence only holds are deleted here, as the last leader would have done.
+pub fn handle_refused(cx: &mut Context, call: u64) {
+    let Some((url, request)) = cx.store_calls.get(call) else { return };
+    cx.room.handle_refused(cx.now);
+    let StoreRequest::CreateRecord { record: fence, sequence } = request else { return };
+    if fence.lineage.current().sequence != *sequence {
+        return;
+    }
+    let url = &url.to_owned();
+    let held = fence.log.len() - fence.log_since_snapshot().count();
+    let objects: Vec<_> = fence.log.iter().take(held).flat_map(parts).collect();
+    if !objects.is_empty() && !cx.store_calls.is_pending(|request| matches!(request, StoreRequest::Delete { .. })) {
+        cx.call_store(url, StoreRequest::Delete { records: Vec::new(), objects });
+    }
+}
+
+fn parts(segment: &Arc<Segment>) -> impl Iterator<Item = ObjectName> {
+    (0..segment.replicas.len() as u32).map(|part| segment.object(part))
+}

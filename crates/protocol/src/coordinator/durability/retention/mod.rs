@@ -1,0 +1,58 @@
+//! Retention: only progress holds data, and every bound is in bytes.
+//!
+//! | saved data | kept | decided in |
+//! | --- | --- | --- |
+//! | needed: the newest snapshot, the log after it, and whatever is being saved | always | `objects.rs` |
+//! | held: an older snapshot and its log, for a learner or an export | while that makes progress, up to a bound, and while there is room | `holds.rs` |
+//! | anything else | not at all | `objects.rs`, `old_records.rs` |
+//!
+//! A hold never puts a snapshot off. So what is needed doesn't depend on holds, and a place that has become full gets back
+//! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it.
+//! Whether a learner makes progress is known to its host, in `host/catch_up.rs`.
+
+mod deleter;
+mod holds;
+mod objects;
+mod old_records;
+mod room;
+
+use std::collections::BTreeSet;
+
+pub use self::deleter::{Deleter, handle_refused};
+pub use self::holds::Holds;
+pub use self::room::Room;
+use self::room::{Demand, Shortage};
+use crate::Step;
+use crate::coordinator::Context;
+use crate::saved::Manifest;
+
+/// The step from which everything is kept, once `manifest` is the snapshot.
+pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
+    let held = if shortage(cx).is_some() { BTreeSet::new() } else { Holds::steps(cx) };
+    cx.holds.keep_from(&cx.record.commit, manifest, &held)
+}
+
+/// Whether a snapshot is due because it would free room that is short.
+pub fn needs_snapshot(cx: &Context) -> bool {
+    let frees_log = cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed);
+    frees_log && shortage(cx).is_some_and(Shortage::may_fit_snapshot)
+}
+
+/// Whether another step may be saved.
+pub fn has_room_for_step(cx: &Context) -> bool {
+    match shortage(cx) {
+        None => true,
+        // Only a write can show that there is room again. More than one step would add to the room that is needed.
+        Some(Shortage::Full) => cx.record.pending.is_empty(),
+        Some(Shortage::Reserved { .. }) => false,
+    }
+}
+
+/// What the job waits for, if room is short.
+pub fn holdup(cx: &Context) -> Option<String> {
+    shortage(cx).map(|shortage| shortage.describe(Demand::of(cx)))
+}
+
+fn shortage(cx: &Context) -> Option<Shortage> {
+    cx.room.shortage(cx.now, || Demand::of(cx))
+}

@@ -1,0 +1,141 @@
+//! Which objects are deleted from the store.
+
+use std::collections::BTreeSet;
+
+use crate::commit::CommitRecord;
+use crate::piece::ObjectName;
+
+/// What the leader knows about the objects in its store. Objects are told apart by the id of their segment, snapshot or
+/// probe, and an id that has gone out of use never comes back. So each verdict holds even if we have been deposed.
+#[derive(Debug)]
+pub struct Retained<'a> {
+    pub committed: &'a CommitRecord,
+    /// Needed by the committed record, or being saved for a later one.
+    pub needed: BTreeSet<u64>,
+    /// Kept for learners, if their steps are not released.
+    pub held: BTreeSet<u64>,
+    /// Kept for exports, whatever their steps.
+    pub exported: BTreeSet<u64>,
+    pub is_short_of_room: bool,
+    /// This term has committed a snapshot.
+    pub has_snapshot: bool,
+    /// Every witness of this term's fence follows us, so none has a later record that the store has lost.
+    pub has_all_witnesses: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Class {
+    /// Of another job, or of a later term.
+    Foreign,
+    Needed,
+    Held,
+    /// No record from the committed one on can name it.
+    Released,
+    /// The remains of a snapshot or segment that this term gave up, or a probe that has been read.
+    Abandoned,
+    /// Of an earlier term, and named by no record that we know. A witness may know one.
+    Unknown,
+}
+
+impl Retained<'_> {
+    /// Whether the object is to be deleted now.
+    pub fn lets_go(&self, object: &ObjectName) -> bool {
+        match self.class(object) {
+            Class::Foreign | Class::Needed => false,
+            Class::Held => self.is_short_of_room,
+            Class::Released => self.has_snapshot || self.is_short_of_room,
+            Class::Abandoned => true,
+            Class::Unknown => self.is_short_of_room && self.has_all_witnesses,
+        }
+    }
+
+    fn class(&self, object: &ObjectName) -> Class {
+        let committed = self.committed;
+        let is_before_snapshot = committed.snapshot.as_ref().is_some_and(|snapshot| object.step < snapshot.step);
+        if object.owner.job != committed.job || object.owner > committed.owner() {
+            Class::Foreign
+        } else if self.needed.contains(&object.id) {
+            Class::Needed
+        } else if self.exported.contains(&object.id) {
+            Class::Held
+        } else if is_released(committed, object) {
+            Class::Released
+        } else if self.held.contains(&object.id) {
+            Class::Held
+        } else if object.owner == committed.owner() {
+            Class::Abandoned
+        } else if is_before_snapshot {
+            Class::Held
+        } else {
+            Class::Unknown
+        }
+    }
+}
+
+/// Whether it is of a step that is released, or of a history that an operator has given up.
+fn is_released(committed: &CommitRecord, object: &ObjectName) -> bool {
+    let named = || committed.snapshot.iter().map(|it| it.owner).chain(committed.log.iter().map(|it| it.owner));
+    let is_given_up = || named().map(|owner| owner.generation).min().is_some_and(|it| object.owner.generation < it);
+    object.step < committed.keep_from || (object.owner.generation < committed.id.generation && is_given_up())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::commit::RecordId;
+    use crate::piece::Owner;
+    use crate::saved::Manifest;
+    use crate::{Generation, JobId, Step, Term};
+
+    const NEEDED: u64 = 1;
+    const HELD: u64 = 2;
+    const EXPORTED: u64 = 3;
+    const OTHER: u64 = 4;
+
+    #[test]
+    fn only_our_own_objects_are_deleted_and_never_one_that_is_needed() {
+        let owner =
+            |job, generation, term| Owner { job: JobId(job), generation: Generation(generation), term: Term(term) };
+        let committed = CommitRecord {
+            job: JobId(1),
+            id: RecordId { generation: Generation(2), term: Term(5), ..RecordId::default() },
+            snapshot: Some(Arc::new(Manifest { owner: owner(1, 2, 5), step: Step(20), ..Manifest::default() })),
+            keep_from: Step(10),
+            ..CommitRecord::default()
+        };
+        // Whether it goes: in a new term; as a rule; when room is short; and then if every witness has been heard.
+        let rows = [
+            (owner(1, 2, 5), 9, OTHER, [false, true, true, true]),
+            (owner(1, 2, 4), 9, HELD, [false, true, true, true]),
+            (owner(1, 1, 3), 400, OTHER, [false, true, true, true]),
+            (owner(1, 2, 5), 10, HELD, [false, false, true, true]),
+            (owner(1, 2, 4), 10, OTHER, [false, false, true, true]),
+            (owner(1, 2, 5), 9, EXPORTED, [false, false, true, true]),
+            (owner(1, 2, 5), 25, OTHER, [true; 4]),
+            (owner(1, 2, 4), 20, OTHER, [false, false, false, true]),
+            (owner(1, 2, 5), 20, NEEDED, [false; 4]),
+            (owner(1, 2, 4), 25, NEEDED, [false; 4]),
+            (owner(1, 2, 6), 9, OTHER, [false; 4]),
+            (owner(1, 3, 1), 9, OTHER, [false; 4]),
+            (owner(0, 1, 1), 9, OTHER, [false; 4]),
+        ];
+        for (owner, step, id, expected) in rows {
+            let object = ObjectName { owner, step: Step(step), id, index: 0 };
+            let goes = [0, 1, 2, 3].map(|column| {
+                let retained = Retained {
+                    committed: &committed,
+                    needed: [NEEDED].into(),
+                    held: [HELD].into(),
+                    exported: [EXPORTED].into(),
+                    has_snapshot: column == 1,
+                    is_short_of_room: column >= 2,
+                    has_all_witnesses: column != 2,
+                };
+                retained.lets_go(&object)
+            });
+            assert_eq!(goes, expected, "{object:?}");
+        }
+    }
+}
