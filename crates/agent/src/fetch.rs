@@ -62,6 +62,11 @@ impl Fetcher {
         Self { traffic, ..self }
     }
 
+    /// How many bytes it has received so far.
+    pub fn bytes_fetched(&self) -> u64 {
+        self.traffic.moved()[Flow::Fetch]
+    }
+
     pub(crate) fn hang_up(&self) {
         lock(&self.answers).clear();
         lock(&self.pool).clear();

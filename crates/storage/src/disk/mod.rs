@@ -3,6 +3,7 @@
 
 mod direct;
 mod index;
+mod pins;
 mod segment;
 mod slots;
 mod writer;
@@ -19,6 +20,7 @@ use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::{PieceKey, PieceKind};
+use pins::Pins;
 use segment::{Lane, Name, Place};
 use slots::Slots;
 use writer::Writer;
@@ -39,6 +41,7 @@ pub struct Disk {
     index: Mutex<Index>,
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
+    pins: Pins,
     claim: Mutex<Claim>,
     /// Each is held for a whole write, sync included.
     record: Mutex<Slots<Arc<CommitRecord>>>,
@@ -63,7 +66,7 @@ impl Disk {
         }
         let held = dir.exists().then(|| files::lock_dir(dir)).transpose()?;
         let names = if held.is_some() { files::names(dir)? } else { Vec::new() };
-        let (mut disk, empty) = Self::load(dir, &names, true)?;
+        let (mut disk, empty) = Self::load(dir, &names, true, Pins::default())?;
         let last_serial = names.iter().filter_map(|name| Name::parse(name)).map(|name| name.serial).max();
         let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
         disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir, lane, next_serial)));
@@ -75,14 +78,15 @@ impl Disk {
         Ok(disk)
     }
 
-    /// Opens `dir` as it is now, without locking or changing it. If a host is running there, pieces that it lets go
-    /// later read as `None`.
+    /// Opens `dir` as it is now, without changing it. If a host is running there, shards that it lets go later read as
+    /// `None`, but slices stay readable for as long as this is open.
     pub fn open_read_only(dir: &Path) -> Result<Self> {
-        Ok(Self::load(dir, &files::names(dir)?, false)?.0)
+        let names = files::names(dir)?;
+        Ok(Self::load(dir, &names, false, Pins::take(dir, &names))?.0)
     }
 
     /// Also returns the segments that hold nothing.
-    fn load(dir: &Path, names: &[String], sync: bool) -> Result<(Self, Vec<Name>)> {
+    fn load(dir: &Path, names: &[String], sync: bool, pins: Pins) -> Result<(Self, Vec<Name>)> {
         let record = Slots::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
         let promise = Slots::load(dir, "promise", PROMISE_SLOT_BYTES, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
@@ -90,7 +94,7 @@ impl Disk {
         let (mut index, mut empty) = (Index::default(), Vec::new());
         for name in segments {
             let path = dir.join(name.file());
-            let salvage = salvage(&path, name, sync);
+            let salvage = salvage(pins.open(&path, name), name, sync);
             if salvage.damaged > 0 {
                 tracing::warn!("left out {} torn or corrupt pieces of {}", salvage.damaged, path.display());
             }
@@ -109,6 +113,7 @@ impl Disk {
             id,
             index: Mutex::new(index),
             writers: None,
+            pins,
             claim: Mutex::default(),
             promise: Mutex::new(promise),
             record: Mutex::new(record),
@@ -161,7 +166,7 @@ impl Disk {
         loop {
             let Some(place) = lock(&self.index).pieces.get(&key).copied() else { return Ok(None) };
             let path = self.dir.join(place.segment.file());
-            let outcome = read_record(&path, key, place);
+            let outcome = self.pins.open(&path, place.segment).and_then(|file| read_record(&file, key, place));
             if let Ok(Some(body)) = outcome {
                 return Ok(Some(body));
             }
@@ -262,8 +267,8 @@ impl Disk {
     }
 }
 
-fn salvage(path: &Path, name: Name, sync: bool) -> segment::Salvage {
-    let file = match files::open(File::options().read(true), path) {
+fn salvage(file: io::Result<File>, name: Name, sync: bool) -> segment::Salvage {
+    let file = match file {
         Ok(file) => file,
         Err(error) => return segment::Salvage { error: Some(error), ..Default::default() },
     };
@@ -274,8 +279,8 @@ fn salvage(path: &Path, name: Name, sync: bool) -> segment::Salvage {
     segment::scan(BufReader::with_capacity(1 << 20, file), name)
 }
 
-fn read_record(path: &Path, key: PieceKey, place: Place) -> io::Result<Option<Bytes>> {
+fn read_record(file: &File, key: PieceKey, place: Place) -> io::Result<Option<Bytes>> {
     let mut bytes = vec![0; record::HEADER + place.len as usize];
-    files::open(File::options().read(true), path)?.read_exact_at(&mut bytes, place.offset)?;
+    file.read_exact_at(&mut bytes, place.offset)?;
     Ok(record::verify(bytes.into(), key, place.segment.salt_at(place.offset)))
 }

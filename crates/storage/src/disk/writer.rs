@@ -15,6 +15,7 @@ use instep_protocol::piece::PieceKey;
 
 use super::direct::{self, Buffer};
 use super::index::Index;
+use super::pins;
 use super::segment::{self, Lane, Name, Place};
 use crate::error::{Doing, Result};
 use crate::{files, lock};
@@ -95,6 +96,10 @@ impl Writer {
         }
         let mut renamed = Vec::new();
         for old in segments {
+            if pins::is_pinned(&self.dir.join(old.file())) {
+                self.delete([*old]);
+                continue;
+            }
             let new = self.new_name();
             match fs::rename(self.dir.join(old.file()), self.dir.join(new.file())) {
                 Ok(()) => renamed.push(new),

@@ -181,3 +181,18 @@ fn readers_get_the_piece_or_nothing_while_both_lanes_write_and_trim() {
     let keys = Disk::open(dir.path()).unwrap().keys();
     assert!((369..400).all(|step| keys.contains(&shard(step)) && keys.contains(&key(Slice, step))));
 }
+
+#[test]
+fn a_reader_keeps_the_slices_that_a_running_host_lets_go_and_writes_over() {
+    let dir = tempfile::tempdir().unwrap();
+    let host = Disk::open(dir.path()).unwrap();
+    let save = |step| host.write(&[(key(Slice, step), &body(step, 1 << 20))]).unwrap();
+    save(0);
+    let reader = Disk::open_read_only(dir.path()).unwrap();
+    for step in 1..60 {
+        save(step);
+        host.trim(Step(step));
+    }
+    assert_eq!(host.read(key(Slice, 0)).unwrap(), None);
+    assert!(reader.read(key(Slice, 0)).unwrap().unwrap() == body(0, 1 << 20));
+}

@@ -3,9 +3,12 @@
 //! Steps after a snapshot are saved as gradients, and only the user's `apply` can turn those into a state. So the
 //! file is of the last step once a job has ended, and of an earlier one otherwise, which the command then says.
 
+mod hold;
+
 use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -16,12 +19,15 @@ use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::message::{Answer, Command};
+use instep_protocol::piece::ExportHold;
 use instep_protocol::saved::Manifest;
 use instep_storage::{Disk, Store};
 use instep_worker::Image;
 use safetensors::tensor::TensorView;
 
-/// A running job may replace its snapshot, and let the old one go, while it is being read.
+use self::hold::{Hold, Route};
+
+/// A running job may let its snapshot go before it has heard of our hold, or because it is short of room.
 const TRIES: usize = 5;
 
 #[derive(clap::Args)]
@@ -48,6 +54,7 @@ struct Found {
     /// Newest first.
     manifests: Vec<Arc<Manifest>>,
     fetcher: Fetcher,
+    route: Route,
     committed: Step,
     /// The last step in a commit record that not every host may have saved.
     recorded: Step,
@@ -86,7 +93,7 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
         let Some(manifest) = found.manifests.iter().find(|manifest| !tried.contains(&manifest.id)).cloned() else {
             break;
         };
-        match read(&found.fetcher, &manifest).await {
+        match read_held(&found, &manifest).await {
             Ok(state) => return Ok((manifest, state, found)),
             Err(missing) => {
                 eprintln!("warning: found no sound copy of {missing}");
@@ -109,6 +116,7 @@ async fn ask_leader(coordinators: &[String], security: &Security, store: Option<
             Ok(Found {
                 manifests: Vec::from_iter(record.snapshot.clone()),
                 fetcher,
+                route: Route::Coordinators(coordinators.to_vec(), Box::new(security.clone())),
                 committed: record.step,
                 recorded: record.step,
                 warnings: Vec::new(),
@@ -124,7 +132,12 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
         ensure!(dir.join("pieces").is_dir(), "no host has run in {}", dir.display());
         Ok(Arc::new(Disk::open_read_only(&dir.join("pieces"))?))
     };
-    let disks = dirs.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
+    // All at once, so that running hosts have the same snapshot. Each takes as long as reading its directory does.
+    let disks = std::thread::scope(|scope| {
+        let openings: Vec<_> = dirs.iter().map(|dir| scope.spawn(move || open(dir))).collect();
+        let join = |opening: std::thread::ScopedJoinHandle<_>| opening.join().unwrap_or_else(|it| resume_unwind(it));
+        openings.into_iter().map(join).collect::<anyhow::Result<Vec<_>>>()
+    })?;
     let mut warnings = Vec::new();
     let mut records: Vec<Arc<CommitRecord>> = disks.iter().filter_map(|disk| disk.record()).collect();
     if let Some(store) = &store
@@ -149,8 +162,28 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
     };
     let manifests = records.iter().filter_map(kept_snapshot).collect();
     let mut fetcher = Fetcher::new(Security::default(), disks);
+    let route = store.clone().map_or(Route::None, Route::Store);
     fetcher.store = store;
-    Ok(Found { manifests, fetcher, committed: newest.confirmed.unwrap_or_default(), recorded: newest.step, warnings })
+    let committed = newest.confirmed.unwrap_or_default();
+    Ok(Found { manifests, fetcher, route, committed, recorded: newest.step, warnings })
+}
+
+/// Reads a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never
+/// waits for one.
+async fn read_held(found: &Found, manifest: &Manifest) -> Result<Vec<u8>, String> {
+    let (job, export) = (manifest.owner.job, instep_agent::random());
+    let hold = ExportHold { job, export, snapshot: manifest.id, step: manifest.step, bytes_read: 0 };
+    let mut hold = Hold::new(found.route.clone(), hold);
+    let state = tokio::select! {
+        state = read(&found.fetcher, manifest) => state,
+        never = hold.keep(&found.fetcher) => match never {},
+    };
+    hold.release().await;
+    if let (Err(_), Some(why)) = (&state, &hold.refusal) {
+        eprintln!("warning: the job could not be asked to keep its snapshot: {why}");
+        eprintln!("hint: to export a running job, use --join, or allow writes to `holds/` in its store");
+    }
+    state
 }
 
 /// The error says which slice is missing.

@@ -1,0 +1,77 @@
+//! Asking a running job to keep the snapshot that is being exported.
+//!
+//! The hold is renewed only when more bytes have arrived, so it expires if the export hangs, dies or loses its source.
+
+use std::time::Duration;
+
+use instep_agent::fetch::Fetcher;
+use instep_net::Security;
+use instep_protocol::message::{Answer, Command};
+use instep_protocol::piece::ExportHold;
+use instep_storage::Store;
+use tokio::time::{sleep, timeout};
+
+/// The leader lets a hold go after 15 s without a renewal.
+const RENEW_EVERY: Duration = Duration::from_secs(2);
+/// Taking a hold out of the store is only a courtesy, and must not hold up the result.
+const REMOVAL: Duration = Duration::from_secs(2);
+
+/// The way by which the leader hears of the hold.
+#[derive(Clone)]
+pub enum Route {
+    Coordinators(Vec<String>, Box<Security>),
+    Store(Store),
+    /// Hosts' directories need none: what is open for reading is never overwritten.
+    None,
+}
+
+pub struct Hold {
+    route: Route,
+    hold: ExportHold,
+    /// The last one that has arrived.
+    placed: Option<ExportHold>,
+    /// Why the first could not be placed, if none has been.
+    pub refusal: Option<String>,
+}
+
+impl Hold {
+    pub fn new(route: Route, hold: ExportHold) -> Self {
+        Self { route, hold, placed: None, refusal: None }
+    }
+
+    /// Places the hold, and renews it whenever the fetcher has moved on. It never returns.
+    pub async fn keep(&mut self, fetcher: &Fetcher) -> std::convert::Infallible {
+        loop {
+            self.hold.bytes_read = fetcher.bytes_fetched();
+            if self.placed != Some(self.hold) {
+                match self.send().await {
+                    Ok(()) => (self.placed, self.refusal) = (Some(self.hold), None),
+                    Err(error) if self.placed.is_none() => self.refusal = Some(error.to_string()),
+                    Err(_) => {}
+                }
+            }
+            sleep(RENEW_EVERY).await;
+        }
+    }
+
+    async fn send(&self) -> anyhow::Result<()> {
+        match &self.route {
+            Route::Coordinators(addresses, security) => {
+                match instep_coordinator::ask(addresses, security, &Command::Hold(self.hold)).await? {
+                    Answer::Refused(why) => anyhow::bail!(why),
+                    _ => Ok(()),
+                }
+            }
+            Route::Store(store) => Ok(store.put_hold(self.hold, self.placed).await?),
+            Route::None => Ok(()),
+        }
+    }
+
+    pub async fn release(&self) {
+        if let Route::Store(store) = &self.route {
+            // The newest may have been on its way.
+            let holds: Vec<_> = self.placed.into_iter().chain([self.hold]).collect();
+            let _ = timeout(REMOVAL, store.remove_holds(&holds)).await;
+        }
+    }
+}
