@@ -14,6 +14,7 @@ pub use self::mistakes::Sequel;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
 use crate::scenario::{MINUTES, pick};
+use crate::storage::Quota;
 use crate::worker::{self, Mistake, Whim};
 use crate::world::{Event, Pid, ms, trace};
 use crate::{agent, control};
@@ -40,6 +41,8 @@ faults! {
     NoticeWorker,
     Mistake,
     Dawdle,
+    /// A worker is stuck in its own code while its process lives.
+    Hang,
     Abandon,
     Aside,
     Drift,
@@ -69,6 +72,8 @@ faults! {
     StoreDamage,
     /// It comes back old or empty.
     StoreBack,
+    /// It has little or no room left.
+    StoreFull,
     DiskFull,
     DiskStuck,
     /// Reads don't return either.
@@ -125,6 +130,8 @@ struct Victim {
 pub enum Reach {
     /// Workers alone. Their hosts still answer.
     Workers,
+    /// One worker, whose hang is no excuse for keeping data.
+    HungWorker,
     Machine(usize),
     /// Something that the whole job may depend on.
     Shared,
@@ -194,6 +201,10 @@ impl Cluster {
         if fault.is_slow() {
             time += world.up_to(ms(4_000));
         }
+        // Long enough for the log to pile up, if the worker could hold it.
+        if fault == Fault::Hang && world.one_in(16) {
+            time += ms(45_000);
+        }
         let Some(victim) = self.inflict(fault, time) else { return };
         trace!(self.world, Story, "FAULT {fault:?} of {}, for {time:?}", victim.name);
         let lasts = if fault.is_momentary() { Duration::ZERO } else { time };
@@ -209,7 +220,7 @@ impl Cluster {
         extend(&mut self.nemesis.troubled_until);
         match reach {
             Reach::Machine(machine) => extend(&mut self.world.machines[*machine].troubled_until),
-            Reach::Workers => extend(&mut self.nemesis.widespread_until),
+            Reach::Workers | Reach::HungWorker => extend(&mut self.nemesis.widespread_until),
             Reach::Shared => {
                 extend(&mut self.nemesis.widespread_until);
                 extend(&mut self.world.unsettled_until);
@@ -235,6 +246,21 @@ impl Cluster {
             }
             Fault::Mistake | Fault::Dawdle | Fault::Abandon | Fault::Aside => {
                 self.sway_user(fault, time).map(Victim::workers)
+            }
+            Fault::Hang => {
+                let pid = self.any_worker()?;
+                let worker = self.workers[pid].as_mut()?;
+                worker.user.hangs_until = until.max(worker.user.hangs_until);
+                Some(Victim { name: worker::name(&worker.id), reach: Reach::HungWorker })
+            }
+            Fault::StoreFull => {
+                let id = self.job_store()?;
+                let world = &mut self.world;
+                let (room, is_known) = (pick(&mut world.rng, &[0, 100, 5_000, 1 << 20]), world.rng.bool());
+                let store = world.storage.store_mut(id);
+                let until = until.max(store.quota.until);
+                store.quota = Quota { bytes: store.contents.bytes() + room, until, is_known };
+                Some(Victim::shared("all"))
             }
             Fault::KillMachine | Fault::PauseMachine | Fault::NoticeMachine => self.hit_machine(fault, until),
             Fault::DiskFull | Fault::DiskStuck | Fault::DiskHung => self.hit_machine(fault, until),

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use instep_protocol::DiskId;
+use instep_protocol::piece::ExportHold;
 
 use super::{DiskContents, Ongoing, Script, StoreContents, StoreId};
 use crate::ledger::LedgerId;
 use crate::nemesis::Reach;
-use crate::storage::Disk;
+use crate::storage::{Disk, Quota};
 
 /// What a host's disk held at one moment.
 #[derive(Clone)]
@@ -118,6 +119,23 @@ impl Script {
         self.begin("the store is down", Reach::Shared, |cluster, until| {
             cluster.world.storage.store_mut(store).down_until = until;
         })
+    }
+
+    /// The store refuses whatever would take it beyond so many bytes. If the limit `is_known`, it says how many are free.
+    pub fn limit_store(&mut self, bytes: u64, is_known: bool) -> Ongoing {
+        let store = self.store_id();
+        self.begin(&format!("the store has a quota of {bytes} bytes"), Reach::Shared, |cluster, until| {
+            cluster.world.storage.store_mut(store).quota = Quota { bytes, until, is_known };
+        })
+    }
+
+    /// An export puts its hold in the store, in place of its earlier ones.
+    pub fn put_hold(&mut self, hold: ExportHold) {
+        let store = self.store_id();
+        let holds = &mut self.cluster.world.storage.store_mut(store).contents.holds;
+        holds.retain(|earlier| earlier.export != hold.export);
+        holds.insert(hold);
+        self.note("an export renews its hold", Reach::Workers);
     }
 
     /// Half of the requests to the store are answered with an error, and may take effect all the same.

@@ -49,6 +49,9 @@ impl Cluster {
         for arena in &mut world.arenas {
             visit(&mut arena.paused_until);
         }
+        for worker in self.workers.iter_mut().flatten() {
+            visit(&mut worker.user.hangs_until);
+        }
         for disk in &mut world.storage.disks {
             visit(&mut disk.full_until);
             visit(&mut disk.stuck_until);
@@ -57,6 +60,7 @@ impl Cluster {
         for store in &mut world.storage.stores {
             visit(&mut store.down_until);
             visit(&mut store.flaky_until);
+            visit(&mut store.quota.until);
         }
         for ledger in &mut world.ledgers {
             visit(&mut ledger.down_until);
@@ -127,6 +131,14 @@ impl Script {
         let pid = self.workers_of(host)[worker];
         self.begin(&format!("worker {worker} of m{host} is paused"), Reach::Workers, |Cluster { world, .. }, until| {
             pause(&mut world.arenas[pid].paused_until, world.now, until);
+        })
+    }
+
+    /// One worker gets stuck in the next piece of its own code, while its process lives.
+    pub fn hang_worker(&mut self, host: usize, worker: usize) -> Ongoing {
+        let pid = self.workers_of(host)[worker];
+        self.begin(&format!("worker {worker} of m{host} hangs"), Reach::HungWorker, |cluster, until| {
+            cluster.workers[pid].as_mut().expect("it runs").user.hangs_until = until;
         })
     }
 

@@ -99,6 +99,8 @@ pub struct User {
     epochs: Option<RangeInclusive<Epoch>>,
     pub noticed: bool,
     pub whim: Option<Whim>,
+    /// The next piece of the user's code doesn't return before this time. The process lives, and keeps its heartbeat.
+    pub hangs_until: Time,
     /// It is in the user's code, and handles no message.
     busy: bool,
     step: UserStep,
@@ -174,6 +176,7 @@ impl Worker {
             epochs: None,
             noticed: false,
             whim: None,
+            hangs_until: Time::ZERO,
             busy: false,
             step: UserStep::default(),
             hashes: Hashes::of_one_block(0, 0),

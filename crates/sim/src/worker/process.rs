@@ -38,7 +38,7 @@ impl<'a> Simulated<'a> {
     /// The user's code runs for this long.
     pub fn work(&mut self, time: Duration) {
         self.user.busy = true;
-        self.world.after(time, Event::Worker(self.user.pid, Input::Wake));
+        self.world.at((self.world.now + time).max(self.user.hangs_until), Event::Worker(self.user.pid, Input::Wake));
     }
 
     /// A call of the user's has failed with this error if `raised`, or else has been refused because of it.

@@ -5,6 +5,7 @@ mod decisions;
 mod failover;
 mod membership;
 mod recover;
+mod retention;
 mod takeovers;
 mod users_loop;
 mod witnesses;

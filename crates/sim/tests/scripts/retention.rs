@@ -1,0 +1,250 @@
+//! What is kept for learners and exports, what is deleted, and stores that are short of room.
+
+use std::time::Duration;
+
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::local::Finish;
+use instep_protocol::message::Command;
+use instep_protocol::piece::{ExportHold, PieceKind};
+use instep_protocol::status::WorkerState;
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+const REFUSED: &str = "writes that a full store refused";
+
+/// The log outgrows the state, so there is a snapshot every 4 s.
+fn small_state() -> Setup {
+    Setup { store: true, state_bytes: 32, compute: ms(50), ..Setup::default() }
+}
+
+/// The most that `measure` gives in this time.
+fn most(job: &mut Script, time: Duration, measure: impl Fn(&Script) -> u64) -> u64 {
+    let (mut most, end) = (0, job.now() + time);
+    while job.now() < end {
+        job.run_for(ms(100));
+        most = most.max(measure(job));
+    }
+    most
+}
+
+fn stored(job: &Script) -> u64 {
+    job.store().bytes()
+}
+
+fn has_worker(job: &Script, state: WorkerState) -> bool {
+    job.status().hosts.iter().flat_map(|host| &host.workers).any(|(_, theirs)| *theirs == state)
+}
+
+fn hold_on_snapshot(job: &Script) -> ExportHold {
+    let snapshot = job.ledger().commit.snapshot.as_ref().unwrap();
+    ExportHold { job: snapshot.owner.job, export: 1, snapshot: snapshot.id, step: snapshot.step, bytes_read: 0 }
+}
+
+fn stores(job: &Script, hold: ExportHold) -> bool {
+    job.store().objects.keys().any(|object| object.id == hold.snapshot)
+}
+
+/// A late host whose worker is loading its snapshot, slowly enough to hold the log for half a minute.
+fn start_slow_learner(job: &mut Script, host: usize) -> instep_sim::script::Ongoing {
+    let download = job.hold(move |request| matches!(request, Request::Fetch { host: it } if it == host));
+    job.start_host(host);
+    job.run_until("its worker has started", |job| !job.applied_on(host).is_empty());
+    let load = job.hang_worker(host, 0);
+    job.release(download);
+    load
+}
+
+#[test]
+fn a_hung_worker_holds_nothing_and_comes_back() {
+    small_state().play(|job| {
+        let usual = most(job, secs(10), stored);
+        let hang = job.hang_worker(0, 0);
+        job.expect_within(secs(15), "status shows it", |job| has_worker(job, WorkerState::Stalled));
+        assert!(job.status().learners.is_empty());
+        job.run_for(secs(8));
+        let later = most(job, secs(40), stored);
+        assert!(later < usual * 3 / 2, "{later} bytes, and usually {usual}");
+        job.end(hang);
+        job.run_until_members(3);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_hung_worker_holds_nothing_on_the_disks() {
+    Setup { store: false, ..small_state() }.play(|job| {
+        let pieces = |job: &Script| job.disk(1).pieces.len() as u64;
+        let usual = most(job, secs(10), pieces);
+        job.hang_worker(0, 0);
+        job.run_for(secs(20));
+        assert!(most(job, secs(40), pieces) < usual * 2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_whose_download_stands_still_holds_nothing() {
+    Setup { late_hosts: 1, ..small_state() }.play(|job| {
+        let usual = most(job, secs(10), stored);
+        job.hold(|request| matches!(request, Request::Fetch { host: 3 }));
+        job.start_host(3);
+        job.run_for(secs(18));
+        assert!(most(job, secs(20), stored) < usual * 3 / 2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_that_takes_several_snapshots_time_to_load_loads_only_once() {
+    Setup { late_hosts: 1, ..small_state() }.play(|job| {
+        let before = job.count("snapshots loaded");
+        let load = start_slow_learner(job, 3);
+        let snapshot = job.snapshot();
+        job.run_for(secs(20));
+        assert!(job.snapshot() > snapshot, "a hold has put snapshots off");
+        job.end(load);
+        job.run_until_members(4);
+        assert_eq!(job.count("snapshots loaded"), before + 1);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_store_that_a_hold_has_filled_lets_it_go_and_the_job_goes_on() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { late_hosts: 1, finish, ..small_state() }.play(|job| {
+            let usual = most(job, secs(10), stored);
+            job.limit_store(2 * usual, false);
+            let load = start_slow_learner(job, 3);
+            job.run_until("the store is full", |job| job.count(REFUSED) > 0);
+            let step = job.committed();
+            job.expect_within(secs(4), "the job goes on", |job| job.committed() > step + 20);
+            job.end(load);
+            job.run_until_members(4);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_starting_leader_makes_room_for_its_fence() {
+    Setup { late_hosts: 1, ..small_state() }.play(|job| {
+        start_slow_learner(job, 3);
+        job.run_for(secs(15));
+        job.kill_coordinator(0);
+        job.run_for(secs(1));
+        job.limit_store(stored(job), false);
+        job.start_coordinator(0);
+        let step = job.committed();
+        job.expect_within(secs(10), "the job goes on", |job| job.committed() > step + 20);
+        job.settle();
+    });
+}
+
+#[test]
+fn steps_leave_room_for_a_snapshot_where_the_free_space_is_known() {
+    const STATE: u64 = 2 << 20;
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { store: true, state_bytes: STATE, compute: ms(20), finish, ..Setup::default() }.play(|job| {
+            // Two snapshots, the reserve for records, and the log of a few seconds. A snapshot is due once a minute.
+            job.limit_store(3 * STATE + 20_000, true);
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            let most = most(job, secs(30), stored);
+            assert!(job.snapshot() > Some(300) && most < 2 * STATE + 30_000, "{:?} {most}", job.snapshot());
+            assert_eq!(job.count(REFUSED), 0);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_store_that_is_too_small_keeps_what_is_committed_and_the_job_says_how_much_it_needs() {
+    for is_known in [false, true] {
+        Setup { store: true, state_bytes: 50_000_000, ..Setup::default() }.play(|job| {
+            let quota = job.limit_store(stored(job) + 2_000, is_known);
+            job.run_until_waiting_for("53 MB must be free");
+            job.run_for(secs(30));
+            job.run_until_waiting_for("53 MB must be free");
+            assert!(!job.waiting_for().contains("--accept-data-loss"));
+            job.end(quota);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn the_remains_of_snapshots_that_were_given_up_are_deleted_before_any_succeeds() {
+    Setup { store: true, hosts: 2, ..Setup::default() }.play(|job| {
+        let slices = |job: &Script| job.store().pieces().filter(|key| key.kind == PieceKind::Slice).count();
+        let (whole, snapshot) = (slices(job), job.snapshot());
+        job.run_until("a slice of the next snapshot is stored", |job| slices(job) > whole);
+        job.hold(|request| matches!(request, Request::Put { .. }));
+        (0..2).for_each(|host| job.kill_host(host));
+        job.expect_within(secs(10), "it is deleted", |job| slices(job) == whole);
+        assert_eq!(job.snapshot(), snapshot);
+        job.settle();
+    });
+}
+
+#[test]
+fn deleting_keeps_up_with_listings_that_take_ten_seconds() {
+    small_state().play(|job| {
+        let usual = most(job, secs(10), |job| job.store().objects.len() as u64);
+        for _ in 0..6 {
+            let listings = job.hold(|request| {
+                matches!(request, Request::StoreAnswer { answer: StoreAnswer::Records(_), .. })
+                    || matches!(request, Request::Store { request: StoreRequest::ListObjects, .. })
+            });
+            let step = job.committed();
+            assert!(most(job, secs(10), |job| job.store().objects.len() as u64) < usual * 3 / 2);
+            assert!(job.store().records.len() as u64 <= 3 * (job.committed() - step));
+            job.release(listings);
+        }
+        job.settle();
+    });
+}
+
+#[test]
+fn a_store_keeps_the_snapshot_of_an_export_while_that_reads_and_no_log() {
+    small_state().play(|job| {
+        let usual = most(job, secs(10), stored);
+        let mut hold = hold_on_snapshot(job);
+        for _ in 0..20 {
+            hold.bytes_read += 1;
+            job.put_hold(hold);
+            assert!(most(job, secs(3), stored) < usual * 3 / 2);
+            assert!(stores(job, hold));
+        }
+        job.expect_within(secs(20), "the hold has expired", |job| !stores(job, hold) && job.store().holds.is_empty());
+        job.settle();
+    });
+}
+
+#[test]
+fn disks_keep_the_snapshot_of_an_export_while_that_reads() {
+    Setup { store: false, ..small_state() }.play(|job| {
+        let mut hold = hold_on_snapshot(job);
+        let is_kept = |job: &Script| (0..3).any(|it| job.disk(it).pieces.keys().any(|key| key.origin == hold.snapshot));
+        for _ in 0..10 {
+            hold.bytes_read += 1;
+            job.command(Command::Hold(hold));
+            job.expect_throughout(secs(3), "the snapshot is kept", is_kept);
+        }
+        job.expect_within(secs(20), "the hold has expired", |job| !is_kept(job));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_full_disk_lets_go_of_what_is_only_held() {
+    Setup { store: false, late_hosts: 1, ..small_state() }.play(|job| {
+        start_slow_learner(job, 3);
+        job.run_for(secs(15));
+        let oldest = |job: &Script| job.disk(0).pieces.keys().next().map(|key| key.step.0);
+        let snapshot = job.snapshot();
+        assert!(oldest(job) < snapshot.map(|step| step - 100));
+        job.fill_disk(0);
+        job.expect_within(secs(1), "the disk is trimmed", |job| oldest(job) >= snapshot);
+        job.settle();
+    });
+}
