@@ -68,12 +68,12 @@ HOSTS_OBEY_ANYONE = [
     ),
 ]
 
-# The scrub also deletes the objects of the snapshot's own step, and so the snapshot.
+# The leader takes the newest snapshot for the remains of one that was given up, and deletes it.
 NEEDED_DELETED = [
     Edit(
-        "protocol/src/coordinator/durability/retention.rs",
-        "object.step < committed.keep_from",
-        "committed.snapshot.as_ref().is_some_and(|snapshot| object.step <= snapshot.step)",
+        "protocol/src/coordinator/durability/retention/deleter.rs",
+        "needed.extend(committed.snapshot.iter().map(|snapshot| snapshot.id));",
+        "",
     )
 ]
 

@@ -8,7 +8,8 @@ QUORUM = "protocol/src/coordinator/recovery/quorum.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
 SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
 DURABILITY = "protocol/src/coordinator/durability/mod.rs"
-RETENTION = "protocol/src/coordinator/durability/retention.rs"
+OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
+DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 ADMISSION = "protocol/src/coordinator/admission.rs"
 WITNESS = "protocol/src/host/witness.rs"
 WORKERS = "protocol/src/host/workers.rs"
@@ -114,11 +115,13 @@ SCRIPTED = [
     scripted(
         "damaged-fence-deleted",
         [
+            Edit(OLD_RECORDS, "self.inherited.contains(&number)", "!self.inherited.is_empty() || number > 0"),
             Edit(
-                RETENTION,
-                "self.inherited.contains(&number)",
-                "cx.committed.lineage.fences().all(|fence| fence.sequence != number)",
-            )
+                DELETER,
+                "let records = self.records.choose(listed, newest_then, newest);",
+                "let mut records = self.records.choose(listed, newest_then, newest);"
+                "records.retain(|it| cx.committed.lineage.fences().all(|fence| fence.sequence != *it));",
+            ),
         ],
         "a_fence_that_cannot_be_read_is_never_deleted",
     ),
