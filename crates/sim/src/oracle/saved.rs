@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Authority, Entrant, Oracle, Position, Promise, Violation, broken, demand};
 use crate::ledger::LedgerId;
-use crate::storage::{Storage, StoreId};
+use crate::storage::{FOREIGN_JOB, Storage, StoreId};
 
 /// A worker applies a step, on its receipt or in a replay.
 #[derive(Clone, Copy)]
@@ -166,6 +166,10 @@ impl Oracle {
 
     /// Whether a snapshot is of this step, or of one that builds on it.
     fn is_at_or_after(&self, manifest: &Manifest, applied: Applied) -> bool {
+        // A ledger may have adopted that job for a while. Its attempts were never in one.
+        if manifest.owner.job == FOREIGN_JOB {
+            return false;
+        }
         let last = Some(Position { step: manifest.step, attempt: manifest.attempt });
         let mut path = self.path(last).take_while(|position| position.step >= applied.step);
         manifest.step >= applied.step && path.any(|position| position.attempt == applied.attempt)
