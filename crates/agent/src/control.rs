@@ -47,6 +47,8 @@ pub struct Control {
     /// The attempt that this host has a part in.
     open: Option<(AttemptId, Step)>,
     shelf: Arc<Shelf>,
+    /// Slices of the snapshot that is being taken, which this host may yet be told to put in the store.
+    slices: BTreeMap<PieceKey, Piece>,
     plane: Inbox,
     disk_writer: DiskWriter,
     uploader: Uploader,
@@ -99,6 +101,7 @@ impl Control {
             job_ended: false,
             scratch: Vec::new(),
             open: None,
+            slices: BTreeMap::new(),
             plane: inbox,
             fetches: Vec::new(),
             copies: BTreeMap::new(),
@@ -262,6 +265,12 @@ impl Control {
             Action::Reduce(round) => self.reduce(round),
             Action::Withdraw(rounds) => self.plane.post(Input::Withdraw(rounds)),
             Action::Write(write) => self.write(write),
+            Action::KeepSlice(key, source) => self.slices.extend(self.piece(key, source).map(|piece| (key, piece))),
+            Action::ReleaseSlices => {
+                // Giving gigabytes back to the system takes too long for the thread that sends heartbeats.
+                let slices = std::mem::take(&mut self.slices);
+                self.data.spawn_blocking(move || drop(slices));
+            }
             Action::SaveRecord(record) => self.disk_writer.save_record(record),
             Action::SavePromise(ballot) => self.disk_writer.save_promise(ballot),
             Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),
@@ -332,6 +341,7 @@ impl Control {
             Source::Shard { round, shard } => {
                 Some(Piece { key, bytes: self.shelf.get(round)?.get(shard as usize)?.bytes, hash: None })
             }
+            Source::Slice { .. } if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
             Source::Slice { serial, place, len, hash } => {
                 Piece::lent(key, self.locals.get(&serial)?.arena.clone(), place, len, hash)
             }

@@ -3,7 +3,7 @@
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::cursor::Samples;
-use instep_protocol::local::{AttemptStart, Chore, ToAgent, ToWorker};
+use instep_protocol::local::{AttemptStart, Chore, Copied, SliceHashes, ToAgent, ToWorker};
 use instep_protocol::message::Holdup;
 use instep_protocol::piece::Buffer;
 use instep_protocol::tensor::Key;
@@ -122,8 +122,9 @@ impl Process for Modelled<'_> {
     }
 
     fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
-        let hashes = chore.copy.iter().chain(&chore.hash).map(|slice| (*slice, 0)).collect();
-        self.send(ToAgent::Copied { snapshot: chore.snapshot, place: 0, state_bytes: STATE_BYTES, model: 0, hashes })
+        let slices = chore.copy.iter().map(|&index| SliceHashes { index, checksum: 0, blocks: 0 }).collect();
+        let copied = Copied { state_bytes: STATE_BYTES, model: 0, slices };
+        self.send(ToAgent::Copied { snapshot: chore.snapshot, place: 0, copied })
     }
 
     fn start_audit(&mut self, _: AuditTask) -> Result<(), Error> {

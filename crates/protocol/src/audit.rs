@@ -197,11 +197,23 @@ impl Audit {
         (votes >= 2 || matches!(&veterans[..], [only] if is_alone(only))).then_some(hash)
     }
 
+    /// The hash of the whole state if nobody differs, and two have hashed each block or only one has answered at all.
+    pub fn unanimous(&self) -> Option<u64> {
+        let Consensus { hash, votes } = self.consensus()?;
+        (votes >= 2 || self.by_worker.len() == 1).then_some(hash)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_worker.is_empty()
+    }
+
     /// Judges the hashes of all members of the open attempt.
     pub fn judge(&self, record: &Record) -> Finding {
-        // A snapshot of the newest step is that state, whatever was saved before it.
-        let in_snapshot = record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.agreed);
-        let saved = record.hash_after(record.agreed).filter(|_| !in_snapshot);
+        self.judge_against(record, record.hash_after(record.agreed))
+    }
+
+    /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.
+    pub fn judge_against(&self, record: &Record, saved: Option<u64>) -> Finding {
         if let Some(Consensus { hash, .. }) = self.consensus()
             && saved.is_none_or(|saved| saved == hash)
         {

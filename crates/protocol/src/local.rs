@@ -43,14 +43,17 @@ pub enum ToAgent {
     Copied {
         snapshot: u64,
         place: u64,
-        state_bytes: u64,
-        model: u64,
-        hashes: Vec<(u32, u64)>,
+        copied: Copied,
+    },
+    /// Its hashes of the state that a snapshot is taken of.
+    HashedForSnapshot {
+        snapshot: u64,
+        hashes: Hashes,
     },
     /// A replay found its state to be wrong.
     Drifted,
     Rest(Rest),
-    /// It has had its notice, and is held in a step.
+    /// It has had its notice, and is held in a step or for the last snapshot.
     Noticed,
     /// It has called `abort`, so every member is to compute the step again.
     Abort(AttemptId),
@@ -95,14 +98,36 @@ pub struct AttemptStart {
     pub seat: [u64; 3],
 }
 
-/// Which slices of its state after `step` a worker copies, and which it only hashes.
+/// Which slices of its state after `step` a worker copies, and what it hashes to prove the snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Chore {
     pub snapshot: u64,
     pub step: Step,
     pub count: u32,
     pub copy: Vec<u32>,
-    pub hash: Vec<u32>,
+    /// The user's loop always waits for the hashing.
+    pub duty: Option<Duty>,
+    /// It waits for the copying too.
+    pub hold: bool,
+}
+
+/// The slices that a worker has copied.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Copied {
+    pub state_bytes: u64,
+    /// The hash of the state's names, types and shapes.
+    pub model: u64,
+    pub slices: Vec<SliceHashes>,
+}
+
+/// The hashes of one slice. Both are taken from the copy, not from the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SliceHashes {
+    pub index: u32,
+    /// Its [`crate::saved::part_hash`], which writers and readers check.
+    pub checksum: u64,
+    /// The sum of its blocks' hashes, which is its part of the hash of the whole state.
+    pub blocks: u64,
 }
 
 /// `B` names a buffer: a [`Buffer`] where it is decided, a [`Span`] on the wire.
@@ -153,6 +178,8 @@ pub enum ToWorker<B> {
     MissedEnd(JobEnd),
     /// The job needs nothing more from a worker that rests.
     Released,
+    /// The job has found its state wrong. A `Load` follows while it is in its loop; one that has ended goes back in.
+    Drifted,
     /// The job can't use it, for this reason.
     Incompatible(String),
 }
@@ -220,6 +247,7 @@ impl<B> ToWorker<B> {
             Self::Committed(step) => ToWorker::Committed(step),
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::Released => ToWorker::Released,
+            Self::Drifted => ToWorker::Drifted,
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })
     }

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::audit::Audit;
+use crate::audit::{Audit, Duty, Hashes};
 use crate::commit::{CommitRecord, RecordId};
 use crate::cursor::Pace;
 use crate::demand::Demand;
 use crate::lineage::Ballot;
+use crate::local::Copied;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
 use crate::piece::{ObjectName, Owner, PieceKey, PieceKind};
@@ -113,11 +114,8 @@ pub enum ToLeader {
     /// About the open attempt. Anything about another is dropped unread.
     Report(AttemptId, Report),
     Signatures(Vec<Arc<Signature>>),
-    /// `None` if the host could not do as it was ordered.
-    Saved {
-        snapshot: u64,
-        slices: Option<SavedSlices>,
-    },
+    /// About the snapshot with this id.
+    Snapshot(u64, SnapshotReport),
     /// A piece could be had from nobody. Answered with a directory.
     Missing {
         what: String,
@@ -269,23 +267,29 @@ pub struct Roster {
     pub listening: bool,
     /// If the job has no state yet: a worker that could give it one, and the size of that state.
     pub founder: Option<(Serial, u64)>,
-    /// Workers that are no members and wait for the commit of their state, each with the last step in it.
+    /// Workers that are no members and wait for the commit or the snapshot of their state, each with the last step in it.
     pub flushing: Vec<(Serial, Step)>,
     /// A worker wants further steps of a finished job, whose state it can't fetch.
     pub is_resuming: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SavedSlices {
-    pub state_bytes: u64,
-    pub model: u64,
-    /// By slice. A slice that two workers hashed is listed twice.
-    pub hashes: Vec<(u32, u64)>,
+/// How a host's part in a snapshot is getting on. Any report may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SnapshotReport {
+    /// A worker's hashes of the state. `None` if it is gone, or doesn't have that state.
+    Hashed { serial: Serial, hashes: Option<Hashes> },
+    /// These slices are in the host's memory.
+    Copied(Copied),
+    /// These never will be.
+    NotCopied(Vec<u32>),
+    /// The slice with this number is on the disk, or the object with this number in the store, unless there is an error.
+    Written { number: u32, error: Option<Failure> },
 }
 
 /// Where a host writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Sink {
+    #[default]
     Disk,
     Store,
 }
@@ -407,21 +411,25 @@ impl std::fmt::Display for CopyError {
     }
 }
 
-/// A host's part in a snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A host's part in a snapshot. It is sent again if the link is lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Order {
     pub owner: Owner,
     pub snapshot: u64,
     pub step: Step,
     /// How many slices the state is cut in.
     pub count: u32,
-    /// The slices to keep, each with whether to put it in the store too.
-    pub slices: Vec<(u32, bool)>,
-    /// The workers to take them from.
+    /// The slices to copy and keep.
+    pub slices: Vec<u32>,
+    /// The objects to put in the store. Object `n` holds slice `n % count`.
+    pub puts: Vec<u32>,
+    /// The workers to copy the slices from.
     pub from: Vec<Serial>,
-    /// No other host has these slices to compare with, so a second worker must hash each.
-    pub hash_twice: bool,
-    /// The writes that the answer waits for. With a store, the disk is only a cache.
+    /// The workers that hash the state, to prove the snapshot.
+    pub hashers: Vec<(Serial, Duty)>,
+    /// The user's loop waits until the slices are copied.
+    pub hold: bool,
+    /// The writes that are reported. With a store, the disk is only a cache.
     pub required: Sink,
 }
 
@@ -484,6 +492,13 @@ pub enum ToHost {
     Describe(Vec<Key>),
     Inquire(AttemptId),
     Order(Order),
+    /// Further [`Order::puts`], in place of some that failed or whose host was lost.
+    PutSlices {
+        snapshot: u64,
+        objects: Vec<u32>,
+    },
+    /// The snapshot with this id is recorded or given up.
+    EndSnapshot(u64),
     /// These workers' states are wrong, and must be loaded anew.
     Heal(Vec<Serial>),
     /// This worker's state after `step` has this hash, and others have another. It must be loaded anew, and has drifted

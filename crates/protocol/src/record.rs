@@ -191,11 +191,12 @@ impl Record {
         self.step(self.agreed).map(|step| step.bytes())
     }
 
-    /// The members' hash of the whole state after `step`, if the next step or a commit record has it.
+    /// The members' hash of the whole state after `step`, if the next step, the snapshot or a commit record has it.
     pub fn hash_after(&self, step: Step) -> Option<u64> {
         let attempt = if step == self.agreed { Some(self.last_agreed) } else { self.step(step).map(|it| it.attempt) };
         let saved = self.commit.result_hash.filter(|saved| Some(saved.attempt) == attempt);
-        self.step(step.next()).map(|next| next.state_hash).or(saved.map(|saved| saved.hash))
+        let proved = self.commit.snapshot.as_ref().filter(|it| it.step == step).map(|it| it.state_hash);
+        self.step(step.next()).map(|next| next.state_hash).or(proved).or(saved.map(|saved| saved.hash))
     }
 
     /// What became of an attempt at `step` in which `host` had members.

@@ -1,11 +1,13 @@
 //! Descriptions of what is saved: steps, the segments of the log that hold them, and snapshots.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::audit::BLOCK_BYTES;
 use crate::cursor::{Cursor, Pace};
 use crate::local::Finish;
 use crate::piece::{
@@ -223,10 +225,14 @@ pub struct Manifest {
     /// The hash of the names, types and shapes that the job's first worker started with.
     pub model: u64,
     pub bytes: u64,
-    /// For each slice.
+    /// The hash of the whole state, which the slices were proved to add up to.
+    pub state_hash: u64,
+    /// The checksum of each slice.
     pub hashes: Vec<u64>,
     /// Slice `i` is on the hosts of entry `i % replicas.len()`.
     pub replicas: Vec<Replicas>,
+    /// A slice's object has the slice's own number, unless its first put failed. Then the number is listed here.
+    pub rewritten: BTreeMap<u32, u32>,
 }
 
 impl Manifest {
@@ -236,7 +242,7 @@ impl Manifest {
 
     /// The bytes of the state that a slice holds.
     pub fn range(&self, index: u32) -> Range<u64> {
-        part_range(self.bytes, index, self.hashes.len() as u32)
+        slice_range(self.bytes, index, self.hashes.len() as u32)
     }
 
     /// Where its slices are, in order. Each is an object of its own.
@@ -246,10 +252,22 @@ impl Manifest {
             len: self.range(index).end - self.range(index).start,
             hash: Some(*hash),
             replicas: self.replicas.get(index as usize % self.replicas.len().max(1)).cloned().unwrap_or_default(),
-            object: ObjectName { owner: self.owner, step: self.step, id: self.id, index },
+            object: ObjectName {
+                owner: self.owner,
+                step: self.step,
+                id: self.id,
+                index: self.rewritten.get(&index).copied().unwrap_or(index),
+            },
             offset: 0,
         })
     }
+}
+
+/// The bytes of slice `index`, of a state that is cut in `count` slices. Each consists of whole blocks of the audit.
+pub fn slice_range(state_bytes: u64, index: u32, count: u32) -> Range<u64> {
+    let blocks = part_range(state_bytes.div_ceil(BLOCK_BYTES), index, count);
+    let edge = |block: u64| block.saturating_mul(BLOCK_BYTES).min(state_bytes);
+    edge(blocks.start)..edge(blocks.end)
 }
 
 /// Part `index` of `0..total` cut into `count` nearly equal parts.

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use instep_protocol::audit::{Hashes, Plan};
-use instep_protocol::local::{Chore, ToAgent};
-use instep_protocol::saved::{part_hash, part_range};
+use instep_protocol::audit::{BLOCK_BYTES, Hashes, Plan};
+use instep_protocol::local::{Chore, Copied, SliceHashes, ToAgent};
+use instep_protocol::saved::{part_hash, slice_range};
 use instep_protocol::worker::AuditTask;
 
 use crate::image::Flat;
@@ -136,12 +136,12 @@ impl<R: Replica> Guarded<R> {
         Ok(())
     }
 
-    /// Starts copying slices into the arena, and tells the agent when they are there.
+    /// Starts copying slices into the arena, and tells the agent when they are there. Waits for that if told to.
     pub fn start_copy(&mut self, chore: Chore, model: u64, voice: Arc<Voice>) -> Result<(), Error> {
         let flat = self.flat()?;
-        let Chore { snapshot, count, copy, hash, .. } = chore;
+        let Chore { snapshot, count, copy, hold, .. } = chore;
         let state_bytes = flat.bytes;
-        let range = move |index: u32| part_range(state_bytes, index, count);
+        let range = move |index: u32| slice_range(state_bytes, index, count);
         let len: u64 = copy.iter().map(|index| range(*index).end - range(*index).start).sum();
         if len > SLICES.end - SLICES.start {
             return Err(Error::System(format!("a state of {state_bytes} bytes is more than one worker can save")));
@@ -154,7 +154,7 @@ impl<R: Replica> Guarded<R> {
         self.copiers.push(spawn(move || {
             // SAFETY: the arena is writable, and no copier that still runs has these bytes, as arranged just above.
             let mut room = unsafe { voice.arena.memory().get_mut(place, len) };
-            let mut hashes = Vec::new();
+            let mut slices = Vec::new();
             for index in copy {
                 let (slice, rest) = room.split_at_mut((range(index).end - range(index).start) as usize);
                 let mut at = 0;
@@ -162,15 +162,24 @@ impl<R: Replica> Guarded<R> {
                     slice[at..at + bytes.len()].copy_from_slice(bytes);
                     at += bytes.len();
                 });
-                hashes.push((index, part_hash(index.into(), slice)));
+                slices.push(hash_slice(index, range(index).start, slice));
                 room = rest;
             }
-            hashes.extend(hash.into_iter().map(|index| (index, flat.hash(index.into(), range(index)))));
             // If the agent is gone, the worker's own next call says so.
-            voice.say(&ToAgent::Copied { snapshot, place, state_bytes, model, hashes }).ok();
+            voice.say(&ToAgent::Copied { snapshot, place, copied: Copied { state_bytes, model, slices } }).ok();
         })?);
+        if hold {
+            self.copiers.drain(..).for_each(|copier| drop(copier.join()));
+        }
         Ok(())
     }
+}
+
+/// `start` is where in the state the slice begins.
+fn hash_slice(index: u32, start: u64, bytes: &[u8]) -> SliceHashes {
+    let blocks = (start / BLOCK_BYTES..).zip(bytes.chunks(BLOCK_BYTES as usize));
+    let blocks = blocks.map(|(number, block)| part_hash(number, block)).fold(0, u64::wrapping_add);
+    SliceHashes { index, checksum: part_hash(index.into(), bytes), blocks }
 }
 
 fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<JoinHandle<T>, Error> {

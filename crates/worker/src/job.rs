@@ -16,7 +16,7 @@ use crate::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Link, Pinned};
 use crate::notice::Notice;
 use crate::process::RealProcess;
 use crate::wait::{POLL, SPEAK, Wait};
-use crate::{Batch, Ending, Error, Offer, Options, Position, Replica, Samples};
+use crate::{Batch, Ending, Error, Offer, Options, Position, Replica, Samples, tell_user};
 
 /// One worker's part in a job.
 pub struct Job<R> {
@@ -130,7 +130,9 @@ impl<R: Replica> Job<R> {
                 }
                 Next::Ended(_) => {
                     self.await_release()?;
-                    return Ok(None);
+                    if self.ended().is_some() {
+                        return Ok(None);
+                    }
                 }
             }
         }
@@ -178,11 +180,18 @@ impl<R: Replica> Job<R> {
 
     fn await_release(&mut self) -> Result<(), Error> {
         // Every step is in the log already, so the last snapshot is worth a wait but not an error.
-        let state_bytes = self.process.state.flat()?.bytes;
-        let worth = Duration::from_secs(30 + state_bytes / 20_000_000).min(self.options.timeout / 2);
         let mut wait = Wait::new("the last snapshot");
-        while self.machine.poll_released(&mut self.process)?.is_pending() && wait.since.elapsed() < worth {
-            self.block(&mut wait)?;
+        while self.machine.poll_released(&mut self.process)?.is_pending() {
+            match self.block(&mut wait) {
+                Err(Error::Unreachable(why) | Error::DataLost(why)) => {
+                    tell_user(&format!(
+                        "warning: {why}. It leaves without one; every step is in the log\n\
+                         hint: run the job again to save a snapshot of its last step"
+                    ));
+                    break;
+                }
+                other => other?,
+            }
         }
         Ok(())
     }

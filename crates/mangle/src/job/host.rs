@@ -7,7 +7,9 @@ use instep_protocol::audit::Hashes;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Action, DiskContents, Host, Round, Source, Write};
 use instep_protocol::lineage::Ballot;
-use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Finish, Introduction, ToAgent, ToWorker};
+use instep_protocol::local::{
+    ARENA_TENSORS, AttemptStart, Copied, Finish, Introduction, SliceHashes, ToAgent, ToWorker,
+};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Rest, Sink, ToLeader};
 use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
@@ -181,8 +183,10 @@ impl Agent {
             ToWorker::Load { step, .. } | ToWorker::Apply { step, .. } => ToAgent::Reached(step),
             ToWorker::Open(opening) if opening.step <= LAST_STEP => return self.computing.push((serial, opening)),
             ToWorker::Chore(chore) => {
-                let hashes = chore.copy.iter().chain(&chore.hash).map(|slice| (*slice, 1)).collect();
-                ToAgent::Copied { snapshot: chore.snapshot, place: 0, state_bytes: STATE_BYTES, model: 1, hashes }
+                let (snapshot, hashes) = (chore.snapshot, Hashes::of_one_block(STATE_BYTES, 0));
+                self.said.push_back((serial, ToAgent::HashedForSnapshot { snapshot, hashes }));
+                let slices = chore.copy.iter().map(|&index| SliceHashes { index, checksum: 1, blocks: 0 }).collect();
+                ToAgent::Copied { snapshot, place: 0, copied: Copied { state_bytes: STATE_BYTES, model: 1, slices } }
             }
             _ => return,
         };

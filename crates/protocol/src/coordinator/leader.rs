@@ -15,6 +15,7 @@ use super::negotiation::Negotiation;
 use super::planner::Planner;
 use super::recovery::Start;
 use super::result_hash::ResultHashes;
+use super::store_calls::Answered;
 use super::troubles::Troubles;
 use crate::audit::Finding;
 use crate::catalogue::Catalogue;
@@ -95,11 +96,15 @@ impl Leader {
     pub fn handle_reconnected(&mut self, cx: &mut Context, host: HostId) {
         self.published = None;
         self.durability.handle_reconnected(cx, host);
-        if self.snapshots.involves(host) {
-            self.snapshots.give_up(cx, format!("{} connected again", cx.fleet.name(host)));
-        }
+        self.snapshots.handle_reconnected(host);
         if self.negotiation.is_some() && cx.record.membership.crew(host).is_some() {
             self.troubles.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
+        }
+    }
+
+    pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        if !self.snapshots.handle_store(cx, &answered) {
+            self.durability.handle_store(cx, answered, &self.snapshots);
         }
     }
 
@@ -124,7 +129,7 @@ impl Leader {
                 self.inquest.deliberate(cx, &self.catalogue);
                 self.negotiation.iter_mut().for_each(|negotiation| negotiation.advance(cx, &self.catalogue));
             }
-            ToLeader::Saved { snapshot, slices } => self.snapshots.handle_saved(cx, host, snapshot, slices),
+            ToLeader::Snapshot(snapshot, report) => self.snapshots.handle_report(cx, host, snapshot, report),
             ToLeader::Missing { what, tries } => {
                 // The first tries may only lack an address, or have raced with a newer snapshot.
                 if tries >= 3 {
@@ -193,12 +198,12 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
+        self.snapshots.handle_tick(cx, self.newest_result_hash(cx));
         if cx.record.commit.snapshot.is_none() {
             self.snapshots.found(cx);
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
-            self.snapshots.handle_tick(cx);
             // Repairs usually wait for a commit, so that workers copy while they compute.
             let no_commit_soon = !cx.record.can_step() || cx.since(self.last_commit) > 2 * Liveness::lateness(cx);
             if !cx.record.membership.is_empty()
@@ -209,9 +214,20 @@ impl Leader {
                 self.snapshots.order_from_members(cx);
             } else if self.durability.is_held_back {
                 self.snapshots.order_repair(cx, Protection::of(cx));
+            } else if !cx.record.can_step() && awaits_last_snapshot(cx) {
+                self.snapshots.order_final(cx);
             }
             self.dismiss(cx);
         }
+    }
+
+    /// The members' hash of the newest step's result, from their reports or from the open attempt.
+    fn newest_result_hash(&self, cx: &Context) -> Option<u64> {
+        let agreed = match self.negotiation.as_ref().and_then(|negotiation| negotiation.finding.as_ref()) {
+            Some(Finding::Agreed(hash)) => Some(*hash),
+            _ => None,
+        };
+        self.durability.newest_result_hash(cx).or(agreed)
     }
 
     fn take_census(&self, cx: &Context) -> Census {
@@ -233,6 +249,8 @@ impl Leader {
         census.relief = cx.fleet.awake(cx.now).any(|(peer, _)| peer.applied.is_some_and(long_ready));
         // No learner can become ready while only silent members have the newest steps.
         census.relief |= self.durability.unreachable_for(cx) > Liveness::lateness(cx);
+        // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
+        census.relief |= awaits_last_snapshot(cx);
         census
     }
 
@@ -275,7 +293,7 @@ impl Leader {
         if cx.record.next_epoch >= cx.committed.epoch_limit {
             return None;
         }
-        if let Some(body) = self.conclude_attempt(cx, tick) {
+        if let Some(body) = self.conclude_attempt(cx) {
             return Some(body);
         }
         if !tick {
@@ -291,9 +309,14 @@ impl Leader {
         body.or_else(|| proposal().map(Body::Propose))
     }
 
-    fn conclude_attempt(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+    fn conclude_attempt(&mut self, cx: &mut Context) -> Option<Body> {
         if let Some(mismatch) = self.inquest.mismatch.take() {
             return Some(self.pronounce(cx, mismatch));
+        }
+        match self.snapshots.finding.take() {
+            Some(Finding::Drifted(workers)) => return Some(heal(cx, &workers)),
+            Some(Finding::Tied(hashes)) => return Some(reload_all(cx, &hashes)),
+            Some(Finding::Agreed(_) | Finding::Disputed) | None => {}
         }
         let negotiation = self.negotiation.as_mut()?;
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
@@ -301,7 +324,6 @@ impl Leader {
             Some(Finding::Disputed) => return retry(Cause::Audit),
             Some(Finding::Drifted(workers)) => return Some(heal(cx, workers)),
             Some(Finding::Tied(hashes)) => return Some(reload_all(cx, hashes)),
-            _ if tick && std::mem::take(&mut self.snapshots.disputed) => return retry(Cause::Audit),
             _ if !negotiation.is_voted() => return None,
             _ => {}
         }
@@ -369,12 +391,11 @@ impl Leader {
             return None;
         }
         let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
-        // The log has every step anyway, so a snapshot that keeps failing doesn't keep the workers.
-        if !saved && self.snapshots.failures < 3 {
-            if cx.record.commit.snapshot.as_ref().is_none_or(|snapshot| snapshot.step < cx.record.agreed) {
-                self.snapshots.order_from_members(cx);
-            }
-            if Snapshots::is_possible(cx) {
+        if !saved {
+            self.snapshots.order_final(cx);
+            // The log has every step, so workers whose machines are about to go don't stay for a snapshot that fails.
+            let has_notice = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.going.is_empty());
+            if !(has_notice && self.snapshots.is_failing(cx)) {
                 return None;
             }
         }
@@ -413,9 +434,15 @@ impl Leader {
                 }
                 self.time_step(cx, step);
                 self.culprits.handle_commit();
-                self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
+                // Those who leave are still listed only if all do.
+                let do_all_leave = self.negotiation.as_ref().is_some_and(|it| !it.leaving.is_empty());
+                if do_all_leave || cx.record.is_over() {
+                    self.snapshots.order_last(cx);
+                } else {
+                    self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));
+                }
             }
-            Body::Commit(update) if update.snapshot.is_some() => self.snapshots.handle_recorded(cx.now),
+            Body::Commit(update) if update.snapshot.is_some() => self.snapshots.handle_recorded(cx),
             // The host, which shares this process and its log, reports it.
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
@@ -491,6 +518,14 @@ fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Body {
         cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
     }
     Body::Propose(proposal)
+}
+
+/// Whether a worker has reached the end of its loop outside the membership, and stays for a snapshot of its state.
+fn awaits_last_snapshot(cx: &Context) -> bool {
+    cx.fleet.awake(cx.now).any(|(_, roster)| {
+        let has_ended = |serial| roster.resting.contains(&(serial, Rest::Ended));
+        roster.flushing.iter().any(|&(serial, step)| step == cx.record.agreed && has_ended(serial))
+    })
 }
 
 fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Body {

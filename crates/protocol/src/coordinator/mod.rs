@@ -177,7 +177,7 @@ impl Coordinator {
         let Some(answered) = self.cx.store_calls.handle(self.cx.now, id, answer) else { return };
         match &mut self.role {
             Role::Recovering(recovery) => recovery.handle_store(&mut self.cx, answered),
-            Role::Leading(leader) => leader.durability.handle_store(&mut self.cx, answered, &leader.snapshots),
+            Role::Leading(leader) => leader.handle_store(&mut self.cx, answered),
             Role::Standby(_) | Role::Claiming => {}
         }
         self.drive(false);

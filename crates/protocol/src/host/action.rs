@@ -32,6 +32,10 @@ pub enum Action {
     Withdraw(Range<u32>),
     /// Then call [`Host::handle_written`], once for the disk and once for the store, as far as the write has them.
     Write(Write),
+    /// Keep this slice in memory for a later [`Action::Write`], even if its worker exits.
+    KeepSlice(PieceKey, Source),
+    /// No slice that is kept will be named again.
+    ReleaseSlices,
     /// Replace the commit record on the disk and sync it, then call [`Host::handle_record_saved`]. One is in flight at
     /// a time, and it must not wait behind pieces.
     SaveRecord(Arc<CommitRecord>),
@@ -132,8 +136,15 @@ pub struct Write {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum WriteId {
-    Part { segment: u64, part: u32 },
-    Slice { snapshot: u64, index: u32 },
+    Part {
+        segment: u64,
+        part: u32,
+    },
+    /// `index` is the slice's number on a disk, and the object's in a store.
+    Slice {
+        snapshot: u64,
+        index: u32,
+    },
     Copy(CopyId),
 }
 

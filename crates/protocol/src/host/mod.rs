@@ -36,6 +36,7 @@ use crate::catalogue::Catalogue;
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::lineage::Ballot;
+use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{
     CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble,
@@ -223,9 +224,27 @@ impl Host {
                 let known = keys.iter().filter_map(|key| self.catalogue.get(*key));
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
-            ToHost::Order(order) => self.saving = Saving::begin(&mut self.cx, &self.workers, order),
-            ToHost::Heal(serials) => self.for_workers(&serials, Worker::heal),
-            ToHost::Tied { serial, step, hash } => self.for_workers(&[serial], |worker| worker.handle_tie(step, hash)),
+            ToHost::Order(order) => {
+                self.saving = Some(Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order));
+            }
+            ToHost::PutSlices { snapshot, objects } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_puts(&mut self.cx, objects);
+                }
+            }
+            ToHost::EndSnapshot(snapshot) => {
+                if let Some(saving) = self.saving.take_if(|saving| saving.is(snapshot)) {
+                    saving.end(&mut self.cx);
+                }
+            }
+            ToHost::Heal(serials) => {
+                self.for_workers(&serials, Worker::heal);
+                serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
+            }
+            ToHost::Tied { serial, step, hash } => {
+                self.for_workers(&[serial], |worker| worker.handle_tie(step, hash));
+                self.cx.tell(serial, ToWorker::Drifted);
+            }
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
@@ -287,6 +306,9 @@ impl Host {
         let shared = old.commit.lineage.shared_with(&self.cx.record.commit.lineage);
         self.give_up_steps(shared);
         self.supply.keep_shared(shared);
+        if let Some(saving) = self.saving.take_if(|saving| saving.is_orphaned(&self.cx)) {
+            saving.end(&mut self.cx);
+        }
         if !shared.includes(self.cx.committed.state()) {
             self.cx.committed = Arc::default();
         }
@@ -366,9 +388,10 @@ impl Host {
                 segments::handle_written(&mut self.cx, segment, part, sink, outcome.err())
             }
             WriteId::Copy(id) => self.copying.handle_written(&mut self.cx, id, outcome.err().map(|it| it.message)),
-            WriteId::Slice { snapshot, .. } => {
-                let saving = self.saving.take();
-                self.saving = saving.and_then(|it| it.handle_written(&mut self.cx, snapshot, sink, outcome.is_ok()));
+            WriteId::Slice { snapshot, index } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_written(&mut self.cx, index, sink, outcome.err());
+                }
             }
         }
     }

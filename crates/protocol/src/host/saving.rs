@@ -1,115 +1,200 @@
-//! A host's part in a snapshot: its workers each copy a few slices, and it saves them.
+//! A host's part in a snapshot: its workers hash the state and each copy a few slices, and it saves those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::workers::Worker;
-use super::{Context, Source, Write, WriteId};
-use crate::Serial;
-use crate::local::{Chore, ToWorker};
-use crate::message::{Order, SavedSlices, Sink, ToLeader};
-use crate::piece::ObjectName;
-use crate::saved::{Manifest, part_range};
+use super::{Action, Context, Source, Write, WriteId};
+use crate::audit::Hashes;
+use crate::local::{Chore, Copied, ToWorker};
+use crate::message::{Order, Sink, SnapshotReport, ToLeader};
+use crate::piece::{ObjectName, PieceKey};
+use crate::saved::{Manifest, slice_range};
+use crate::transfer::Failure;
+use crate::{Serial, Step};
 
-/// Each method returns it for as long as it is not over.
+/// It lasts until the leader ends the snapshot, since until then any slice may have to be put in the store.
 #[derive(Clone, Debug)]
 pub struct Saving {
     order: Order,
-    /// Workers that have yet to answer, with the slices that they copy.
-    awaited: BTreeMap<Serial, Vec<u32>>,
-    unsaved: usize,
-    saved: SavedSlices,
+    /// Workers that have yet to send their hashes.
+    hashing: BTreeSet<Serial>,
+    /// Workers that have yet to copy, with their slices.
+    copying: BTreeMap<Serial, Vec<u32>>,
+    /// The slices that are in workers' arenas, with their lengths.
+    copied: BTreeMap<u32, (Source, u64)>,
+    /// The objects whose puts have been started.
+    started: BTreeSet<u32>,
+    /// All that the leader has been told, to be repeated after a lost link.
+    reports: Vec<SnapshotReport>,
 }
 
 impl Saving {
-    pub fn begin(cx: &mut Context, workers: &BTreeMap<Serial, Worker>, order: Order) -> Option<Self> {
-        let is_able = |serial: &Serial| workers.get(serial).is_some_and(|worker| worker.will_reach(cx, order.step));
-        let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
-        let mut saving = Self { order, awaited: BTreeMap::new(), unsaved: 0, saved: SavedSlices::default() };
-        if able.is_empty() || (saving.order.required == Sink::Disk && cx.disk.is_hung(cx.now)) {
-            return saving.end(cx, false);
-        }
-        let Order { snapshot, step, count, hash_twice, .. } = saving.order;
-        let mut chores: BTreeMap<Serial, Chore> = BTreeMap::new();
-        let blank = Chore { snapshot, step, count, copy: Vec::new(), hash: Vec::new() };
-        // Starting anywhere, so that it is not always the same workers that are kept from their compute.
-        for (&(slice, _), turn) in saving.order.slices.iter().zip(snapshot as u16 as usize..) {
-            chores.entry(able[turn % able.len()]).or_insert_with(|| blank.clone()).copy.push(slice);
-            if hash_twice && able.len() > 1 {
-                chores.entry(able[(turn + 1) % able.len()]).or_insert_with(|| blank.clone()).hash.push(slice);
+    /// Begins a snapshot in place of the `present` one, or repeats the reports of that if the order is repeated.
+    pub fn handle_order(
+        present: Option<Self>,
+        cx: &mut Context,
+        workers: &BTreeMap<Serial, Worker>,
+        order: Order,
+    ) -> Self {
+        match present {
+            Some(mut saving) if saving.order.snapshot == order.snapshot => {
+                for report in &saving.reports {
+                    cx.send(ToLeader::Snapshot(order.snapshot, report.clone()));
+                }
+                saving.handle_puts(cx, order.puts);
+                saving
+            }
+            other => {
+                other.into_iter().for_each(|replaced| replaced.end(cx));
+                Self::begin(cx, workers, order)
             }
         }
-        for (serial, chore) in chores {
-            saving.awaited.insert(serial, chore.copy.clone());
-            cx.tell(serial, ToWorker::Chore(chore));
-        }
-        Some(saving)
     }
 
-    pub fn handle_copied(
-        mut self,
-        cx: &mut Context,
-        serial: Serial,
-        snapshot: u64,
-        mut place: u64,
-        copied: SavedSlices,
-    ) -> Option<Self> {
-        let Some(slices) = (snapshot == self.order.snapshot).then(|| self.awaited.remove(&serial)).flatten() else {
-            return Some(self);
+    fn begin(cx: &mut Context, workers: &BTreeMap<Serial, Worker>, order: Order) -> Self {
+        let Order { snapshot, step, count, hold, .. } = order;
+        let is_able = |serial: &Serial| workers.get(serial).is_some_and(|worker| worker.will_reach(cx, step));
+        let blank = Chore { snapshot, step, count, hold, copy: Vec::new(), duty: None };
+        let mut chores: BTreeMap<Serial, Chore> = BTreeMap::new();
+        let mut refusals = Vec::new();
+        for &(serial, duty) in &order.hashers {
+            if is_able(&serial) {
+                chores.insert(serial, Chore { duty: Some(duty), ..blank.clone() });
+            } else {
+                refusals.push(SnapshotReport::Hashed { serial, hashes: None });
+            }
+        }
+        let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
+        if able.is_empty() || (order.required == Sink::Disk && cx.disk.is_hung(cx.now)) {
+            refusals.push(SnapshotReport::NotCopied(order.slices.clone()));
+        } else {
+            // Starting anywhere, so that it is not always the same workers that are kept from their compute.
+            for (&slice, turn) in order.slices.iter().zip(snapshot as u16 as usize..) {
+                chores.entry(able[turn % able.len()]).or_insert_with(|| blank.clone()).copy.push(slice);
+            }
+        }
+        let copiers = chores.iter().filter(|(_, chore)| !chore.copy.is_empty());
+        let mut saving = Self {
+            order,
+            hashing: chores.iter().filter(|(_, chore)| chore.duty.is_some()).map(|(serial, _)| *serial).collect(),
+            copying: copiers.map(|(serial, chore)| (*serial, chore.copy.clone())).collect(),
+            copied: BTreeMap::new(),
+            started: BTreeSet::new(),
+            reports: Vec::new(),
         };
-        for index in slices {
-            let Some(&(_, hash)) = copied.hashes.iter().find(|(slice, _)| *slice == index) else {
-                return self.end(cx, false);
-            };
-            let range = part_range(copied.state_bytes, index, self.order.count);
+        chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::Chore(chore)));
+        refusals.into_iter().for_each(|report| saving.report(cx, report));
+        saving
+    }
+
+    pub fn is(&self, snapshot: u64) -> bool {
+        self.order.snapshot == snapshot
+    }
+
+    pub fn step(&self) -> Step {
+        self.order.step
+    }
+
+    /// Whether it was ordered by a leader that has since been replaced.
+    pub fn is_orphaned(&self, cx: &Context) -> bool {
+        self.order.owner.term != cx.record.commit.owner().term
+    }
+
+    pub fn handle_hashed(&mut self, cx: &mut Context, serial: Serial, hashes: Option<Hashes>) {
+        if self.hashing.remove(&serial) {
+            self.report(cx, SnapshotReport::Hashed { serial, hashes });
+        }
+    }
+
+    /// The worker's slices are in its arena, end to end from `place`.
+    pub fn handle_copied(&mut self, cx: &mut Context, serial: Serial, mut place: u64, copied: Copied) {
+        let Some(asked) = self.copying.remove(&serial) else { return };
+        if !copied.slices.iter().map(|slice| slice.index).eq(asked.iter().copied()) {
+            return self.report(cx, SnapshotReport::NotCopied(asked));
+        }
+        self.report(cx, SnapshotReport::Copied(copied.clone()));
+        for slice in copied.slices {
+            let range = slice_range(copied.state_bytes, slice.index, self.order.count);
             let len = range.end - range.start;
-            let Order { owner, step, required, .. } = self.order;
-            let write = Write {
-                id: WriteId::Slice { snapshot, index },
-                pieces: vec![(Manifest::slice_key(step, snapshot, index), Source::Slice { serial, place, len, hash })],
-                to_disk: required == Sink::Disk || cx.disk.can_cache(cx.now),
-                to_store: self.order.slices.contains(&(index, true)).then_some(ObjectName {
-                    owner,
-                    step,
-                    id: snapshot,
-                    index,
-                }),
-            };
-            self.unsaved += usize::from(required == Sink::Disk || write.to_store.is_some());
+            let source = Source::Slice { serial, place, len, hash: slice.checksum };
             place = place.saturating_add(len);
-            cx.write(write, len);
+            if self.order.required == Sink::Store {
+                cx.out.push_back(Action::KeepSlice(self.key(slice.index), source.clone()));
+            }
+            self.copied.insert(slice.index, (source, len));
+            // With a store, the disk is only a cache.
+            if self.order.required == Sink::Disk || cx.disk.can_cache(cx.now) {
+                self.write(cx, slice.index, Sink::Disk);
+            }
         }
-        (self.saved.state_bytes, self.saved.model) = (copied.state_bytes, copied.model);
-        self.saved.hashes.extend(copied.hashes);
-        self.end_if_done(cx)
+        self.handle_puts(cx, Vec::new());
     }
 
-    pub fn handle_written(mut self, cx: &mut Context, snapshot: u64, sink: Sink, saved: bool) -> Option<Self> {
-        if snapshot != self.order.snapshot || sink != self.order.required {
-            return Some(self);
+    /// Starts these puts and any earlier ones, as far as their slices are copied.
+    pub fn handle_puts(&mut self, cx: &mut Context, objects: Vec<u32>) {
+        self.order.puts.extend(objects);
+        for object in std::mem::take(&mut self.order.puts) {
+            if !self.copied.contains_key(&self.slice_of(object)) {
+                self.order.puts.push(object);
+            } else if self.started.insert(object) {
+                self.write(cx, object, Sink::Store);
+            }
         }
-        self.unsaved -= 1;
-        if saved { self.end_if_done(cx) } else { self.end(cx, false) }
     }
 
-    /// Gives up if a worker that it waits for has died or was removed, so that the leader can ask someone else.
-    pub fn check(self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>, crew: &[Serial]) -> Option<Self> {
+    fn write(&self, cx: &mut Context, number: u32, sink: Sink) {
+        let Order { owner, step, snapshot, .. } = self.order;
+        let index = self.slice_of(number);
+        let Some((source, len)) = self.copied.get(&index) else { return };
+        let write = Write {
+            id: WriteId::Slice { snapshot, index: number },
+            pieces: vec![(self.key(index), source.clone())],
+            to_disk: sink == Sink::Disk,
+            to_store: (sink == Sink::Store).then_some(ObjectName { owner, step, id: snapshot, index: number }),
+        };
+        cx.write(write, *len);
+    }
+
+    pub fn handle_written(&mut self, cx: &mut Context, number: u32, sink: Sink, error: Option<Failure>) {
+        if sink == self.order.required {
+            self.report(cx, SnapshotReport::Written { number, error });
+        }
+    }
+
+    /// Stops waiting for workers that have died, were removed or have lost their states, and tells the leader.
+    pub fn check(&mut self, cx: &mut Context, workers: &BTreeMap<Serial, Worker>, crew: &[Serial]) {
+        let step = self.order.step;
         // An order arrives just before its step is agreed, and the founder is no member.
-        let judged = cx.record.commit.snapshot.is_some() && cx.record.agreed >= self.order.step;
-        let lost = |serial: &Serial| {
+        let is_judged = cx.record.commit.snapshot.is_some() && cx.record.agreed >= step;
+        let is_lost = |serial: &Serial| {
             workers.get(serial).is_none_or(|worker| {
-                let is_removed = judged && !crew.contains(serial) && worker.flushing_at() != Some(self.order.step);
-                is_removed || worker.stops_before(self.order.step)
+                let is_in_place = crew.contains(serial) || worker.waits_at(cx) == Some(step);
+                (is_judged && !(is_in_place && worker.applied().is_some())) || worker.stops_before(step)
             })
         };
-        if self.awaited.keys().any(lost) { self.end(cx, false) } else { Some(self) }
+        let lost: Vec<Serial> = self.hashing.iter().chain(self.copying.keys()).copied().filter(is_lost).collect();
+        for serial in lost {
+            self.handle_hashed(cx, serial, None);
+            if let Some(slices) = self.copying.remove(&serial) {
+                self.report(cx, SnapshotReport::NotCopied(slices));
+            }
+        }
     }
 
-    fn end_if_done(self, cx: &mut Context) -> Option<Self> {
-        if self.awaited.is_empty() && self.unsaved == 0 { self.end(cx, true) } else { Some(self) }
+    pub fn end(self, cx: &mut Context) {
+        cx.out.push_back(Action::ReleaseSlices);
     }
 
-    fn end(self, cx: &mut Context, saved: bool) -> Option<Self> {
-        cx.send(ToLeader::Saved { snapshot: self.order.snapshot, slices: saved.then_some(self.saved) });
-        None
+    fn report(&mut self, cx: &mut Context, report: SnapshotReport) {
+        cx.send(ToLeader::Snapshot(self.order.snapshot, report.clone()));
+        self.reports.push(report);
+    }
+
+    fn slice_of(&self, object: u32) -> u32 {
+        object % self.order.count.max(1)
+    }
+
+    fn key(&self, index: u32) -> PieceKey {
+        Manifest::slice_key(self.order.step, self.order.snapshot, index)
     }
 }

@@ -86,6 +86,10 @@ impl StateChecks {
         follows_snapshot(record, step)
     }
 
+    pub fn has_replayed(&self) -> bool {
+        self.has_replayed
+    }
+
     pub fn is_deferred(&self) -> bool {
         self.is_deferred
     }
@@ -152,8 +156,9 @@ pub fn follows_snapshot(record: &Record, step: Step) -> bool {
     record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.next() == step)
 }
 
-/// Sends the leader the workers' hashes of the newest result, if they are due.
-pub fn report<'a>(cx: &mut Context, workers: impl Iterator<Item = (Serial, &'a mut StateChecks)>) {
+/// Sends the leader the workers' hashes of the newest result, if they are due. They are at once if that result
+/// `is_saving` in a snapshot, since one that is taken again must have the hash that was taken for the first.
+pub fn report<'a>(cx: &mut Context, is_saving: bool, workers: impl Iterator<Item = (Serial, &'a mut StateChecks)>) {
     let record = &cx.record;
     if cx.leader.is_none() || record.hash_after(record.agreed).is_some() {
         return;
@@ -163,7 +168,7 @@ pub fn report<'a>(cx: &mut Context, workers: impl Iterator<Item = (Serial, &'a m
     let unsent: Vec<_> =
         workers.filter_map(|(serial, checks)| Some((serial, checks.reported.as_mut().filter(is_unsent)?))).collect();
     let is_late = unsent.iter().any(|(_, reported)| cx.since(reported.at) >= REPORT_DELAY);
-    if unsent.is_empty() || !(is_late || follows_snapshot(record, record.agreed)) {
+    if unsent.is_empty() || !(is_late || is_saving || follows_snapshot(record, record.agreed)) {
         return;
     }
     let mut audit = Audit::default();

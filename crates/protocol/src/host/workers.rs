@@ -14,7 +14,7 @@ use crate::clock::ms;
 use crate::lineage::Shared;
 use crate::local::{Crews, Ending, Introduction, JobEnd, ToAgent, ToWorker};
 use crate::membership::Member;
-use crate::message::{Holdup, Rest, Roster, SavedSlices, ToLeader, Trouble};
+use crate::message::{Holdup, Rest, Roster, ToLeader, Trouble};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::record::{Cause, Verdict};
@@ -104,13 +104,26 @@ impl Worker {
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
     pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
         let is_on_its_way = self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step);
-        (is_on_its_way || self.flushing_at() == Some(step)) && !self.stops_before(step)
+        (is_on_its_way || self.waits_at(cx) == Some(step)) && !self.stops_before(step)
     }
 
-    /// The last step in its state, if it waits for the commit of that. It applies nothing more meanwhile.
-    pub fn flushing_at(&self) -> Option<Step> {
-        let is_sound = self.sent.is_some() && self.checks.is_checked_at(self.reached);
-        (self.is_flushing && is_sound && self.reached > self.confirmed).then_some(self.reached)
+    /// The last step in its state, if it waits for the commit or the snapshot of that. It applies nothing meanwhile.
+    pub fn waits_at(&self, cx: &Context) -> Option<Step> {
+        let is_waiting = (self.is_flushing && self.reached > self.confirmed) || self.stays_for_snapshot(cx);
+        (is_waiting && self.is_sound()).then_some(self.reached)
+    }
+
+    fn is_sound(&self) -> bool {
+        self.sent.is_some() && self.checks.is_checked_at(self.reached)
+    }
+
+    /// Whether its loop has ended at the job's newest step, of which there is no snapshot yet. One that has taken part
+    /// in that step leaves the snapshot to members who go on. One that has replayed it can't know that any are alive.
+    fn stays_for_snapshot(&self, cx: &Context) -> bool {
+        let has_ended =
+            self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
+        let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached);
+        has_ended && is_unsaved && self.is_sound() && (!cx.record.can_step() || self.checks.has_replayed())
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -232,10 +245,15 @@ impl Host {
                     attempt.complain(cx, trouble);
                 }
             }
-            ToAgent::Copied { snapshot, place, state_bytes, model, hashes } => {
-                let copied = SavedSlices { state_bytes, model, hashes };
-                self.saving =
-                    self.saving.take().and_then(|saving| saving.handle_copied(cx, serial, snapshot, place, copied));
+            ToAgent::Copied { snapshot, place, copied } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_copied(cx, serial, place, copied);
+                }
+            }
+            ToAgent::HashedForSnapshot { snapshot, hashes } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_hashed(cx, serial, Some(hashes));
+                }
             }
             ToAgent::Reached(step) => {
                 worker.stop_resting();
@@ -389,10 +407,15 @@ impl Host {
             self.offer(serial, worker, &mut crews);
             self.see_off(serial, worker, member);
         }
-        state_checks::report(&mut self.cx, workers.iter_mut().map(|(serial, worker)| (*serial, &mut worker.checks)));
+        let is_saving = self.saving.as_ref().is_some_and(|saving| saving.step() == self.cx.record.agreed);
+        state_checks::report(
+            &mut self.cx,
+            is_saving,
+            workers.iter_mut().map(|(serial, worker)| (*serial, &mut worker.checks)),
+        );
         self.workers = workers;
         self.supply.end_pass(&mut self.cx, self.starting > 0);
-        self.saving = self.saving.take().and_then(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
+        self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
         let roster = self.roster();
         if self.cx.leader.is_some() && self.roster_sent.as_ref() != Some(&roster) {
             self.roster_sent = Some(roster.clone());
@@ -486,7 +509,8 @@ impl Host {
         let cx = &mut self.cx;
         let current = worker.sent == Some(cx.record.agreed);
         if worker.is_done() {
-            if (!member || cx.record.finished) && !std::mem::replace(&mut worker.released, true) {
+            let may_go = (!member || cx.record.finished) && !worker.stays_for_snapshot(cx);
+            if may_go && !std::mem::replace(&mut worker.released, true) {
                 cx.tell(serial, ToWorker::Released);
             }
         } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {
@@ -537,7 +561,7 @@ impl Host {
         };
         let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
-        let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.flushing_at()?))).collect();
+        let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
         Roster {
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),

@@ -265,11 +265,7 @@ impl<B> Worker<B> {
             let hashes = process.finish_audit();
             process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last, finish })?;
         }
-        // If the step can't be saved, the leader must know that this worker is due to leave.
-        if process.has_notice() && !self.notice_reported {
-            self.notice_reported = true;
-            process.send(ToAgent::Noticed)?;
-        }
+        self.report_notice(process)?;
         Ok(Poll::Pending)
     }
 

@@ -294,17 +294,33 @@ impl<B> Worker<B> {
 
     /// Helps with the last snapshot until the job needs nothing more from a worker whose loop has ended.
     ///
-    /// Steps that arrive meanwhile stay in the inbox, for a later loop.
+    /// Steps that arrive meanwhile stay in the inbox, for a later loop. If that snapshot shows that this worker has
+    /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
-        let is_due =
-            |message: &ToWorker<B>| matches!(message, ToWorker::Released | ToWorker::Chore(_) | ToWorker::Holdup(_));
+        let is_due = |message: &ToWorker<B>| {
+            matches!(message, ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_))
+        };
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
-            if matches!(message, ToWorker::Released) {
-                return Ok(Poll::Ready(()));
+            match message {
+                ToWorker::Released => return Ok(Poll::Ready(())),
+                ToWorker::Drifted => {
+                    self.replica.handle_drifted(process);
+                    self.ended = None;
+                    return Ok(Poll::Ready(()));
+                }
+                other => self.handle_anytime(process, other)?,
             }
-            self.handle_anytime(process, message)?;
         }
+        self.report_notice(process)?;
         Ok(Poll::Pending)
+    }
+
+    /// If what the worker waits for can't be saved, the leader must know that it is due to leave.
+    fn report_notice<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        if process.has_notice() && !std::mem::replace(&mut self.notice_reported, true) {
+            process.send(ToAgent::Noticed)?;
+        }
+        Ok(())
     }
 
     fn report_position<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
@@ -363,7 +379,7 @@ impl<B> Worker<B> {
         message: ToWorker<B>,
     ) -> Result<(), P::Error> {
         match message {
-            ToWorker::Chore(chore) => self.replica.add_chore(process, chore)?,
+            ToWorker::Chore(chore) => self.replica.add_chore(process, chore, self.attempt.is_some())?,
             ToWorker::Holdup(holdup) => process.note_holdup(holdup),
             // The user would take a wrong state for the job's result. The host says this again after the next load.
             ToWorker::End(Ending::Finished | Ending::Stopped) if self.replica.is_wrong() => {}

@@ -75,6 +75,7 @@ pub trait Process {
     fn hash_state(&mut self) -> Result<u64, Self::Error>;
 
     /// Starts copying slices of the state for a snapshot. The process sends [`ToAgent::Copied`] when it is done.
+    /// If the task says `hold`, this returns only then.
     fn start_copy(&mut self, chore: Chore) -> Result<(), Self::Error>;
 
     /// Starts hashing. If the task has a `result_of`, the process sends [`ToAgent::Hashed`] when it is done.

@@ -2,7 +2,7 @@
 
 use super::{AuditTask, Process, Snapshot, StepResults};
 use crate::audit::{Duty, SavedHash};
-use crate::local::Chore;
+use crate::local::{Chore, ToAgent};
 use crate::{AttemptId, Step};
 
 /// Where the state has come from.
@@ -11,7 +11,9 @@ enum Origin {
     /// It is the user's own initial state.
     #[default]
     Initial,
-    /// It was loaded from a snapshot, and steps may have been replayed onto it.
+    /// It is a snapshot's.
+    Loaded,
+    /// Steps have been replayed onto a snapshot's.
     Replayed,
     /// It is the result of this attempt, in which the worker took part. `duty` is its share among that attempt's members.
     Committed { attempt: AttemptId, duty: Duty },
@@ -81,15 +83,15 @@ impl Replica {
         image: P::Buffer,
         healing: bool,
     ) -> Result<(), P::Error> {
-        if healing && !self.is_wrong() {
-            self.distrust(process);
+        if healing {
+            self.handle_drifted(process);
         }
         self.report_given_up(process);
         let first = self.is_initial();
         // A load that fails may leave the state half replaced.
         self.origin = Origin::Wrong;
         process.load(Snapshot { step, model, image, first })?;
-        self.origin = Origin::Replayed;
+        self.origin = Origin::Loaded;
         self.advance(process, step)
     }
 
@@ -142,7 +144,7 @@ impl Replica {
     fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
         self.applied = step;
         self.audited = None;
-        self.start_due_chores(process)
+        self.start_due_chores(process, false)
     }
 
     /// Starts hashing the state for the next step, unless that has been started with the same duty.
@@ -151,6 +153,10 @@ impl Replica {
             let result_of = if let Origin::Committed { attempt, .. } = self.origin { Some(attempt) } else { None };
             process.start_audit(AuditTask { step: self.applied.next(), duty, result_of })?;
             self.audited = Some(duty);
+            // It is compared with the snapshot's hash, and a loop that borrows the weights must not look like a drift.
+            if self.origin == Origin::Loaded {
+                process.finish_audit();
+            }
         }
         Ok(())
     }
@@ -163,21 +169,47 @@ impl Replica {
         }
     }
 
-    pub fn add_chore<P: Process>(&mut self, process: &mut P, chore: Chore) -> Result<(), P::Error> {
+    pub fn add_chore<P: Process>(&mut self, process: &mut P, chore: Chore, in_attempt: bool) -> Result<(), P::Error> {
         self.chores.push(chore);
-        self.start_due_chores(process)
+        self.start_due_chores(process, in_attempt)
     }
 
     /// A task for a step that has passed is dropped. The host notices, and the snapshot is ordered again.
-    fn start_due_chores<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
+    fn start_due_chores<P: Process>(&mut self, process: &mut P, in_attempt: bool) -> Result<(), P::Error> {
         for chore in std::mem::take(&mut self.chores) {
             if chore.step > self.applied {
                 self.chores.push(chore);
             } else if chore.step == self.applied && !self.is_wrong() {
-                process.start_copy(chore)?;
+                self.do_chore(process, chore, in_attempt)?;
             }
         }
         Ok(())
+    }
+
+    /// The state is hashed before the user's loop runs again, since that may borrow the weights and put them back.
+    /// The next attempt uses the same hashes, and one that has begun has taken them already.
+    fn do_chore<P: Process>(&mut self, process: &mut P, chore: Chore, in_attempt: bool) -> Result<(), P::Error> {
+        let Chore { snapshot, duty, .. } = chore;
+        if let Some(duty) = duty.filter(|_| !in_attempt) {
+            // No next step will notice a change since the last hashing, so that is not relied on.
+            self.audited.take_if(|_| duty == Duty::Whole);
+            self.audit(process, duty)?;
+        }
+        if !chore.copy.is_empty() {
+            process.start_copy(chore)?;
+        }
+        if duty.is_some() {
+            let hashes = process.finish_audit();
+            process.send(ToAgent::HashedForSnapshot { snapshot, hashes })?;
+        }
+        Ok(())
+    }
+
+    /// The job has found the state wrong.
+    pub fn handle_drifted<P: Process>(&mut self, process: &mut P) {
+        if !self.is_wrong() {
+            self.distrust(process);
+        }
     }
 
     /// The host counts these, and gives the worker up after a few.

@@ -222,7 +222,7 @@ fn committed(step: u64) -> ToWorker<Key> {
 }
 
 fn chore(step: u64) -> ToWorker<Key> {
-    ToWorker::Chore(Chore { snapshot: 0, step: Step(step), count: 1, copy: vec![0], hash: Vec::new() })
+    ToWorker::Chore(Chore { snapshot: 0, step: Step(step), count: 1, copy: vec![0], duty: None, hold: false })
 }
 
 #[test]

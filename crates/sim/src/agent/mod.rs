@@ -119,6 +119,8 @@ pub struct Agent {
     /// Chunks of attempts that this host has yet to hear of.
     early: Vec<Chunk>,
     buffers: BTreeMap<Buffer, Held>,
+    /// Slices that are kept for a later put.
+    slices: BTreeMap<PieceKey, Piece>,
     /// The shards of rounds that are not whole yet.
     passed: BTreeMap<Buffer, BTreeMap<u32, Piece>>,
     keep: Keep,
@@ -167,6 +169,7 @@ impl Agent {
             exchanging: None,
             early: Vec::new(),
             buffers: BTreeMap::new(),
+            slices: BTreeMap::new(),
             passed: BTreeMap::new(),
             keep: Keep::default(),
             copy_fetches: BTreeMap::new(),
@@ -317,7 +320,7 @@ impl Agent {
     }
 
     fn send(&self, world: &mut World, connection: usize, message: ToLeader) {
-        if matches!(message, ToLeader::Inventory(_) | ToLeader::Pieces(_) | ToLeader::Saved { .. }) {
+        if matches!(message, ToLeader::Inventory(_) | ToLeader::Pieces(_) | ToLeader::Snapshot(..)) {
             world.check_size("a message to a leader", encode(&message).len());
         }
         let packet = match message {
@@ -385,6 +388,8 @@ impl Agent {
             Action::Reduce(round) => self.reduce(world, round),
             Action::Withdraw(rounds) => self.withdraw(world, rounds),
             Action::Write(write) => self.write(world, write),
+            Action::KeepSlice(key, source) => self.keep_slice(world, key, &source),
+            Action::ReleaseSlices => self.slices.clear(),
             Action::SaveRecord(record) => self.save_record(world, record),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {

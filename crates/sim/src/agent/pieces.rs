@@ -69,9 +69,15 @@ impl Agent {
         }
     }
 
+    pub(super) fn keep_slice(&mut self, world: &World, key: PieceKey, source: &Source) {
+        let piece = self.read_source(world, key, source);
+        self.slices.extend(piece.map(|piece| (key, piece)));
+    }
+
     fn read_source(&mut self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
         match *source {
             Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),
+            Source::Slice { .. } if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
             Source::Slice { serial, place, len, hash } => {
                 let slice = world.arenas[self.workers[&serial].pid].slices.get(&place)?;
                 (part_hash(key.index.into(), slice) == hash).then(|| Piece { bytes: slice.clone(), len })

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::audit::{Hashes, SavedHash};
-use instep_protocol::local::{Introduction, ToWorker};
+use instep_protocol::local::{Chore, Introduction, ToWorker};
 use instep_protocol::message::Rest;
 use instep_protocol::tensor::Key;
 use instep_protocol::worker::{self, Error, Next};
@@ -36,6 +36,8 @@ pub enum Input {
     Wake,
     /// Look again, since a signal has come.
     Poke,
+    /// The threads that copy slices in the background get to run.
+    Copy,
     /// The library's wait at the end of this loop is over.
     RestedEnough(Loop),
 }
@@ -108,6 +110,8 @@ pub struct User {
     hashes: Hashes,
     /// Where in the arena the next slice of a snapshot goes.
     next_place: u64,
+    /// Copies that have been started in the background, and have yet to read the state.
+    copies: Vec<Chore>,
 }
 
 impl User {
@@ -181,6 +185,7 @@ impl Worker {
             step: UserStep::default(),
             hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
+            copies: Vec::new(),
         };
         let in_loop = if world.scenario.first_loop.is_some() { Loop::First } else { Loop::Last };
         Self { machine: worker::Worker::default(), id, user, in_loop, flush: None, resting: false, exit: None }
@@ -212,7 +217,8 @@ impl Worker {
             }
             Input::Wake => self.user.busy = false,
             Input::Poke => {}
-            Input::RestedEnough(after) if after == self.in_loop => {
+            Input::Copy => Simulated::new(self.id, &mut self.user, world).finish_copies(),
+            Input::RestedEnough(after) if after == self.in_loop && self.resting => {
                 world.count("rests that timed out");
                 self.go_on_after_loop(world);
             }
@@ -308,8 +314,12 @@ impl Worker {
     }
 
     fn await_release(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        let ended = self.machine.ended();
         let released = self.machine.poll_released(&mut Simulated::new(self.id, &mut self.user, world))?;
-        if released.is_ready() {
+        if self.machine.ended() != ended {
+            // The last snapshot has shown that it has drifted.
+            self.resting = false;
+        } else if released.is_ready() {
             self.go_on_after_loop(world);
         }
         Ok(released)

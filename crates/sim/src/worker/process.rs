@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::audit::{Hashes, Plan};
-use instep_protocol::local::{AttemptStart, Chore, Finish, ToAgent};
+use instep_protocol::local::{AttemptStart, Chore, Copied, Finish, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::part_hash;
@@ -59,6 +59,27 @@ impl<'a> Simulated<'a> {
 
     fn send_after(&mut self, delay: Duration, message: ToAgent) {
         self.world.after(delay, Event::Agent(self.id.host.boot as Pid, agent::Input::Said(self.id.serial, message)));
+    }
+
+    /// The threads that copy in the background read the state as it is now.
+    pub fn finish_copies(&mut self) {
+        for chore in std::mem::take(&mut self.user.copies) {
+            self.copy(chore, SOCKET_DELAY);
+        }
+    }
+
+    /// A thread of its own tells the agent after `delay`, so that keeps no order with the rest.
+    fn copy(&mut self, chore: Chore, delay: Duration) {
+        let Self { user, world, .. } = self;
+        let (place, word_bytes, mut slices) = (user.next_place, world.scenario.word_bytes, Vec::new());
+        for &index in &chore.copy {
+            let (slice, hashes, len) = user.state.slice(word_bytes, index, chore.count);
+            slices.push(hashes);
+            world.arenas[user.pid].slices.insert(user.next_place, slice);
+            user.next_place += len;
+        }
+        let copied = Copied { state_bytes: world.scenario.words * word_bytes, model: MODEL, slices };
+        self.send_after(delay, ToAgent::Copied { snapshot: chore.snapshot, place, copied });
     }
 
     /// Puts the user's step, with all that it has submitted, into an attempt.
@@ -132,6 +153,7 @@ impl Process for Simulated<'_> {
     }
 
     fn load(&mut self, snapshot: Snapshot<Bytes>) -> Result<(), Error> {
+        self.finish_copies();
         let Self { id, user, world } = self;
         trace!(world, Story, "{} loads step {}", name(id), snapshot.step);
         let mut was_sound = user.drifted.is_none() && !user.misreplayed;
@@ -153,6 +175,7 @@ impl Process for Simulated<'_> {
     }
 
     fn apply(&mut self, results: StepResults<Bytes>) -> Result<(), Error> {
+        self.finish_copies();
         let Self { id, user, world } = self;
         let StepResults { attempt, step, epoch, rounds, replayed } = results;
         let tensors: Vec<_> = rounds.iter().flat_map(read_round).collect();
@@ -201,18 +224,13 @@ impl Process for Simulated<'_> {
     }
 
     fn start_copy(&mut self, chore: Chore) -> Result<(), Error> {
-        let Self { user, world, .. } = self;
-        let (place, word_bytes, mut hashes) = (user.next_place, world.scenario.word_bytes, Vec::new());
-        for &index in chore.copy.iter().chain(&chore.hash) {
-            let (slice, len) = user.state.slice(word_bytes, index, chore.count);
-            hashes.push((index, part_hash(index.into(), &slice)));
-            world.arenas[user.pid].slices.insert(user.next_place, slice);
-            user.next_place += len;
+        let time = self.world.about(ms(3));
+        if chore.hold {
+            self.copy(chore, time);
+        } else {
+            self.user.copies.push(chore);
+            self.world.after(time, Event::Worker(self.user.pid, Input::Copy));
         }
-        let state_bytes = world.scenario.words * word_bytes;
-        // A thread of its own says this, so it keeps no order with the rest.
-        let time = world.about(ms(3));
-        self.send_after(time, ToAgent::Copied { snapshot: chore.snapshot, place, state_bytes, model: MODEL, hashes });
         Ok(())
     }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use instep_protocol::local::ARENA_TENSORS;
-use instep_protocol::saved::{part_hash, part_range};
+use instep_protocol::local::{ARENA_TENSORS, SliceHashes};
+use instep_protocol::saved::{part_hash, slice_range};
 use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Time};
 
@@ -50,11 +50,13 @@ impl State {
         blocks.fold(0, |sum, block| sum.wrapping_add(part_hash(block, &self.0[block as usize].to_le_bytes())))
     }
 
-    /// The words that start in a slice, and how many bytes the slice is said to have.
-    pub fn slice(&self, word_bytes: u64, index: u32, count: u32) -> (Bytes, u64) {
-        let range = part_range(self.0.len() as u64 * word_bytes, index, count);
-        let words = (0..).zip(&self.0).filter(|(word, _)| range.contains(&(word * word_bytes)));
-        (words.flat_map(|(_, word)| word.to_le_bytes()).collect(), range.end - range.start)
+    /// The words that start in a slice, their hashes, and how many bytes the slice is said to have.
+    pub fn slice(&self, word_bytes: u64, index: u32, count: u32) -> (Bytes, SliceHashes, u64) {
+        let range = slice_range(self.0.len() as u64 * word_bytes, index, count);
+        let words = range.start.div_ceil(word_bytes)..range.end.div_ceil(word_bytes);
+        let bytes: Bytes = words.clone().flat_map(|word| self.0[word as usize].to_le_bytes()).collect();
+        let hashes = SliceHashes { index, checksum: part_hash(index.into(), &bytes), blocks: self.hash(words) };
+        (bytes, hashes, range.end - range.start)
     }
 }
 

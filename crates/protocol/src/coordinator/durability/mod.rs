@@ -6,6 +6,7 @@
 mod copies;
 mod disk_copies;
 mod placement;
+mod proof;
 mod read_back;
 mod records;
 pub mod retention;
@@ -125,6 +126,11 @@ impl Durability {
 
     pub fn save_result_hash(&mut self, hash: ResultHash) {
         self.result_hash = Some(hash);
+    }
+
+    /// The hash that the members have reported of the newest step's result.
+    pub fn newest_result_hash(&self, cx: &Context) -> Option<u64> {
+        self.result_hash.filter(|result| result.attempt == cx.record.last_agreed).map(|result| result.hash)
     }
 
     pub fn is_changing_store(&self) -> bool {
@@ -264,12 +270,6 @@ impl Durability {
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
-        let mut failing = cx.fleet.iter().filter(|peer| peer.beat.disk_failing).map(|peer| peer.info().id);
-        let stuck = failing.find(|host| cx.sink() == Sink::Disk && snapshots.involves(*host));
-        drop(failing);
-        if let Some(host) = stuck {
-            snapshots.handle_stuck_writer(cx, host);
-        }
     }
 
     /// The hosts whose writes are waited for.

@@ -1,0 +1,276 @@
+//! When a snapshot is taken, and what follows when one is given up.
+//!
+//! `sources` chooses the workers, `taking` sees one snapshot through, and `slices` keeps track of its slices.
+//! Whether it counts is decided in [`super::proof`].
+
+mod slices;
+mod sources;
+mod taking;
+
+use std::time::Duration;
+
+use self::sources::{Sources, is_checking_stores, lacks_newest};
+use self::taking::{Failure, NewestResult, Taking};
+use super::copies::Protection;
+use super::proof::Comparison;
+use super::retention;
+use crate::audit::Finding;
+use crate::clock::ms;
+use crate::commit::NewSnapshot;
+use crate::coordinator::store_calls::Answered;
+use crate::coordinator::{Context, StoreAnswer, StoreRequest};
+use crate::message::SnapshotReport;
+use crate::saved::Manifest;
+use crate::transfer::STALL;
+use crate::{HostId, Step, Time};
+
+/// A snapshot is due when the log is twice the state and this old, which keeps a learner's replay short...
+const USUAL_AGE: Duration = ms(4_000);
+/// ...and in any case at this age, or when describing the log takes this many bytes of every commit record.
+const GREATEST_AGE: Duration = ms(60_000);
+const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
+/// The pause after a snapshot before one that repairs or replaces it.
+const BREATHER: Duration = ms(200);
+/// How often a snapshot is looked at while nothing is reported of it.
+const REVIEW_EVERY: Duration = ms(50);
+/// Snapshots count as failing after this many were given up in a row, or once writes have failed for this long.
+const FAILING: (u32, Duration) = (3, ms(1_000));
+
+#[derive(Clone, Debug, Default)]
+pub struct Snapshots {
+    taking: Option<Taking>,
+    next_review: Time,
+    /// When the last one was saved or given up.
+    ended: Time,
+    /// In a row.
+    pub failures: u32,
+    pub last_failure: Option<String>,
+    /// How many of those were given up because workers did not answer.
+    unanswered: u32,
+    /// A snapshot of this term has failed its proof. The user's loop may borrow the state between any two steps, so
+    /// from then on it waits until the slices are copied.
+    holds_loop: bool,
+    pub state_bytes: u64,
+    /// Workers that a snapshot has shown to have drifted, until the leader has dealt with them.
+    pub finding: Option<Finding>,
+    /// What a learner could get from nobody, and when it last said so.
+    pub missing: Option<(String, Time)>,
+}
+
+impl Snapshots {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            state_bytes: cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
+            ended: cx.now,
+            ..Self::default()
+        }
+    }
+
+    pub fn is_taking(&self) -> bool {
+        self.taking.is_some()
+    }
+
+    /// The id in the names of the objects that are being written.
+    pub fn taking_id(&self) -> Option<u64> {
+        self.taking.as_ref().map(|taking| taking.manifest.id)
+    }
+
+    /// Whether the snapshot that is being taken may still need this host.
+    pub fn involves(&self, host: HostId) -> bool {
+        self.taking.as_ref().is_some_and(|taking| taking.involves(host))
+    }
+
+    /// Whether no snapshot of the members is to be expected soon.
+    pub fn is_failing(&self, cx: &Context) -> bool {
+        let failure = self.taking.as_ref().and_then(|taking| taking.write_failure.as_ref());
+        self.failures >= FAILING.0
+            || failure.is_some_and(|failure| cx.since(failure.first) >= FAILING.1)
+            || (sources::members(cx).is_empty() && !is_checking_stores(cx))
+    }
+
+    pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
+        (cx.record.commit.store.is_none() && protection.lacks_copies)
+            || !cx.store_health.damaged.is_empty()
+            || protection.is_log_too_long()
+            || retention::needs_snapshot(cx)
+            || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
+    }
+
+    /// Called when a step is agreed, before it is announced, so that workers copy their slices while they compute.
+    /// `protection` is as it was just before, if the entry changed no membership.
+    pub fn consider(&mut self, cx: &mut Context, protection: Option<Protection>) {
+        if self.is_taking() || cx.since(self.ended) < BREATHER {
+            return;
+        }
+        let protection = protection.unwrap_or_else(|| Protection::of(cx));
+        let logged = cx.record.commit.log_since_snapshot().map(|segment| segment.bytes());
+        let bytes = logged.chain(cx.record.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
+        let age = cx.since(self.ended);
+        let is_worth = bytes >= 2 * self.state_bytes;
+        let long = (age >= USUAL_AGE && is_worth)
+            || age >= GREATEST_AGE
+            || protection.log_description >= USUAL_LOG_DESCRIPTION;
+        // One that was given up is still due.
+        if long || self.failures > 0 || self.needs_repair(cx, protection) {
+            self.order_from_members(cx);
+        }
+    }
+
+    /// Called in place of [`Self::consider`] for the members' last step. Its result is hashed and copied right after
+    /// `apply`, so this doesn't wait for an older snapshot to end, nor for a pause after a failure.
+    pub fn order_last(&mut self, cx: &mut Context) {
+        if let Some(sources) = Sources::choose(cx, Comparison::Whole) {
+            self.cancel(cx);
+            self.begin(cx, sources);
+        }
+    }
+
+    /// Orders a snapshot of the newest step while no further step is coming, if the job has none.
+    pub fn order_final(&mut self, cx: &mut Context) {
+        if lacks_newest(cx) {
+            self.order(cx, Comparison::Whole);
+        }
+    }
+
+    /// Orders a snapshot of the newest step, unless one is being taken or has just failed.
+    pub fn order_from_members(&mut self, cx: &mut Context) {
+        self.order(cx, Comparison::of(cx));
+    }
+
+    /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
+    pub fn order_repair(&mut self, cx: &mut Context, protection: Protection) {
+        if cx.record.commit.store.is_none() || self.needs_repair(cx, protection) {
+            self.order_from_members(cx);
+        }
+    }
+
+    /// Orders snapshot 0, once there are enough workers for a first step.
+    pub fn found(&mut self, cx: &mut Context) {
+        let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
+        if self.may_order(cx)
+            && present >= cx.record.limits.min_workers as usize
+            && let Some((sources, bytes)) = Sources::of_founder(cx)
+        {
+            self.state_bytes = bytes;
+            self.begin(cx, sources);
+        }
+    }
+
+    fn may_order(&self, cx: &Context) -> bool {
+        !self.is_taking() && cx.since(self.ended) >= BREATHER * self.failures.min(10)
+    }
+
+    fn order(&mut self, cx: &mut Context, comparison: Comparison) {
+        if self.may_order(cx)
+            && !is_checking_stores(cx)
+            && let Some(sources) = Sources::choose(cx, comparison)
+        {
+            self.begin(cx, sources);
+        }
+    }
+
+    fn begin(&mut self, cx: &mut Context, sources: Sources) {
+        // A loop that has no step to compute gains nothing by going on.
+        let hold = self.holds_loop || sources.comparison == Comparison::Whole;
+        self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
+    }
+
+    /// Messages on the host's old link may have been lost, in either direction.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.taking.iter_mut().for_each(|taking| taking.handle_reconnected(host));
+    }
+
+    pub fn handle_report(&mut self, cx: &mut Context, host: HostId, snapshot: u64, report: SnapshotReport) {
+        if let Some(taking) = self.taking.as_mut().filter(|taking| taking.manifest.id == snapshot) {
+            taking.handle_report(cx, host, report);
+            self.next_review = cx.now;
+        }
+    }
+
+    /// Returns whether the answer is about the snapshot that is being taken.
+    pub fn handle_store(&mut self, cx: &mut Context, answered: &Answered) -> bool {
+        let (StoreRequest::FindObjects(sought), Some(taking)) = (&answered.request, &mut self.taking) else {
+            return false;
+        };
+        if sought.iter().any(|object| object.id != taking.manifest.id) {
+            return false;
+        }
+        match &answered.answer {
+            StoreAnswer::Objects(found) => taking.handle_found(cx, sought, found),
+            _ => taking.handle_found(cx, sought, &Default::default()),
+        }
+        self.next_review = cx.now;
+        true
+    }
+
+    /// `newest_hash` is what the members have said of the newest step's result, as far as the ledger lacks it.
+    pub fn handle_tick(&mut self, cx: &mut Context, newest_hash: Option<u64>) {
+        let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
+        self.next_review = cx.now + REVIEW_EVERY;
+        // A worker shows no progress while it copies, so the wait is doubled until a slow one gets there.
+        let patience = (STALL + ms(cx.record.typical_ms.into()) * 2) * (1 << self.unanswered.min(6));
+        let newest = NewestResult { hash: newest_hash, comparison: Comparison::of(cx) };
+        let why = match taking.advance(cx, newest, patience) {
+            Ok(()) => return,
+            Err(Failure::Refuted) if !self.holds_loop => {
+                self.holds_loop = true;
+                "its bytes are not that step's result. From now on the loop waits while the state is copied".into()
+            }
+            Err(Failure::Refuted) => "its bytes are not that step's result".into(),
+            Err(Failure::Drifted(finding)) => {
+                self.finding = Some(finding);
+                "not every worker has that step's result".into()
+            }
+            Err(Failure::Unanswered) => {
+                self.unanswered += 1;
+                format!("workers have not copied or hashed the state in {} s", patience.as_secs())
+            }
+            Err(Failure::Other(why)) => why,
+        };
+        self.give_up(cx, why);
+    }
+
+    pub fn give_up(&mut self, cx: &mut Context, why: String) {
+        if let Some(taking) = &self.taking {
+            cx.note(format!("gave up the snapshot of step {}: {why}", taking.manifest.step));
+            (self.ended, self.failures, self.last_failure) = (cx.now, self.failures + 1, Some(why));
+        }
+        self.cancel(cx);
+    }
+
+    /// Drops the snapshot that is being taken, without counting that as a failure.
+    pub fn cancel(&mut self, cx: &mut Context) {
+        self.taking.take().inspect(|taking| taking.end(cx));
+    }
+
+    /// The snapshot that is being taken, once it is saved and proved.
+    pub fn saved(&self) -> Option<&Manifest> {
+        self.taking.as_ref()?.saved.as_deref()
+    }
+
+    /// Whether a snapshot is saved and proved, and may be named by a record that commits the steps up to `step`.
+    pub fn is_ready(&self, step: Step) -> bool {
+        self.saved().is_some_and(|manifest| manifest.step <= step)
+    }
+
+    pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
+        let manifest = self.taking.as_ref().filter(|_| self.is_ready(step))?.saved.clone()?;
+        // The next step may have been agreed since the snapshot was last looked at.
+        let next = cx.record.step(manifest.step.next());
+        if next.is_some_and(|next| next.state_hash != manifest.state_hash) {
+            return None;
+        }
+        Some(NewSnapshot { keep_from: retention::keep_from(cx, &manifest), manifest })
+    }
+
+    /// The ledger's newest commit record names a new snapshot.
+    pub fn handle_recorded(&mut self, cx: &mut Context) {
+        let recorded = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.id);
+        // The last step's snapshot may have been ordered while the record of an earlier one was on its way.
+        if self.taking.as_ref().map(|taking| taking.manifest.id) == recorded {
+            self.cancel(cx);
+        }
+        (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
+        (self.last_failure, self.missing) = (None, None);
+    }
+}

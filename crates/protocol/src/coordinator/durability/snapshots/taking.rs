@@ -1,0 +1,292 @@
+//! One snapshot, from its order until it is saved and proved.
+//!
+//! It has no deadline. It is given up when a slice has no holder left, when it fails its proof, or when it stands still.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::super::placement::Ring;
+use super::super::proof::{Comparison, Copied, Proof, Verdict};
+use super::slices::{Lost, Saved, Slices};
+use super::sources::Sources;
+use crate::audit::Finding;
+use crate::clock::ms;
+use crate::coordinator::fleet::StoreAccess;
+use crate::coordinator::{Context, StoreRequest};
+use crate::message::{Order, Sink, SnapshotReport, ToHost};
+use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
+use crate::saved::{MOST_PARTS, Manifest, slice_range};
+use crate::transfer::STALL;
+use crate::{HostId, Time, WorkerId};
+
+const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
+/// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
+const MOST_SLICES: u64 = 4096;
+/// A host that is no member counts as lost after this much silence. Members are the failure detector's to judge.
+const SILENT: Duration = ms(300);
+/// The pause after a put has failed, before any slice is given to another writer.
+const RETRY_AFTER: Duration = ms(200);
+/// Once every slice is saved, further copies are waited for only until none has come for this long.
+const LATE: Duration = ms(2_000);
+
+/// Why a snapshot is given up.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// Its bytes are not the step's result. The user's loop may have changed them while they were copied.
+    Refuted,
+    Drifted(Finding),
+    /// Workers have not copied or hashed the state, and have given no sign of doing so.
+    Unanswered,
+    Other(String),
+}
+
+/// What the leader knows of the result of the newest step, besides what is in the ledger.
+#[derive(Clone, Copy, Debug)]
+pub struct NewestResult {
+    /// The hash that the members have reported of it, or have agreed on in the open attempt.
+    pub hash: Option<u64>,
+    /// How it is compared, which depends on whether a further step is coming.
+    pub comparison: Comparison,
+}
+
+#[derive(Clone, Debug)]
+pub struct Taking {
+    /// As far as it is known.
+    pub manifest: Manifest,
+    /// The whole of it, while the snapshot is saved and proved.
+    pub saved: Option<Arc<Manifest>>,
+    /// Each host's order, without its puts.
+    orders: BTreeMap<HostId, Order>,
+    /// The hosts that are to be sent theirs.
+    unsent: BTreeSet<HostId>,
+    slices: Slices,
+    proof: Proof,
+    /// Two workers have copied from states of different sizes.
+    do_sizes_differ: bool,
+    /// When it last made progress.
+    moved: Time,
+    /// The last write that failed, unless a slice has been saved since.
+    pub write_failure: Option<WriteFailure>,
+}
+
+#[derive(Clone, Debug)]
+pub struct WriteFailure {
+    pub why: String,
+    /// When writes began to fail, and when the last one did.
+    pub first: Time,
+    last: Time,
+}
+
+impl Taking {
+    /// Sends the orders. With `hold`, the user's loop waits until the slices are copied.
+    pub fn begin(cx: &mut Context, sources: Sources, state_bytes: u64, hold: bool) -> Self {
+        let Sources { step, copiers, hashers, comparison } = sources;
+        let (id, required) = (cx.random(), cx.sink());
+        let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), id);
+        let slice_bytes = (state_bytes / ring.len() as u64).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
+        let count = state_bytes.div_ceil(slice_bytes).clamp(1, MOST_SLICES) as u32;
+        // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
+        let holders = if required == Sink::Store { cx.config.copies.max(2) } else { cx.config.copies };
+        let placed: Vec<Replicas> = (0..count.min(MOST_PARTS)).map(|_| ring.place(holders)).collect();
+        let slices = Slices::new(count, &placed, required);
+
+        let owner = cx.record.commit.owner();
+        let blank = Order { owner, snapshot: id, step, count, hold, required, ..Order::default() };
+        let mut orders: BTreeMap<HostId, Order> = BTreeMap::new();
+        for (host, from) in copiers {
+            orders.insert(host.id, Order { slices: slices.held_by(host.id), from, ..blank.clone() });
+        }
+        for (worker, duty) in &hashers {
+            orders.entry(worker.host).or_insert_with(|| blank.clone()).hashers.push((worker.serial, *duty));
+        }
+
+        let record = &cx.record;
+        let (attempt, cursor) = match record.step(step).filter(|_| step < record.agreed) {
+            Some(earlier) => (earlier.attempt, earlier.cursor.clone()),
+            None => (record.last_agreed, record.cursor.clone()),
+        };
+        let mut taking = Self {
+            manifest: Manifest { owner, id, step, attempt, cursor, pace: record.pace, ..Manifest::default() },
+            saved: None,
+            unsent: orders.keys().copied().collect(),
+            orders,
+            slices,
+            proof: Proof::new(comparison, hashers.into_keys()),
+            do_sizes_differ: false,
+            moved: cx.now,
+            write_failure: None,
+        };
+        taking.send_orders(cx);
+        taking
+    }
+
+    fn send_orders(&mut self, cx: &mut Context) {
+        for host in std::mem::take(&mut self.unsent) {
+            if let Some(order) = self.orders.get(&host) {
+                cx.send(host, ToHost::Order(Order { puts: self.slices.puts_of(host), ..order.clone() }));
+            }
+        }
+    }
+
+    /// Lets the hosts free the slices in their memory.
+    pub fn end(&self, cx: &mut Context) {
+        for host in self.orders.keys() {
+            cx.send(*host, ToHost::EndSnapshot(self.manifest.id));
+        }
+    }
+
+    pub fn involves(&self, host: HostId) -> bool {
+        self.saved.is_none() && self.orders.contains_key(&host)
+    }
+
+    /// The host may have missed its order, or we its reports. It answers a repeated order with all of those.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.unsent.insert(host);
+    }
+
+    pub fn handle_report(&mut self, cx: &mut Context, host: HostId, report: SnapshotReport) {
+        let mut has_moved = false;
+        match report {
+            SnapshotReport::Hashed { serial, hashes } => {
+                has_moved = self.proof.handle_answer(WorkerId { host, serial }, hashes);
+            }
+            SnapshotReport::Copied(copied) => {
+                for hashes in copied.slices {
+                    has_moved |= self.slices.handle_copied(host, hashes);
+                }
+                if has_moved {
+                    self.do_sizes_differ |= ![0, copied.state_bytes].contains(&self.manifest.bytes);
+                    (self.manifest.bytes, self.manifest.model) = (copied.state_bytes, copied.model);
+                }
+            }
+            SnapshotReport::NotCopied(slices) => {
+                slices.into_iter().for_each(|index| self.slices.handle_not_copied(host, index));
+            }
+            SnapshotReport::Written { number, error } => match error {
+                _ if !self.slices.handle_written(host, number, error.is_none()) => {}
+                Some(error) => self.note_failed_write(cx, host, error.to_string()),
+                None if cx.sink() == Sink::Disk => (self.moved, self.write_failure) = (cx.now, None),
+                None => {}
+            },
+        }
+        if has_moved {
+            self.moved = cx.now;
+        }
+    }
+
+    /// The store has answered which of the `sought` objects it has, and their sizes.
+    pub fn handle_found(&mut self, cx: &mut Context, sought: &[ObjectName], found: &BTreeMap<ObjectName, u64>) {
+        let count = self.slices.count();
+        for object in sought {
+            let range = slice_range(self.manifest.bytes, object.index % count, count);
+            let is_found = found.get(object) == Some(&PIECE_HEADER_BYTES.saturating_add(range.end - range.start));
+            match self.slices.handle_sought(object.index, is_found) {
+                Some(_) if is_found => (self.moved, self.write_failure) = (cx.now, None),
+                Some(writer) => self.note_failed_write(cx, writer, "what it wrote is not in the leader's store".into()),
+                None => {}
+            }
+        }
+    }
+
+    fn note_failed_write(&mut self, cx: &mut Context, host: HostId, error: String) {
+        let why = format!("{} could not save its slices: {error}", cx.fleet.name(host));
+        let first = self.write_failure.as_ref().map_or(cx.now, |failure| failure.first);
+        self.write_failure = Some(WriteFailure { why, first, last: cx.now });
+        let has_store = cx.sink() == Sink::Store;
+        if let Some(peer) = cx.fleet.get_mut(host).filter(|peer| has_store && peer.can_write(Sink::Store)) {
+            peer.store = StoreAccess::Unchecked;
+        }
+    }
+
+    /// Acts on all that has been reported. Workers that are awaited are given `patience` to answer.
+    pub fn advance(&mut self, cx: &mut Context, newest: NewestResult, patience: Duration) -> Result<(), Failure> {
+        self.send_orders(cx);
+        let silent = self.silent_hosts(cx);
+        for worker in Vec::from_iter(self.proof.awaited().filter(|worker| silent.contains(&worker.host))) {
+            self.proof.handle_answer(worker, None);
+        }
+        let state_hash = self.proved_hash(cx, newest)?;
+        // A saved snapshot needs nothing more from its writers. Its further copies are made from their disks.
+        self.saved.take_if(|_| state_hash.is_none());
+        if self.saved.is_some() {
+            return Ok(());
+        }
+
+        let mut lost = silent;
+        if cx.sink() == Sink::Disk {
+            lost.extend(self.orders.keys().filter(|host| !can_write(cx, **host)));
+        }
+        self.keep_writing(cx, &lost)?;
+        let is_copying = self.slices.awaited().any(|host| !lost.contains(&host));
+        let is_writing = self.slices.is_writing(&lost);
+        let has_all_copies = !(is_copying || is_writing) || cx.since(self.moved) >= LATE;
+        if has_all_copies && let Some((state_hash, saved)) = state_hash.zip(self.slices.saved(&lost)) {
+            let Saved { checksums: hashes, replicas, rewritten } = saved;
+            self.saved = Some(Arc::new(Manifest { state_hash, hashes, replicas, rewritten, ..self.manifest.clone() }));
+            return Ok(());
+        }
+
+        let awaits_workers = is_copying || (state_hash.is_none() && self.proof.awaited().next().is_some());
+        let still = cx.since(self.write_failure.as_ref().map_or(self.moved, |it| it.first.max(self.moved)));
+        match &self.write_failure {
+            _ if is_writing || still < if awaits_workers { patience } else { STALL } => Ok(()),
+            _ if awaits_workers => Err(Failure::Unanswered),
+            Some(failure) => Err(Failure::Other(failure.why.clone())),
+            None => Err(Failure::Other(format!("nothing of it has moved for {} s", STALL.as_secs()))),
+        }
+    }
+
+    fn silent_hosts(&self, cx: &Context) -> Lost {
+        let is_silent = |host: &HostId| cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) > SILENT);
+        self.orders
+            .keys()
+            .copied()
+            .filter(|host| is_silent(host) && cx.record.membership.crew(*host).is_none())
+            .collect()
+    }
+
+    /// The hash of the copied state, once that is proved to be the step's result.
+    fn proved_hash(&self, cx: &Context, newest: NewestResult) -> Result<Option<u64>, Failure> {
+        let (record, step) = (&cx.record, self.manifest.step);
+        // A job that has no state yet may still have a hash of one that was given up.
+        let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
+        let known = saved.or(newest.hash.filter(|_| step == record.agreed));
+        let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
+        match self.proof.verdict(record, known, copied) {
+            Verdict::Proved(hash) => Ok(Some(hash)),
+            Verdict::Pending => Ok(None),
+            Verdict::Unsettled if newest.comparison == Comparison::Shares => Ok(None),
+            Verdict::Unsettled => Err(Failure::Other("the workers gave no common hash of the state".into())),
+            Verdict::Refuted => Err(Failure::Refuted),
+            Verdict::Drifted(finding) => Err(Failure::Drifted(finding)),
+        }
+    }
+
+    /// Gives the slices of lost and failed writers to other holders, and looks for what has been put.
+    fn keep_writing(&mut self, cx: &mut Context, lost: &Lost) -> Result<(), Failure> {
+        if let Some(holders) = self.slices.beyond_saving(lost) {
+            let name = |host: &HostId| cx.fleet.name(*host);
+            let why = match &self.write_failure {
+                Some(failure) => failure.why.clone(),
+                None => format!("a slice was lost with {}", Vec::from_iter(holders.iter().map(name)).join(", ")),
+            };
+            return Err(Failure::Other(why));
+        }
+        let Some(url) = cx.config.store.clone() else { return Ok(()) };
+        let may_retry = self.write_failure.as_ref().is_none_or(|failure| cx.since(failure.last) >= RETRY_AFTER);
+        for (host, objects) in self.slices.assign(lost, |host| may_retry && can_write(cx, host)) {
+            cx.send(host, ToHost::PutSlices { snapshot: self.manifest.id, objects });
+        }
+        let Manifest { owner, step, id, .. } = self.manifest;
+        let sought = Vec::from_iter(self.slices.seek().into_iter().map(|index| ObjectName { owner, step, id, index }));
+        if !sought.is_empty() {
+            cx.call_store(&url, StoreRequest::FindObjects(sought));
+        }
+        Ok(())
+    }
+}
+
+fn can_write(cx: &Context, host: HostId) -> bool {
+    cx.fleet.get(host).is_some_and(|peer| peer.can_write(cx.sink()))
+}
