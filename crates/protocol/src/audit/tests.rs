@@ -126,12 +126,13 @@ fn who_is_believed() {
 }
 
 #[test]
-fn a_snapshot_of_the_newest_step_overrules_its_saved_hash() {
+fn members_are_compared_with_the_proved_hash_of_a_snapshot_of_the_newest_step() {
     let mut record = job(1, 1);
     Arc::make_mut(&mut record.commit).result_hash = Some(ResultHash { attempt: record.last_agreed, hash: 0 });
-    Arc::make_mut(&mut record.commit).snapshot =
-        Some(Arc::new(Manifest { step: record.agreed, ..Manifest::default() }));
+    let snapshot = Manifest { step: record.agreed, state_hash: whole(&vec![5]), ..Manifest::default() };
+    Arc::make_mut(&mut record.commit).snapshot = Some(Arc::new(snapshot));
     assert_eq!(judge(&record, &[vec![5]]), Finding::Agreed(whole(&vec![5])));
+    assert_eq!(judge(&record, &[vec![6]]), Finding::Drifted(vec![worker(0)]));
 }
 
 #[test]
