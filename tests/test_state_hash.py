@@ -10,11 +10,13 @@ import instep
 from harness import first_to, flagged, local_rank, log
 
 
-def train(until=None, samples=None, crash_after=None, idle_s=0, wrong_from=None):
+def train(until=None, samples=None, crash_after=None, idle_s=0, wrong_from=None, crash_in=None):
     """The state is nearly all frozen. From step `wrong_from`, `apply` has another learning rate."""
     state = {"frozen": np.zeros(16 << 20, np.uint8), "w": np.zeros(1)}
 
     def apply(update):
+        if update.step == crash_in:
+            os._exit(0)
         state["w"] += update["g"] * (1 if wrong_from is None or update.step < wrong_from else 2)
 
     try:
@@ -72,7 +74,8 @@ def test_a_loop_that_ends_inside_the_log_does_not_end_with_a_wrong_state(cluster
 
 
 def test_a_job_with_no_samples_left_does_not_end_with_a_wrong_state(cluster):
-    run(cluster, samples=5, crash_after=5)
+    # A worker that has applied the last step has also copied it for a snapshot, and there would be nothing to replay.
+    run(cluster, samples=5, crash_in=5)
     assert run(cluster, samples=5, wrong_from=1) == 1
     assert run(cluster, samples=5) == 0
     assert [(event.step, event.w) for event in cluster.events("ended")] == [(5, 5)]
