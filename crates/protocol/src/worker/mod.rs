@@ -128,8 +128,7 @@ impl<B> Worker<B> {
 
     /// Steps that are given up are not applied if they are still in the inbox, and have no receipts if they were.
     fn give_up_after(&mut self, kept: Option<Step>) {
-        // An initial state is no step, so a flush succeeds once that has been replaced.
-        let had_applied = self.replica.give_up_after(kept) && self.applied() > Step(0);
+        let had_applied = self.replica.give_up_after(kept);
         self.receipts.handle_given_up(kept, had_applied);
         if self.replica.is_wrong() {
             self.receipts.limit_to(kept.unwrap_or_default());
@@ -162,7 +161,11 @@ impl<B> Worker<B> {
     /// Waits until everything in the worker's state is committed or given up. Returns `false` if a step that it had
     /// applied has been given up since the last flush, or is still in its state.
     pub fn poll_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
-        Ok(self.poll_committed(process)?.map(|()| !self.receipts.take_has_lost_steps() && !self.replica.is_given_up()))
+        if self.poll_committed(process)?.is_pending() {
+            return Ok(Poll::Pending);
+        }
+        self.replica.handle_flushed();
+        Ok(Poll::Ready(!self.receipts.take_has_lost_steps() && !self.replica.is_given_up()))
     }
 
     fn poll_committed<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {

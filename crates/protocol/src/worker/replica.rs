@@ -27,6 +27,8 @@ enum Origin {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct Replica {
     applied: Step,
+    /// The furthest step that the state has had since the last flush. A reload may have taken it back since.
+    unflushed: Step,
     origin: Origin,
     /// The duty of the last audit that was started of the present state.
     audited: Option<Duty>,
@@ -56,14 +58,23 @@ impl Replica {
         step == self.applied.next() && !self.is_wrong()
     }
 
-    /// The job has given up the steps after `kept`. Returns whether any of them is in this state.
+    /// The job has given up the steps after `kept`. Returns whether this state has any of them, or has had one since
+    /// the last flush. An initial state is no step, so a flush succeeds once that has been replaced.
     pub fn give_up_after(&mut self, kept: Option<Step>) -> bool {
         self.chores.clear();
         let has_some = !self.is_initial() && !self.is_wrong() && Some(self.applied) > kept;
         if has_some {
             self.origin = Origin::GivenUp { is_reported: false };
         }
-        has_some
+        let last_kept = kept.unwrap_or_default();
+        let had_some = self.unflushed > last_kept;
+        self.unflushed = self.unflushed.min(last_kept);
+        had_some || (has_some && self.applied > Step(0))
+    }
+
+    /// A flush has reported on every step so far.
+    pub fn handle_flushed(&mut self) {
+        self.unflushed = Step(0);
     }
 
     /// Tells the user, once, that the state has steps that are given up. A worker that leaves never loads another.
@@ -115,7 +126,7 @@ impl Replica {
         }
         process.apply(results)?;
         self.origin = Origin::Replayed;
-        self.applied = step;
+        (self.applied, self.unflushed) = (step, self.unflushed.max(step));
         if let Some(SavedHash::After(hash)) = saved
             && process.hash_state()? != hash
         {
@@ -142,7 +153,7 @@ impl Replica {
 
     /// The state is now that after `step`.
     fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
-        self.applied = step;
+        (self.applied, self.unflushed) = (step, self.unflushed.max(step));
         self.audited = None;
         self.start_due_chores(process, false)
     }

@@ -102,6 +102,15 @@ fn a_flush_reports_a_loss_once_after_the_steps_that_are_kept_are_committed() {
 }
 
 #[test]
+fn a_flush_reports_a_replayed_step_that_was_given_up_after_a_reload_had_replaced_it() {
+    let mut script = Script::default();
+    assert_eq!(script.hear([committed(4), load(4, false), apply(1, 5, SOUND)]).next_step(None), Ok(Next::Pending));
+    assert_eq!(script.hear([load(4, true)]).next_step(None), Ok(Next::Pending));
+    assert_eq!(script.hear([given_up(4)]).flush(), Poll::Ready(false));
+    assert_eq!(script.flush(), Poll::Ready(true));
+}
+
+#[test]
 fn no_flush_succeeds_while_the_state_has_a_step_that_is_given_up() {
     let mut script = Script::ahead();
     script.hear([given_up(4)]);
