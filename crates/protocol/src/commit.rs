@@ -192,6 +192,13 @@ impl CommitRecord {
         }
     }
 
+    /// The step before which hosts may delete their pieces. A snapshot from before a change of the store or an accepted
+    /// loss releases nothing, since it may have been only in a store that the job no longer has.
+    pub fn releases_before(&self) -> Option<Step> {
+        let snapshot = self.snapshot.as_ref()?;
+        (snapshot.owner.generation == self.id.generation).then_some(self.keep_from)
+    }
+
     /// Whether this is a fence in a store that the job has moved to from none, so that the hosts may not know of the
     /// store yet. The closing record of such a move has earlier witnesses, and the first record after a fence drops them.
     pub fn announces_store(&self) -> bool {

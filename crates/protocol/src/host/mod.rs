@@ -323,8 +323,10 @@ impl Host {
     fn handle_committed(&mut self) {
         self.witness.handle_committed();
         let old = std::mem::replace(&mut self.cx.committed, self.cx.record.commit.clone());
-        if old.keep_from != self.cx.committed.keep_from {
-            self.cx.out.push_back(Action::Trim { before: self.cx.committed.keep_from });
+        if let Some(before) = self.cx.committed.releases_before()
+            && before != old.releases_before().unwrap_or_default()
+        {
+            self.cx.out.push_back(Action::Trim { before });
         }
         self.tend_workers();
     }
