@@ -2,6 +2,7 @@
 
 from .edits import Bug, Edit, never, scripted
 from .scripted import SCRIPTED
+from .store_change import STORE_CHANGE
 
 SUM = "reduce/src/sum.rs"
 EXCHANGE = "reduce/src/exchange/mod.rs"
@@ -162,6 +163,7 @@ BUGS = [
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
     Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),
     *SCRIPTED,
+    *STORE_CHANGE,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("owed-forgotten", OWED, "churn"),
     Bug("joiner-behind", BEHIND, "churn"),

@@ -6,6 +6,7 @@ mod failover;
 mod membership;
 mod recover;
 mod retention;
+mod store_change;
 mod takeovers;
 mod users_loop;
 mod witnesses;

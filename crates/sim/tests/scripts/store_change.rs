@@ -1,0 +1,230 @@
+//! `instep store`: every route, interrupted at every stage, and with the new place failing.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, DecisionKind};
+use instep_sim::script::{Request, Script, Setup, StoreContents, StoreId, ms, secs};
+
+fn change_to(store: Option<StoreId>) -> DecisionKind {
+    DecisionKind::Store(store.map(StoreId::url))
+}
+
+#[track_caller]
+fn change(job: &mut Script, store: Option<StoreId>) {
+    let answer = job.decide(change_to(store), false);
+    assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
+    assert_eq!(job.status().store, store.map(StoreId::name));
+}
+
+fn run_until_closed(job: &mut Script) {
+    job.run_until("the ledger has the closing record", |job| job.ledger().commit.is_closing);
+}
+
+/// Every host is replaced by one with an empty disk.
+fn replace_hosts(job: &mut Script) {
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.start_all();
+}
+
+/// Plays a script for each of the three routes, with the store that is the target.
+fn play_routes(timings: u64, script: impl Fn(&mut Script, Option<StoreId>)) {
+    for (had_store, gets_store) in [(false, true), (true, true), (true, false)] {
+        let setup =
+            Setup { store: had_store, finish: Finish::Advance, store_delay: ms(20), timings, ..Setup::default() };
+        setup.play(|job| {
+            job.run_steps(3);
+            let target = gets_store.then(|| job.new_store());
+            script(job, target);
+        });
+    }
+}
+
+#[test]
+fn a_running_job_changes_its_store_once_and_no_worker_reloads() {
+    play_routes(4, |job, target| {
+        let loads = job.count("snapshots loaded");
+        change(job, target);
+        change(job, target);
+        job.run_steps(3);
+        assert_eq!((job.status().generation.0, job.count("snapshots loaded")), (2, loads));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_blackout_at_any_moment_of_a_change_loses_no_step() {
+    for delay in (0..1_000).step_by(40) {
+        play_routes(1, |job, target| {
+            job.begin_decision(change_to(target), false);
+            job.run_for(ms(delay));
+            job.interrupt_decision();
+            job.black_out();
+            let committed = job.committed();
+            // The operator may have to restart the coordinator with the store that it names, and that is all.
+            job.settle_with_operator();
+            assert!(job.committed() > committed && job.count("losses accepted") == 0);
+        });
+    }
+}
+
+#[test]
+fn steps_go_on_in_the_old_store_when_the_command_is_interrupted_during_the_copy() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let (old, new) = (job.store_id(), job.new_store());
+        job.begin_decision(change_to(Some(new)), false);
+        let copy = job.intercept("a copy", |request| {
+            matches!(request, Request::Store { request: StoreRequest::CopyObject { .. }, .. })
+        });
+        job.expect_throughout(secs(5), "the old store is the job's", |job| job.store_id() == old);
+        job.interrupt_decision();
+        job.run_steps(3);
+        job.release(copy);
+        change(job, Some(new));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_stopped_job_moves_to_another_store_which_is_then_enough() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        (0..3).for_each(|host| job.lose_disk(host));
+        let new = job.new_store();
+        change(job, Some(new));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_damaged_object_is_replaced_before_the_old_store_is_closed() {
+    Setup { store: true, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+        let new = job.new_store();
+        job.begin_decision(change_to(Some(new)), false);
+        let copies =
+            job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CopyObject { .. }, .. }));
+        job.run_until("a copy is held", |job| job.is_holding(copies));
+        let last = job.ledger().commit.snapshot.as_ref().unwrap().locations().last().unwrap().object;
+        job.damage_store(|store| store.objects.get_mut(&last).unwrap()[0].is_damaged = true);
+        job.release(copies);
+        run_until_closed(job);
+        replace_hosts(job);
+        job.settle();
+    });
+}
+
+#[test]
+fn disks_that_lack_the_cache_are_filled_before_the_store_is_left() {
+    Setup { store: true, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        replace_hosts(job);
+        job.run_until_members(3);
+        job.begin_decision(change_to(None), false);
+        run_until_closed(job);
+        let needed: Vec<_> = job.ledger().commit.needed().collect();
+        assert!((0..3).all(|host| needed.iter().all(|it| job.disk(host).pieces.contains_key(&it.key))));
+        job.black_out();
+        job.settle();
+    });
+}
+
+#[test]
+fn a_first_store_commits_no_step_and_the_command_does_not_return_until_it_has_a_snapshot() {
+    Setup { disk_delay: ms(50), ..Setup::default() }.play(|job| {
+        let store = job.new_store();
+        let snapshot = job.ledger().commit.snapshot.clone();
+        job.begin_decision(change_to(Some(store)), false);
+        run_until_closed(job);
+        let (closed_at, generation) = (job.ledger().commit.step, job.ledger().commit.id.generation);
+        job.run_until("the job goes on or the command returns", |job| {
+            job.ledger().commit.step > closed_at || matches!(job.answer(), Some(Answer::Done(_)))
+        });
+        let commit = &job.ledger().commit;
+        assert!(commit.snapshot != snapshot && commit.snapshot.as_ref().unwrap().owner.generation == generation);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_same_command_takes_a_job_back_from_a_store_that_its_hosts_cannot_write_to() {
+    for had_store in [false, true] {
+        Setup { store: had_store, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+            let (old, new) = (had_store.then(|| job.store_id()), job.new_store());
+            job.begin_decision(change_to(Some(new)), false);
+            run_until_closed(job);
+            let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+            job.run_until("steps are agreed and can't be saved", |job| !job.ledger().pending.is_empty());
+            job.interrupt_decision();
+            job.run_for(secs(4));
+            let loads = job.count("snapshots loaded");
+            job.begin_decision(change_to(old), false);
+            run_until_closed(job);
+            job.release(puts);
+            job.await_decision();
+            job.run_steps(3);
+            assert_eq!(job.count("snapshots loaded"), loads);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn agreed_steps_outlive_a_closing_record_that_the_ledger_missed() {
+    Setup { store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        let new = job.new_store();
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("two steps are only agreed", |job| job.ledger().pending.len() >= 2);
+        job.begin_decision(change_to(Some(new)), false);
+        job.run_until("the store is closed", |job| job.store().newest().unwrap().record.is_closing);
+        job.kill_coordinator(0);
+        job.release(puts);
+        let loads = job.count("snapshots loaded");
+        job.settle();
+        assert_eq!(job.count("snapshots loaded"), loads);
+    });
+}
+
+/// The only member's disk is full, so nothing that it saves from now on is cached. The spares' disks have every step.
+fn begin_change_with_a_full_disk(job: &mut Script) {
+    job.run_steps(3);
+    job.fill_disk(0);
+    let store = job.new_store();
+    job.begin_decision(change_to(Some(store)), false);
+}
+
+/// A closing record once named a snapshot that only the new store had, and so released what the disks had.
+#[test]
+fn a_first_store_that_is_lost_right_after_the_closing_record_takes_no_step_along() {
+    Setup { hosts: 1, spares: 2, ..Setup::default() }.play(|job| {
+        begin_change_with_a_full_disk(job);
+        run_until_closed(job);
+        job.interrupt_decision();
+        job.black_out();
+        job.damage_store(|store| *store = StoreContents::default());
+        let committed = job.committed();
+        job.end_all_faults();
+        job.start_all();
+        job.run_for(secs(4));
+        job.decide(change_to(None), true);
+        assert!(job.ledger().commit.step.0 >= committed);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_first_store_that_is_lost_with_its_first_snapshot_is_left_with_the_members_state() {
+    Setup { hosts: 1, spares: 2, ..Setup::default() }.play(|job| {
+        begin_change_with_a_full_disk(job);
+        run_until_closed(job);
+        let before = job.ledger().commit.snapshot.clone();
+        job.run_until("the store has a snapshot", |job| job.ledger().commit.snapshot != before);
+        job.interrupt_decision();
+        job.kill_coordinator(0);
+        job.damage_store(|store| *store = StoreContents::default());
+        let committed = job.committed();
+        job.end_all_faults();
+        job.start_all();
+        job.decide(change_to(None), true);
+        assert!(job.ledger().commit.step.0 >= committed);
+        job.settle();
+    });
+}
