@@ -1,10 +1,12 @@
 """`instep store` moves a job between stores with no step lost, and a store that was left never passes for the job."""
 
 import shutil
+import time
 
 import pytest
 
 from chronicle import kill, restart
+from harness import wait_until
 from scenario import (
     advance,
     assert_goes_on,
@@ -57,6 +59,30 @@ def test_a_running_job_changes_its_store(cluster, route):
         cluster.coordinator(listen=cluster.coordinators[0].address)
         restart(*hosts)
         assert_goes_on(cluster)
+
+
+def never_joins():
+    time.sleep(3600)
+
+
+def test_hosts_with_empty_disks_copy_the_store_before_it_is_left(cluster):
+    (old,) = stores(cluster, "old")
+    cluster.coordinator(store=old)
+    hosts = start_hosts(cluster, 2)
+    advance(cluster, hosts, 20)
+    kill(*hosts)
+    idle = [cluster.host(never_joins) for _ in range(2)]
+
+    def has_left() -> bool:
+        # With no members there is no snapshot in the new place, so the command doesn't say that it is done.
+        assert cluster.attempt("store", "--none", "--timeout", 4).returncode == 1
+        return cluster.status()["store"] is None
+
+    wait_until(has_left, "the store to be left")
+    shutil.rmtree(cluster.dir / "old")
+    kill(*idle)
+    assert_goes_on(cluster, hosts=[start_host(cluster, dir=idle[0].dir)])
+    assert "no store" in cluster.operate("store", "--none")
 
 
 def test_a_store_that_was_left_sends_a_coordinator_to_the_new_one(cluster):

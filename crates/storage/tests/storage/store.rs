@@ -108,6 +108,24 @@ fn object_file(root: &Path, step: u64) -> PathBuf {
 }
 
 #[tokio::test]
+async fn a_copy_from_another_store_reports_only_the_pieces_that_are_sound() {
+    let [source, _] = both().await;
+    let from = format!("file://{}", source.root.display());
+    for step in [1, 2] {
+        put(&source.store, step).await.unwrap();
+    }
+    edit(&object_file(&source.root, 2), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    for Fixture { store, _dir, .. } in both().await {
+        for (step, sound) in [(1, vec![shard(1)]), (2, vec![]), (3, vec![])] {
+            let copy = StoreRequest::CopyObject { from: from.clone(), object: object(step) };
+            assert_eq!(store.answer(copy).await, Pieces(sound));
+        }
+        assert_eq!(store.answer(ListObjects).await, listing([1], 1));
+        assert_eq!(get(&store, 1).await.unwrap().unwrap(), "x");
+    }
+}
+
+#[tokio::test]
 async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
     for Fixture { store, root, _dir } in both().await {
         let pieces = [(Shard, 20_000), (Shard, 300), (Probe, 0), (Slice, 3 << 20), (Shard, 1000)].into_iter().zip(8..);
