@@ -55,7 +55,7 @@ pub struct ChangeStore {
     /// Go on even if the old store can't be reached, and give up any committed steps that only it has.
     #[arg(long)]
     accept_data_loss: bool,
-    /// Give up if it isn't done by then. A whole snapshot is saved in the new place first.
+    /// Give up if it isn't done by then. Steps wait while the snapshot and the log are copied.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
 }
