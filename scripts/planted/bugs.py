@@ -8,6 +8,8 @@ SUM = "reduce/src/sum.rs"
 EXCHANGE = "reduce/src/exchange/mod.rs"
 COORDINATOR = "protocol/src/coordinator/mod.rs"
 SEGMENTS = "protocol/src/coordinator/durability/segments.rs"
+COPIES = "protocol/src/coordinator/durability/copies.rs"
+DISK_COPIES = "protocol/src/coordinator/durability/disk_copies.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 AUDIT = "protocol/src/audit.rs"
 WORKERS = "protocol/src/host/workers.rs"
@@ -31,7 +33,10 @@ NO_COMPLAINT_OF_CHUNKS = [
 # `Committed` is sent once the ledger has the record.
 UNWITNESSED = [Edit(RECORDS, "self.awaited().is_some_and(Witnesses::is_empty)", "self.awaited().is_some()")]
 # A commit record names results that are still being written.
-EARLY_RECORD = [Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;")]
+EARLY_RECORD = [
+    Edit(SEGMENTS, "|write: &PartWrite| write.finished.is_some();", "|_: &PartWrite| true;"),
+    Edit(DISK_COPIES, "copies.iter().filter(|copy| copy.synced.is_some()).map(", "copies.iter().map("),
+]
 # The leader waits neither for a step's results to be synced, nor for its commit record.
 EARLY_COMMIT = EARLY_RECORD + UNWITNESSED
 # Hosts hand a step to workers that wait in `commit` as soon as it is agreed.
@@ -76,6 +81,31 @@ NEEDED_DELETED = [
         "needed.extend(committed.snapshot.iter().map(|snapshot| snapshot.id));",
         "",
     )
+]
+
+# The log is committed as soon as one host has synced it, whatever `--copies` is.
+ONE_COPY_OF_LOG = [
+    Edit(SEGMENTS, "!self.copies.is_complete(cx)", "self.copies.replicas(cx).any(|(_, hosts)| hosts.is_empty())"),
+    Edit(SEGMENTS, "!copies::has_enough(cx, replicas)", "!copies::has_enough(cx, replicas) && false"),
+]
+# No snapshot is taken to replace a lost copy, as long as another is left.
+COPIES_NOT_REPLACED = [
+    Edit(COPIES, "lacks_copies |= !are_enough(", "lacks_copies |= left.is_empty() && !are_enough("),
+]
+# A disk that was late is given no copies for 30 s, however few that leaves.
+LATE_DISKS_LEFT_OUT = [
+    Edit(COPIES, "&& takes_part(cx, peer)", "&& takes_part(cx, peer) && cx.now >= peer.shunned_until")
+]
+SPARES_LEFT_OUT = [
+    Edit(
+        COPIES,
+        "let is_welcome = cx.fleet.earlier_twin(cx.now, host).is_none();",
+        "let is_welcome = cx.record.membership.crew(host).is_some();",
+    )
+]
+# Witnesses that were late are left out whenever `--copies` others remain.
+FEW_WITNESSES = [
+    Edit(RECORDS, "fatal_losses(&punctual, copies) == fatal_losses(&all, copies)", "fatal_losses(&all, copies) > 0")
 ]
 
 OWED = [Edit("protocol/src/cursor.rs", "self.owed.push(self.next..end);", "")]
@@ -165,6 +195,11 @@ BUGS = [
     *SCRIPTED,
     *STORE_CHANGE,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
+    Bug("one-copy-of-the-log", ONE_COPY_OF_LOG, "blackouts", ("simulator",)),
+    Bug("lost-copies-not-replaced", COPIES_NOT_REPLACED, "blackouts", ("simulator",)),
+    Bug("late-disks-left-out", LATE_DISKS_LEFT_OUT, "blackouts", ("simulator",)),
+    Bug("spares-left-out", SPARES_LEFT_OUT, "blackouts", ("simulator",)),
+    Bug("too-few-witnesses", FEW_WITNESSES, "blackouts", ("simulator",)),
     Bug("owed-forgotten", OWED, "churn"),
     Bug("joiner-behind", BEHIND, "churn"),
     Bug("joiner-behind-bare", BEHIND + NO_AUDITS, "churn"),

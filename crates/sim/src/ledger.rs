@@ -243,6 +243,9 @@ impl World {
             self.ledgers[id.0].state = Record { job, commit: before.clone(), ..Record::default() };
             self.note_record(Authority::Ledger(id), call.control, record);
         }
+        if is_new && id == LedgerId::FLEET && record.ballot() == before.ballot() {
+            self.note_copies(&before, record);
+        }
         self.tally.add("snapshots", u64::from(is_new && record.snapshot != before.snapshot));
         self.tally.add("hashes saved ahead of a commit", u64::from(is_new && record.result_hash != before.result_hash));
         self.tally.add("stores changed", u64::from(is_new && record.is_closing));

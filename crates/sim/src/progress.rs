@@ -68,6 +68,7 @@ impl Cluster {
         self.world.repeat_decision();
         self.nemesis.note_aside(self.world.aside_until);
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
+        let judged = judged.and_then(|()| self.check_new_copies());
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_recovery());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
@@ -185,6 +186,7 @@ impl Cluster {
             .is_some_and(|[first, .., last]| first.at > calm && first.epoch == last.epoch && last.members == staff);
         let drifting = self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some());
         let ends = scenario.ends() || self.world.operator.has_stopped;
+        let has_all_copies = self.check_lost_copies(steady && !ends)?;
         if ends {
             self.insist_on_stop();
             self.progress.is_done = self.progress.finished.len() == self.world.fleet().len();
@@ -200,7 +202,7 @@ impl Cluster {
                 Saved as SecondHistory,
                 "the job goes on beside a host that has another history"
             );
-            if running.is_none() && is_store_whole && waiting.is_none() && ignored.is_none() {
+            if running.is_none() && is_store_whole && has_all_copies && waiting.is_none() && ignored.is_none() {
                 self.stop_or_leave_it();
                 return Ok(());
             }

@@ -113,6 +113,8 @@ pub struct Agent {
     had_unknown_data: bool,
     /// The newest record that it has reason to know as committed.
     committed: Option<Arc<CommitRecord>>,
+    /// When it began to follow the term that it follows.
+    pub follows_since: Time,
 
     begun: AttemptId,
     exchanging: Option<Exchanging>,
@@ -165,6 +167,7 @@ impl Agent {
             store: None,
             had_unknown_data,
             committed,
+            follows_since: world.now,
             begun: AttemptId::default(),
             exchanging: None,
             early: Vec::new(),
@@ -178,6 +181,11 @@ impl Agent {
             writes: 0,
             moved: Moved::default(),
         }
+    }
+
+    /// Whether it has had no notice, and has a worker or is about to.
+    pub fn is_staying(&self) -> bool {
+        !self.noticed && (self.starting > 0 || self.workers.values().any(|worker| !worker.gone))
     }
 
     pub fn connections(&self) -> impl Iterator<Item = usize> {
@@ -299,6 +307,7 @@ impl Agent {
                 .chain(self.committed.as_ref().map(|it| (it, it.state())));
             let judged = known.into_iter().try_for_each(|(it, step)| world.oracle.host_follows(it, step, record));
             world.check(judged);
+            self.follows_since = world.now;
         }
         if let Some(committed) = self.committed.as_ref().filter(|_| record.ballot() != before) {
             world.oracle.records.follows(record.ballot(), committed.clone());

@@ -76,6 +76,8 @@ faults! {
     StoreFull,
     DiskFull,
     DiskStuck,
+    /// Several disks stall, too briefly to count as stuck.
+    DisksLate,
     /// Reads don't return either.
     DiskHung,
     /// A machine comes back with its disk old, damaged or empty.
@@ -111,7 +113,7 @@ impl Fault {
     fn is_momentary(self) -> bool {
         use Fault::*;
         let of_workers = matches!(self, KillWorker | NoticeWorker | Mistake | Abandon | Drift | Resize | Evict);
-        of_workers || matches!(self, ResetLink | ResetPeers | StoreDamage)
+        of_workers || matches!(self, ResetLink | ResetPeers | StoreDamage | DisksLate)
     }
 
     /// It matters only if it outlasts a takeover.
@@ -264,6 +266,7 @@ impl Cluster {
             }
             Fault::KillMachine | Fault::PauseMachine | Fault::NoticeMachine => self.hit_machine(fault, until),
             Fault::DiskFull | Fault::DiskStuck | Fault::DiskHung => self.hit_machine(fault, until),
+            Fault::DisksLate => self.delay_disks(),
             Fault::KillCoordinator | Fault::PauseCoordinator => self.hit_coordinator(fault, until).map(Victim::shared),
             Fault::Cut | Fault::Isolate | Fault::ResetLink | Fault::ResetPeers => self.hit_network(fault, until),
             Fault::Resize | Fault::Evict => self.operate(fault).map(Victim::workers),
@@ -386,6 +389,28 @@ impl Cluster {
         }
         self.note_trouble(&Reach::Machine(machine), until);
         Some(Victim::machine(machine, &format!("a{agent}")))
+    }
+
+    /// The hosts don't count as troubled, since the job must wait for their disks and keep its copies on them.
+    fn delay_disks(&mut self) -> Option<Victim> {
+        let world = &mut self.world;
+        let until = world.now + ms(1_000) + world.up_to(ms(3_000));
+        let mut late = Vec::new();
+        for machine in world.fleet() {
+            let disk = &mut world.storage.disks[machine];
+            // Two stalls in a row would be one long one.
+            if disk.stuck_until + ms(1_000) < world.now && world.rng.bool() {
+                disk.stuck_until = until;
+                late.push(machine);
+                // A disk that has just failed can't show that it works again.
+                let troubled_until = &mut world.machines[machine].troubled_until;
+                if world.now < *troubled_until + ms(1_000) {
+                    *troubled_until = until.max(*troubled_until);
+                }
+            }
+        }
+        self.note_trouble(&Reach::Workers, until);
+        (!late.is_empty()).then(|| Victim::workers(format!("machines {late:?}, until {until:?}")))
     }
 
     fn hit_coordinator(&mut self, fault: Fault, until: Time) -> Option<String> {

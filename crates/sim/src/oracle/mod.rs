@@ -3,9 +3,11 @@
 //!
 //! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
 //! `takeovers` judges fences, `records` decides when two histories are excused, and `forks` judges what follows. `receipts`
-//! decides when a step counts as committed, and `survivors` when an agreed one may be given up.
+//! decides when a step counts as committed, and `survivors` when an agreed one may be given up. `copies` counts the copies
+//! on disks.
 
 mod blame;
+mod copies;
 mod forks;
 mod receipts;
 mod records;
@@ -27,6 +29,7 @@ use instep_protocol::saved::Manifest;
 use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::copies::Copies;
 pub use self::receipts::Position;
 use self::receipts::{Agreed, WorkerHistory};
 use self::records::Records;
@@ -79,6 +82,7 @@ pub struct Oracle {
     /// The first attempt that was seen in each epoch.
     epochs: BTreeMap<(JobId, Epoch), AttemptId>,
     pub records: Records,
+    pub copies: Copies,
     losses: Vec<Loss>,
     /// States that the job had after steps that an operator has given up. A host may not have heard of that yet.
     given_up: Vec<(Step, State)>,
