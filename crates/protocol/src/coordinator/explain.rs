@@ -214,6 +214,9 @@ fn survives(cx: &Context, protection: Protection) -> String {
     match protection {
         _ if cx.record.commit.snapshot.is_none() => "nothing is saved yet".into(),
         Protection { stored: true, .. } => "the loss of every host: the store has every committed step".into(),
+        _ if let Some(suspect) = &cx.store_health.suspect => {
+            format!("AT RISK: part of what is committed can't be read from the store: {}", suspect.error)
+        }
         _ if !cx.store_health.damaged.is_empty() => {
             "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
         }

@@ -50,7 +50,9 @@ impl Coordinator {
             Role::Leading(_) => {
                 // Without a store, a successor would need a quorum, where this leader needs only one host.
                 let needs_no_quorum = cx.config.store.is_some() || cx.record.commit.quorums.is_provisional();
-                let is_storing = cx.store_calls.is_pending(|it| matches!(it, StoreRequest::CreateRecord { .. }));
+                let is_storing = cx
+                    .store_calls
+                    .is_pending(|it| matches!(it, StoreRequest::CreateRecord { .. } | StoreRequest::FindObjects(_)));
                 (has_no_hosts && needs_no_quorum) || (has_store_trouble && is_storing)
             }
             Role::Standby(_) | Role::Claiming => false,

@@ -101,6 +101,15 @@ impl StoreCalls {
         self.calls.get(&id).map(|call| (&*call.url, &call.request))
     }
 
+    /// Forgets a request that has been under way for this long, if its last answer was an error other than SlowDown.
+    pub fn abandon_if_failing(&mut self, now: Time, request: &StoreRequest, limit: Duration) -> bool {
+        let is_failing = |call: &Call| {
+            let has_failed = call.failure.as_ref().is_some_and(|(error, _)| error.kind != FailureKind::SlowDown);
+            has_failed && now.saturating_sub(call.since) >= limit && call.request == *request
+        };
+        self.calls.extract_if(.., |_, call| is_failing(call)).count() > 0
+    }
+
     pub fn is_pending(&self, test: impl Fn(&StoreRequest) -> bool) -> bool {
         self.calls.values().any(|call| test(&call.request))
     }

@@ -67,7 +67,7 @@ pub struct Protection {
     pub copies: u32,
     /// Some such piece has fewer than the rule asks for. A new snapshot is the repair.
     pub lacks_copies: bool,
-    /// The store has every such piece, as far as the scrub knows.
+    /// The store has every such piece, as far as the scrub knows, and none is giving errors.
     pub stored: bool,
     /// The bytes that the log since the snapshot takes in a commit record.
     pub log_description: usize,
@@ -80,7 +80,7 @@ impl Protection {
         let Some(snapshot) = &commit.snapshot else {
             return Self { copies: 0, lacks_copies: false, stored: false, log_description };
         };
-        let stored = commit.store.is_some() && cx.store_health.is_sound();
+        let stored = commit.store.is_some() && cx.store_health.is_sound() && cx.store_health.suspect.is_none();
         // What was saved before an operator's decision may have been only a cache, or found by luck.
         if snapshot.owner.generation != commit.id.generation {
             return Self { copies: 0, lacks_copies: true, stored, log_description };
@@ -107,7 +107,8 @@ impl Protection {
     /// snapshot to be copied to the hosts that have come since.
     pub fn allows_commit(&self, cx: &Context) -> bool {
         let is_safe = match cx.record.commit.store {
-            Some(_) => self.stored,
+            // One failed read is no reason to wait.
+            Some(_) => cx.record.commit.snapshot.is_some() && cx.store_health.is_sound(),
             None => self.copies > 0 && !(self.lacks_copies && cx.record.commit.step == Step(0)),
         };
         is_safe && !self.is_log_too_long()

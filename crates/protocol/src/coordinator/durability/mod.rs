@@ -11,6 +11,8 @@ mod read_back;
 mod records;
 pub mod retention;
 mod scrub;
+mod scrub_reads;
+mod segment_lookup;
 mod segments;
 mod snapshot_copies;
 mod snapshots;
@@ -37,7 +39,7 @@ use self::window::Window;
 use super::explain::{some_of, store_trouble, why_unprotected};
 use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
-use super::{Context, Restart, StoreAnswer, StoreRequest};
+use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
 use crate::message::{Answer, Sink, ToLeader};
@@ -209,8 +211,8 @@ impl Durability {
             return;
         }
         match (&answered.request, &answered.answer, &mut self.store_change) {
-            (StoreRequest::ReadObject(probe), StoreAnswer::Pieces(found), _)
-                if store_checks::handle_read(cx, *probe, found) => {}
+            (StoreRequest::ReadObject(probe), answer, _) if store_checks::handle_read(cx, *probe, answer) => {}
+            (request, answer, _) if self.segments.has_asked(request) => self.segments.handle_found(cx, answer),
             (.., Some(change)) if Some(&answered.url) != cx.config.store.as_ref() => {
                 change.handle_store(cx, answered);
             }

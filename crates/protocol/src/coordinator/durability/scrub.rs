@@ -1,29 +1,30 @@
 //! The scrub: it compares the store with the newest commit record.
 //!
-//! A listing finds lost objects, and slow reading finds damaged ones. The repair is a new snapshot, and until that is
-//! committed no further step is.
+//! A listing finds lost objects, and slow reading finds damaged ones ([`super::scrub_reads`]). The repair is a new
+//! snapshot, and until that is committed no further step is.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::scrub_reads::{ScrubReads, Suspect};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
-use crate::piece::{ObjectName, PieceKey};
+use crate::piece::ObjectName;
 
 const LIST_EVERY: Duration = ms(2_000);
-/// The pause after reading an object: this long, and a millisecond for every so many bytes.
-const READ_PAUSE: (Duration, u64) = (ms(100), 4_000);
 
 /// What is known of the objects that the committed steps need.
 #[derive(Clone, Debug, Default)]
 pub struct StoreHealth {
     /// The store has been listed in this term.
     pub is_listed: bool,
+    /// Lost, damaged or unreadable.
     pub damaged: BTreeSet<ObjectName>,
+    pub suspect: Option<Suspect>,
 }
 
 impl StoreHealth {
@@ -39,20 +40,12 @@ pub struct Scrub {
     /// The record that was committed when the listing in progress began.
     listing: Option<Arc<CommitRecord>>,
     next_listing: Time,
-    /// The object that was read last, and when the next may be. `None` while one is being read.
-    last_read: ObjectName,
-    next_read: Option<Time>,
+    reads: ScrubReads,
 }
 
 impl Scrub {
     pub fn new(cx: &Context) -> Self {
-        Self {
-            fence: cx.record.commit.clone(),
-            listing: None,
-            next_listing: cx.now,
-            last_read: ObjectName::default(),
-            next_read: Some(cx.now),
-        }
+        Self { fence: cx.record.commit.clone(), listing: None, next_listing: cx.now, reads: ScrubReads::default() }
     }
 
     pub fn fence(&self) -> &CommitRecord {
@@ -63,6 +56,7 @@ impl Scrub {
     pub fn handle_snapshot(&mut self, cx: &mut Context) {
         let needed: BTreeSet<ObjectName> = cx.committed.needed().map(|location| location.object).collect();
         cx.store_health.damaged.retain(|object| needed.contains(object));
+        cx.store_health.suspect.take_if(|suspect| !needed.contains(&suspect.object));
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
@@ -76,17 +70,10 @@ impl Scrub {
         if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(is_scrub) {
             self.listing = Some(cx.committed.clone());
             cx.call_store(&url, StoreRequest::ListObjects);
-            cx.call_store(&url, StoreRequest::GetRecord(self.fence.id.sequence));
+            // Only once, so that a fence that gives errors does not hold up the next listing.
+            cx.call_store_once(&url, StoreRequest::GetRecord(self.fence.id.sequence));
         }
-        // Only members can repair anything, so an idle job is not read over and over.
-        if self.next_read.is_some_and(|at| cx.now >= at) && !cx.record.membership.is_empty() {
-            let objects = || cx.committed.needed().map(|location| location.object);
-            let Some(next) = objects().filter(|it| *it > self.last_read).min().or_else(|| objects().min()) else {
-                return;
-            };
-            (self.last_read, self.next_read) = (next, None);
-            cx.call_store(&url, StoreRequest::ReadObject(next));
-        }
+        self.reads.handle_tick(cx, &url);
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: Answered) {
@@ -96,7 +83,7 @@ impl Scrub {
                 self.compare(cx, objects.into_keys().collect())
             }
             (StoreRequest::ListObjects, _) => self.compare(cx, Vec::new()),
-            (StoreRequest::ReadObject(object), StoreAnswer::Pieces(found)) => self.check_pieces(cx, object, found),
+            (StoreRequest::ReadObject(object), answer) => self.reads.handle_read(cx, object, answer),
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
                 cx.note("the store has lost this term's fence; putting it back".into());
                 cx.call_store(&url, StoreRequest::CreateRecord { sequence, record });
@@ -109,6 +96,7 @@ impl Scrub {
                 let why = "the store has another record in the place of our fence".into();
                 cx.restart = Some(Restart { why, is_trusted: false });
             }
+            (StoreRequest::GetRecord(_), StoreAnswer::Record(_)) => ScrubReads::handle_other_read(cx),
             _ => {}
         }
     }
@@ -123,18 +111,9 @@ impl Scrub {
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
         report_damage(cx, lost.collect(), "lost");
     }
-
-    fn check_pieces(&mut self, cx: &mut Context, object: ObjectName, found: Vec<PieceKey>) {
-        let found: BTreeSet<PieceKey> = found.into_iter().collect();
-        let needed: Vec<_> = cx.committed.needed().filter(|location| location.object == object).collect();
-        let bytes: u64 = needed.iter().map(|location| location.len).sum();
-        self.next_read = Some(cx.now + READ_PAUSE.0 + ms(bytes / READ_PAUSE.1));
-        if needed.iter().any(|location| !found.contains(&location.key)) {
-            report_damage(cx, [object].into(), "damaged");
-        }
-    }
 }
 
+/// No further step is committed until a new snapshot has replaced these objects.
 pub fn report_damage(cx: &mut Context, objects: BTreeSet<ObjectName>, how: &str) {
     let new = objects.difference(&cx.store_health.damaged).count();
     if new > 0 {

@@ -10,9 +10,10 @@ use std::time::Duration;
 use super::copies;
 use super::disk_copies::DiskCopies;
 use super::placement::Ring;
+use super::segment_lookup::SegmentLookup;
 use crate::clock::ms;
-use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
+use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
 use crate::piece::{PieceKind, Replicas};
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
@@ -64,6 +65,7 @@ pub struct SegmentWriter {
     /// They have the first of those steps, and `writing` has the next.
     saved: Vec<Arc<Segment>>,
     writing: Option<Writing>,
+    lookup: SegmentLookup,
     last_began: Time,
     /// A worker waits for the commit of the steps up to this one.
     pub awaited_step: Step,
@@ -120,9 +122,10 @@ impl SegmentWriter {
         self.saved.last().is_some_and(|segment| segment.last >= step)
     }
 
-    /// The saved segments whose steps are all agreed.
+    /// The saved segments whose steps are all agreed, and which the leader has found in the store if there is one.
     pub fn ready(&self, cx: &Context) -> Vec<Arc<Segment>> {
-        self.saved.iter().take_while(|segment| segment.last <= cx.record.agreed).cloned().collect()
+        let is_ready = |segment: &&Arc<Segment>| segment.last <= cx.record.agreed && self.lookup.has_found(segment.id);
+        self.saved.iter().take_while(is_ready).cloned().collect()
     }
 
     /// A commit record in the ledger has the steps up to this one.
@@ -195,6 +198,23 @@ impl SegmentWriter {
     /// Starts, repairs and finishes segments.
     pub fn advance(&mut self, cx: &mut Context) {
         self.drop_lost(cx);
+        self.write(cx);
+        let failed = self.lookup.advance(cx, |id| self.saved.iter().any(|segment| segment.id == id));
+        self.save_again(|segment| failed.contains(&segment.id));
+    }
+
+    /// Whether this request to the store is the lookup of saved segments.
+    pub fn has_asked(&self, request: &StoreRequest) -> bool {
+        self.lookup.has_asked(request)
+    }
+
+    pub fn handle_found(&mut self, cx: &mut Context, answer: &StoreAnswer) {
+        let incomplete = self.lookup.handle_answer(cx, answer);
+        self.save_again(|segment| incomplete.contains(&segment.id));
+        self.advance(cx);
+    }
+
+    fn write(&mut self, cx: &mut Context) {
         loop {
             let is_new = self.writing.is_none();
             let is_awaited = self.first_unsaved().is_some_and(|step| step <= self.awaited_step);
@@ -215,20 +235,26 @@ impl SegmentWriter {
             if !is_saved {
                 return;
             }
+            let puts = writing.parts.iter().flat_map(|(part, writes)| writes.iter().map(|write| (*part, write.host)));
+            self.lookup.push(puts.map(|(part, host)| (writing.segment.object(part), host)));
             self.saved.extend(self.writing.take().map(|writing| Arc::new(writing.segment)));
             self.last_error = None;
         }
     }
 
-    /// A saved segment that no longer has enough copies before it is committed is saved again, with all after it.
+    /// A saved segment that no longer has enough copies before it is committed is saved again.
     fn drop_lost(&mut self, cx: &Context) {
         if cx.sink() == Sink::Store {
             return;
         }
         let is_lost = |replicas: &Replicas| !replicas.is_empty() && !copies::has_enough(cx, replicas);
-        let first_lost = self.saved.iter().position(|segment| segment.replicas.iter().any(is_lost));
-        if let Some(first_lost) = first_lost {
-            self.saved.truncate(first_lost);
+        self.save_again(|segment| segment.replicas.iter().any(is_lost));
+    }
+
+    /// Forgets the first saved segment that is picked, and all after it.
+    fn save_again(&mut self, is_picked: impl Fn(&Segment) -> bool) {
+        if let Some(first) = self.saved.iter().position(|segment| is_picked(segment)) {
+            self.saved.truncate(first);
             self.writing = None;
         }
     }

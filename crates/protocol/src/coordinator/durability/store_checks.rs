@@ -1,6 +1,7 @@
 //! Making sure that a host's store is the leader's. One URL can name two places, as when a share is not mounted.
 //!
 //! A host's writes count only once it has read this term's fence, and the leader has read back a probe that it wrote.
+//! A host is checked again whenever a put of its own fails, or is missing from the leader's store.
 
 use std::time::Duration;
 
@@ -8,10 +9,13 @@ use crate::HostId;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::coordinator::fleet::{Peer, StoreAccess};
-use crate::coordinator::{Context, StoreRequest};
+use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
-use crate::piece::{ObjectName, PieceKey};
+use crate::piece::ObjectName;
 
+const NOT_SHARED: &str = "what it writes doesn't appear in the leader's store";
+/// A host whose object was missing may pass its check all the same. It is given puts only as a last resort for this long.
+const SHUNNED: Duration = ms(30_000);
 const RETRY_AFTER: Duration = ms(500);
 /// Longer than a host waits for one request to the store.
 const UNANSWERED: Duration = ms(15_000);
@@ -48,20 +52,28 @@ pub fn handle_checked(cx: &mut Context, host: HostId, probe: ObjectName, error: 
     match error {
         _ if cx.fleet.get(host).is_none_or(|peer| !peer.store.is_checking(probe)) => {}
         Some(why) => fail(cx, host, why),
-        None => cx.call_store(&url, StoreRequest::ReadObject(probe)),
+        None => cx.call_store_once(&url, StoreRequest::ReadObject(probe)),
     }
 }
 
 /// Returns whether the object that has been read is a probe.
-pub fn handle_read(cx: &mut Context, probe: ObjectName, found: &[PieceKey]) -> bool {
+pub fn handle_read(cx: &mut Context, probe: ObjectName, answer: &StoreAnswer) -> bool {
     let Some(peer) = cx.fleet.iter_mut().find(|peer| peer.store.is_checking(probe)) else { return false };
-    if found.contains(&probe.probe_key()) {
-        peer.store = StoreAccess::Verified;
-    } else {
-        let host = peer.info().id;
-        fail(cx, host, "what it writes doesn't appear in the leader's store".into());
+    let host = peer.info().id;
+    match answer {
+        StoreAnswer::Pieces(found) if found.contains(&probe.probe_key()) => peer.store = StoreAccess::Verified,
+        StoreAnswer::Failed(failure) => fail(cx, host, format!("the leader can't read what it has written: {failure}")),
+        _ => fail(cx, host, NOT_SHARED.into()),
     }
     true
+}
+
+/// The leader's store lacks an object that the host said it had put.
+pub fn handle_missing_object(cx: &mut Context, host: HostId) {
+    fail(cx, host, NOT_SHARED.into());
+    if let Some(peer) = cx.fleet.get_mut(host) {
+        peer.shunned_until = cx.now + SHUNNED;
+    }
 }
 
 fn fail(cx: &mut Context, host: HostId, why: String) {
