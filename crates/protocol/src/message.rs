@@ -226,8 +226,8 @@ pub struct Heartbeat {
     /// The oldest state that a learner is catching up from, while it is downloading or applying.
     pub lease: Option<Step>,
     pub disk_failing: bool,
-    /// It was told to copy pieces, and neither their sources nor any member answers it.
-    pub is_cut_off: bool,
+    /// It was told to copy pieces, and has probed these sources and members in vain.
+    pub unreached: Vec<HostId>,
     /// The host has the results of this step, and of all uncommitted ones before it.
     pub holds: Option<AttemptId>,
     /// The bytes that it has saved and fetched so far.

@@ -124,10 +124,9 @@ impl Copying {
     }
 
     fn send_probes(&self, cx: &mut Context) {
-        let Some(Probing { hosts, .. }) = &self.probing else { return };
-        let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
-        let others = members.filter(|host| host.id != cx.info.id && !hosts.contains(host)).take(PROBED_MEMBERS);
-        cx.out.extend(hosts.iter().chain(others).cloned().map(Action::ProbePeer));
+        let probes = self.probing.iter().flat_map(|probing| probing.targets(cx)).cloned().map(Action::ProbePeer);
+        let probes: Vec<Action> = probes.collect();
+        cx.out.extend(probes);
     }
 
     pub fn do_chores(&mut self, cx: &mut Context) {
@@ -143,9 +142,18 @@ impl Copying {
         self.probing.take_if(|probing| is_member || probing.hosts.iter().any(|host| host.id == peer));
     }
 
-    /// Whether this host can get no pieces, since no host that has any answers it.
-    pub fn is_cut_off(&self, cx: &Context) -> bool {
-        self.probing.as_ref().is_some_and(|probing| cx.since(probing.since) >= CUT_OFF_AFTER)
+    /// The hosts that are being probed, once none of them has answered for a while.
+    pub fn unreached(&self, cx: &Context) -> Vec<HostId> {
+        let probing = self.probing.iter().filter(|probing| cx.since(probing.since) >= CUT_OFF_AFTER);
+        probing.flat_map(|probing| probing.targets(cx)).map(|host| host.id).collect()
+    }
+}
+
+impl Probing {
+    fn targets<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a HostInfo> {
+        let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
+        let others = members.filter(|host| host.id != cx.id() && !self.hosts.contains(host));
+        self.hosts.iter().chain(others.take(PROBED_MEMBERS))
     }
 }
 
@@ -187,10 +195,10 @@ mod tests {
         let order = order(PieceKind::Shard, 1, 0);
         copying.handle_order(&mut cx, order.clone());
         copying.handle_fetched(&mut cx, order.id, Err("it".into()));
-        assert!(cx.out.contains(&Action::ProbePeer(order.sources[0].clone())) && !copying.is_cut_off(&cx));
+        assert!(cx.out.contains(&Action::ProbePeer(order.sources[0].clone())) && copying.unreached(&cx).is_empty());
         cx.now += CUT_OFF_AFTER;
-        assert!(copying.is_cut_off(&cx));
+        assert_eq!(copying.unreached(&cx), [order.sources[0].id]);
         copying.handle_peer_reached(&cx, order.sources[0].id);
-        assert!(!copying.is_cut_off(&cx));
+        assert!(copying.unreached(&cx).is_empty());
     }
 }

@@ -495,7 +495,7 @@ impl Host {
             lease: self.supply.lease,
             holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
-            is_cut_off: self.copying.is_cut_off(&self.cx),
+            unreached: self.copying.unreached(&self.cx),
             moved: self.cx.activity.moved(),
             ..Heartbeat::default()
         };

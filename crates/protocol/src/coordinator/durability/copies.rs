@@ -41,11 +41,20 @@ pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
 pub fn replica_hosts(cx: &Context) -> impl Iterator<Item = &Peer> {
     cx.fleet.heard(cx.now).filter(|peer| {
         let host = peer.info().id;
-        let is_cut_off = peer.beat.is_cut_off && cx.record.membership.crew(host).is_none();
         // The later of two processes with one disk is not welcomed.
         let is_welcome = cx.fleet.earlier_twin(cx.now, host).is_none();
-        !peer.beat.disk_failing && !is_cut_off && !cx.is_leaving_for_good(peer) && takes_part(cx, peer) && is_welcome
+        !peer.beat.disk_failing
+            && !is_cut_off(cx, peer)
+            && !cx.is_leaving_for_good(peer)
+            && takes_part(cx, peer)
+            && is_welcome
     })
+}
+
+/// Whether a host that is no member can't reach hosts which are alive. A member's links are tested by every step.
+pub fn is_cut_off(cx: &Context, peer: &Peer) -> bool {
+    let has_missed_a_live_host = peer.beat.unreached.iter().any(|host| cx.fleet.is_heard(cx.now, *host));
+    has_missed_a_live_host && cx.record.membership.crew(peer.info().id).is_none()
 }
 
 /// The rule: whether a part that is on the hosts `synced` has enough copies.

@@ -1,13 +1,14 @@
 //! Giving a new snapshot its copies, without a store.
 //!
 //! Only members have the state, so they save a snapshot with as many copies as they can. If that is fewer than
-//! [`super::copies`] asks for, other hosts copy the slices from their disks. Until then no commit record names the
+//! [`copies`] asks for, other hosts copy the slices from their disks. Until then no commit record names the
 //! snapshot, and so the one before it is not released.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::copies;
 use super::disk_copies::DiskCopies;
 use super::snapshots::Snapshots;
 use crate::clock::ms;
@@ -88,7 +89,7 @@ impl SnapshotCopies {
         let Some(spreading) = self.0.as_mut().filter(|spreading| spreading.snapshot == id.of) else { return };
         spreading.copies.handle_answer(cx, host, id.part, error.as_ref());
         let Some(CopyError::Fetch(missing)) = error else { return };
-        if cx.fleet.get(host).is_none_or(|peer| peer.beat.is_cut_off) {
+        if cx.fleet.get(host).is_none_or(|peer| copies::is_cut_off(cx, peer)) {
             spreading.failures.retain(|(other, _), _| *other != host);
         } else if cx.since(*spreading.failures.entry((host, id.part)).or_insert(cx.now)) >= UNREADABLE {
             spreading.damage = Some(format!("{} could not copy {missing}", cx.fleet.name(host)));

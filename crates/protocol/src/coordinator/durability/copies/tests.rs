@@ -28,12 +28,13 @@ fn job(hosts: DiskId) -> Context {
 #[test]
 fn each_row_of_the_table() {
     type Change = fn(&mut Peer);
-    let rows: [(&str, Change, bool); 7] = [
+    let rows: [(&str, Change, bool); 8] = [
         ("a spare", |_| {}, true),
         ("late", |peer| peer.shunned_until = ms(40_000), true),
         ("failing", |peer| peer.beat.disk_failing = true, false),
         ("silent", |peer| peer.heard = ms(9_000), false),
-        ("cut off", |peer| peer.beat.is_cut_off = true, false),
+        ("cut off", |peer| peer.beat.unreached = vec![host(1)], false),
+        ("missing only a dead host", |peer| peer.beat.unreached = vec![host(9)], true),
         ("leaving", |peer| peer.goodbye = Some(ms(10_000)), false),
         ("just connected", |peer| peer.roster = None, false),
     ];
