@@ -108,7 +108,7 @@ pub struct Agent {
     pub has_retired_worker: bool,
     /// A coordinator has told it to go, for this reason.
     pub turned_away: Option<String>,
-    store: Option<StoreId>,
+    pub store: Option<StoreId>,
     /// Its disk had pieces and no commit record when it started.
     had_unknown_data: bool,
     /// The newest record that it has reason to know as committed.

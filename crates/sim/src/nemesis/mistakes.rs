@@ -8,7 +8,7 @@ use instep_protocol::message::DecisionKind;
 use super::{Victim, pause};
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
-use crate::storage::{Disk, DiskContents, FOREIGN_JOB, FOREIGN_STORE, StoreId};
+use crate::storage::{Disk, DiskContents, FOREIGN_JOB, FOREIGN_STORE, StoreId, UNSHARED_STORE};
 use crate::world::{Event, StoreMistake, ms, trace};
 
 /// The id of the disk on which the foreign job ran.
@@ -101,6 +101,13 @@ impl Cluster {
         self.restart_machine(machine);
         self.world.at(until, Event::Sequel(Sequel::CorrectHost(machine)));
         Some(Victim::machine(machine, ""))
+    }
+
+    /// The same happens under a running host, which has passed its check of the store.
+    pub fn remount_store(&mut self, machine: usize) {
+        self.world.machines[machine].mistake = Some(StoreMistake::Unshared);
+        let agent = self.world.machines[machine].process.and_then(|pid| self.agents[pid].as_mut());
+        agent.into_iter().for_each(|agent| agent.store = agent.store.map(|_| UNSHARED_STORE));
     }
 
     /// A host is restarted on another job's disk or on a blank one, and later gets its own back.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_protocol::DiskId;
-use instep_protocol::piece::ExportHold;
+use instep_protocol::piece::{ExportHold, ObjectName};
 
 use super::{DiskContents, Ongoing, Script, StoreContents, StoreId};
 use crate::ledger::LedgerId;
@@ -151,6 +151,17 @@ impl Script {
         let mut rest = self.store().clone();
         damage(&mut rest);
         self.restore_store(&StoreBackup(self.store_id(), rest));
+    }
+
+    /// Every read of this object ends in an error from now on.
+    pub fn make_unreadable(&mut self, object: ObjectName) {
+        self.damage_store(|store| store.make_unreadable(object));
+    }
+
+    /// A running host's share is mounted again from somewhere else. Its puts succeed, and nobody else sees them.
+    pub fn remount_store(&mut self, host: usize) {
+        self.note(&format!("the store of m{host} is another from now on"), Reach::Machine(host));
+        self.cluster.remount_store(host);
     }
 
     /// The store loses its newest commit record.

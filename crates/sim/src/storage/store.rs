@@ -69,9 +69,17 @@ pub struct StoreContents {
     pub records: BTreeMap<u64, Slot>,
     pub objects: BTreeMap<ObjectName, Object>,
     pub holds: BTreeSet<ExportHold>,
+    /// Objects that are listed, and whose every read or lookup ends in an error.
+    pub unreadable: BTreeSet<ObjectName>,
 }
 
 impl StoreContents {
+    /// The object gives only errors from now on, so its pieces are as good as lost.
+    pub fn make_unreadable(&mut self, name: ObjectName) {
+        self.objects.get_mut(&name).into_iter().flatten().for_each(|stored| stored.is_damaged = true);
+        self.unreadable.insert(name);
+    }
+
     /// The pieces that pass their checksums.
     pub fn pieces(&self) -> impl Iterator<Item = PieceKey> {
         self.objects.values().rev().flatten().filter(|stored| !stored.is_damaged).map(|stored| stored.key)
@@ -294,6 +302,13 @@ impl World {
             StoreRequest::ListObjects => StoreAnswer::Objects(
                 contents.objects.iter().map(|(name, object)| (*name, size_of_object(object))).collect(),
             ),
+            StoreRequest::FindObjects(names) if names.iter().any(|name| contents.unreadable.contains(name)) => {
+                StoreAnswer::Failed("an internal error".into())
+            }
+            StoreRequest::ReadObject(name) if contents.unreadable.contains(name) => {
+                self.count("reads of unreadable objects");
+                StoreAnswer::Failed("an internal error".into())
+            }
             StoreRequest::FindObjects(names) => StoreAnswer::Objects(
                 names.iter().filter_map(|name| Some((*name, size_of_object(contents.objects.get(name)?)))).collect(),
             ),

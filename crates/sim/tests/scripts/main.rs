@@ -7,6 +7,7 @@ mod membership;
 mod recover;
 mod retention;
 mod store_change;
+mod store_damage;
 mod takeovers;
 mod users_loop;
 mod witnesses;
