@@ -84,7 +84,8 @@ impl Supply {
 
     /// The attempt of the last step after `committed` that is here with all before it.
     pub fn newest_held(&self, committed: Step) -> Option<AttemptId> {
-        let steps = (committed.next().0..).map_while(|step| self.steps.get(&Step(step)).filter(|(_, here)| *here));
+        let steps =
+            (committed.next().0..=u64::MAX).map_while(|step| self.steps.get(&Step(step)).filter(|(_, here)| *here));
         steps.last().map(|(step, _)| step.attempt)
     }
 
