@@ -109,3 +109,56 @@ def test_replicas_that_drift_again_and_again_fail_the_run_and_are_not_restarted(
     assert all("has drifted from the job's 3 times" in event.message for event in cluster.events("refused"))
     assert len(cluster.events("started")) == workers
     assert "again and again" in host.output()
+
+
+@pytest.mark.parametrize("wrong_from", [1, 4])
+def test_a_log_that_cannot_be_replayed_is_given_up_from_the_first_wrong_step(cluster, wrong_from):
+    """The program that took the steps is gone, and with it the only `apply` that gives their hashes."""
+    run(cluster, 2, crash_after=6, idle_s=1)
+    assert run(cluster, 2, until=9, wrong_from=wrong_from) == 1
+    assert f"run `instep recover` to go on after step {wrong_from - 1}" in cluster.hosts[-1].output()
+
+    for flags, fate in ([], "would be lost"), (["--accept-data-loss"], "are given up"):
+        result = cluster.command("recover", "--dir", cluster.dir / "job", *flags)
+        assert f"Committed steps {wrong_from} to 6 {fate}" in result.stdout, result.stderr
+        assert "could not replay" in result.stdout
+    assert run(cluster, 2, until=9, wrong_from=wrong_from) == 0
+    assert cluster.events("ended")[-1].w == (wrong_from - 1) + 2 * (10 - wrong_from)
+
+
+def drift_for_no_reason():
+    """Its `apply` is reproducible only within one process."""
+    state = {"frozen": np.zeros(16 << 20, np.uint8), "w": np.zeros(1)}
+
+    def apply(update):
+        state["w"] += os.getpid()
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            log("offered", step=step.number)
+            if step.number == 5:
+                time.sleep(600)
+            step.commit()
+
+
+def test_status_says_that_a_fleets_log_cannot_be_replayed(cluster):
+    cluster.coordinator(store=cluster.store())
+    first = cluster.host(drift_for_no_reason, 1, restarts=0)
+    cluster.wait_status(lambda status: status["committed"] == 4, "four steps")
+    first.kill()
+    assert cluster.host(drift_for_no_reason, 1).wait() == 1
+    status = cluster.wait_status(lambda status: status["data_lost"], "the failed replays to be reported")
+    assert "replay steps 1 to 4" in status["waiting_for"] and "instep recover" in status["waiting_for"]
+
+    assert "Committed steps 1 to 4 are given up" in cluster.operate("recover", "--accept-data-loss")
+    cluster.host(drift_for_no_reason, 1)
+    cluster.wait_status(
+        lambda status: status["committed"] == 4 and not status["data_lost"], "the steps to be taken again"
+    )
+
+
+def test_a_replay_that_succeeds_after_all_leaves_nothing_to_give_up(cluster):
+    run(cluster, crash_after=5, idle_s=1)
+    assert run(cluster, until=9, wrong_from=3) == 1
+    run(cluster, crash_after=5, idle_s=0.1)
+    assert "after step 5, the newest" in cluster.command("recover", "--dir", cluster.dir / "job").stdout

@@ -122,6 +122,10 @@ fn decide(target: &Target, kind: DecisionKind, accept_data_loss: bool, timeout: 
                 }
                 Ok(Answer::Refused(why)) => bail!(why),
                 Ok(Answer::Waiting(reason)) => reason,
+                Ok(Answer::Announced(loss)) => {
+                    eprintln!("{loss}");
+                    continue;
+                }
                 Ok(_) => bail!("the leader's answer makes no sense"),
                 Err(instep_coordinator::Error::NoLeader(why)) => format!("a leader ({why})"),
                 Err(error) => return Err(error.into()),

@@ -13,6 +13,7 @@ pub mod host;
 pub mod ids;
 pub mod lineage;
 pub mod local;
+pub mod loss;
 pub mod membership;
 pub mod message;
 pub mod mismatch;

@@ -13,6 +13,7 @@ use crate::cursor::Pace;
 use crate::demand::Demand;
 use crate::lineage::Ballot;
 use crate::local::Copied;
+use crate::loss::ReplayLimit;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
 use crate::piece::{ObjectName, Owner, PieceKey, PieceKind};
@@ -103,6 +104,8 @@ pub enum Answer {
     Done(String),
     /// The decision is under way, and waits for this.
     Waiting(String),
+    /// The decision is about to be carried out, and will give up no more than this.
+    Announced(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,7 +113,7 @@ pub enum ToLeader {
     /// Keeps the link to a standby alive.
     Ping,
     Heartbeat(Heartbeat),
-    Roster(Roster),
+    Roster(Box<Roster>),
     /// About the open attempt. Anything about another is dropped unread.
     Report(AttemptId, Report),
     Signatures(Vec<Arc<Signature>>),
@@ -258,6 +261,8 @@ pub struct Roster {
     pub stranded: Vec<Serial>,
     /// Workers that are no members, and have stopped applying what they are sent.
     pub stalled: Vec<Serial>,
+    /// How far a worker got that has been given up, because each of its replays failed a saved hash.
+    pub replay_limit: Option<ReplayLimit>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     pub pace: Pace,
@@ -330,6 +335,8 @@ pub struct Inventory {
     pub held: Vec<AttemptId>,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
+    /// It has a worker, or is starting one, that has not been given up.
+    pub has_workers: bool,
 }
 
 /// How far a host has got with writing its promise.

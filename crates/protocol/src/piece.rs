@@ -1,5 +1,7 @@
 //! Names for what is saved: pieces on host disks, and objects in the store. Neither is ever changed once written.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -59,6 +61,14 @@ pub struct ObjectName {
     pub id: u64,
     /// The number of its part or slice.
     pub index: u32,
+}
+
+/// How its name in a store ends.
+impl fmt::Display for ObjectName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { owner: Owner { job, generation, term }, step, id, index } = self;
+        write!(f, "{job}-g{generation}-t{term}-s{step}-{id:016x}-{index}")
+    }
 }
 
 impl ObjectName {

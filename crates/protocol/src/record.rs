@@ -13,6 +13,7 @@ use twox_hash::XxHash3_64;
 
 use crate::commit::{CommitRecord, CommitUpdate};
 use crate::cursor::{Cursor, Deal, Pace};
+use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
 use crate::saved::{AgreedStep, Extent, Finishes};
@@ -65,6 +66,10 @@ pub enum Body {
     Commit(Box<CommitUpdate>),
     /// The members have reached the end of their loop, and the last snapshot is of the last step.
     Finish,
+    /// `instep recover` has found what it would give up.
+    Forecast(Forecast),
+    /// Workers can't replay the log to its end; or with `None`, one has after all.
+    ReplayLimit(Option<ReplayLimit>),
 }
 
 /// Why a step is run again.
@@ -157,6 +162,11 @@ pub struct Record {
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
+
+    /// The most that `instep recover` may give up.
+    pub forecast: Option<Forecast>,
+    /// It outlives the workers that found it, for `instep recover` to go by.
+    pub replay_limit: Option<ReplayLimit>,
 }
 
 impl Record {
@@ -265,6 +275,8 @@ impl Record {
                 self.pending.retain(|pending| pending.step > self.commit.step);
             }
             Body::Finish => self.finished = true,
+            Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
+            Body::ReplayLimit(limit) => self.replay_limit = *limit,
         }
         Ok(())
     }
@@ -277,6 +289,7 @@ impl Record {
         self.newcomers.clear();
         self.deal.hands.clear();
         self.finished = false;
+        (self.forecast, self.replay_limit) = (None, None);
     }
 
     /// Opens the attempt that is named after the newest entry.
@@ -337,7 +350,7 @@ impl Body {
         match self {
             Self::Propose(proposal) => Some(proposal),
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
-            Self::Term { .. } | Self::Commit(_) | Self::Finish => None,
+            Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
         }
     }
 }

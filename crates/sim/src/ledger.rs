@@ -293,6 +293,8 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::Retry { cause, .. } => format!("retry: {cause}"),
         Body::Commit(_) => describe_record(&state.commit),
         Body::Finish => "finish".into(),
+        Body::Forecast(forecast) => format!("{forecast:?}"),
+        Body::ReplayLimit(limit) => format!("replays end after {:?}", limit.map(|limit| limit.step)),
     };
     let change =
         entry.body.proposal().map(|proposal| format!(" (epoch {epoch} of {:?}: {})", members(), proposal.reason));

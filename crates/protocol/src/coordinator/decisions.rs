@@ -22,6 +22,15 @@ pub struct Decisions {
     concluded: Option<(u64, Answer)>,
     /// The id of the last one during which the job's store was found to be of no use.
     store_failed_during: Option<u64>,
+    announcement: Option<Announcement>,
+}
+
+/// What a command is about to give up.
+#[derive(Clone, Debug)]
+struct Announcement {
+    decision: u64,
+    /// `None` once the command has been told.
+    text: Option<String>,
 }
 
 impl Decisions {
@@ -39,6 +48,12 @@ impl Decisions {
             let is_accepted = matches!(decision.kind, DecisionKind::Store(_)) && decision.accept_data_loss;
             is_accepted && self.store_failed_during == Some(decision.id)
         })
+    }
+
+    /// Has the command print the text, the next time that it asks. Returns whether that has happened.
+    pub fn announce(&mut self, id: u64, text: String) -> bool {
+        self.announcement.take_if(|announcement| announcement.decision != id);
+        self.announcement.get_or_insert(Announcement { decision: id, text: Some(text) }).text.is_none()
     }
 
     pub fn conclude(&mut self, id: u64, answer: Answer) {
@@ -110,6 +125,10 @@ impl Coordinator {
         // Only recovery can go on without a closing record, in another place or in the same one.
         let may_give_up_store = decision.accept_data_loss && matches!(decision.kind, DecisionKind::Store(_));
         cx.decisions.current = Some((decision.clone(), cx.now));
+        let announcement = cx.decisions.announcement.as_mut().filter(|it| it.decision == decision.id);
+        if let Some(text) = announcement.and_then(|announcement| announcement.text.take()) {
+            return Answer::Announced(text);
+        }
         if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
             // After a mere question the job must need no more hosts than before it.
             let why = "an operator has asked what can be recovered".into();

@@ -89,6 +89,9 @@ impl Coordinator {
             },
             Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
             Role::Leading(leader) => {
+                if let Some(holdup) = leader.replays.holdup(cx) {
+                    return Some(holdup);
+                }
                 let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
                 match missing.filter(|_| !Leader::has_state(cx)) {
                     Some((what, _)) => Some(Holdup {

@@ -14,6 +14,7 @@ use super::liveness::{self, Census, Liveness};
 use super::negotiation::Negotiation;
 use super::planner::Planner;
 use super::recovery::Start;
+use super::replays::{self, Replays};
 use super::result_hash::ResultHashes;
 use super::store_calls::Answered;
 use super::troubles::Troubles;
@@ -51,6 +52,7 @@ pub struct Leader {
     blocked_since: Option<Time>,
     inquest: Inquest,
     result_hashes: ResultHashes,
+    pub replays: Replays,
     pub liveness: Liveness,
     pub troubles: Troubles,
     pub admission: Admission,
@@ -78,6 +80,7 @@ impl Leader {
             inquest: Inquest::default(),
             liveness: Liveness::new(began, cx.now),
             result_hashes: ResultHashes::default(),
+            replays: Replays::default(),
             troubles: Troubles::default(),
             admission: Admission::default(),
             snapshots: Snapshots::new(cx),
@@ -119,7 +122,8 @@ impl Leader {
             }
             ToLeader::Roster(roster) => {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
-                peer.take_roster(cx.now, roster);
+                self.replays.handle_roster(host, &roster);
+                peer.take_roster(cx.now, *roster);
             }
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
@@ -257,7 +261,8 @@ impl Leader {
     /// Lets hosts go once the job can do without their copies, and no learner is fetching.
     fn dismiss(&mut self, cx: &mut Context) {
         let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
-        if departing.is_empty() {
+        // On one machine the ledger goes with the host, and must first have what its replays found.
+        if departing.is_empty() || self.replays.decide(cx).is_some() {
             return;
         }
         let protection = Protection::of(cx);
@@ -298,6 +303,9 @@ impl Leader {
         }
         if !tick {
             return None;
+        }
+        if let Some(body) = self.replays.decide(cx) {
+            return Some(body);
         }
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
             return Some(Body::Propose(proposal));
@@ -447,7 +455,10 @@ impl Leader {
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
-            Body::Term { .. } | Body::Propose(_) | Body::Commit(_) => {}
+            Body::ReplayLimit(Some(limit)) => {
+                cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
+            }
+            Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::Forecast(_) | Body::ReplayLimit(None) => {}
         }
         if cx.record.attempt == cx.record.head {
             self.durability.segments.forget_after(cx.record.agreed);

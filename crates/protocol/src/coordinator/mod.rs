@@ -23,6 +23,7 @@ mod patience;
 mod planner;
 mod reading;
 mod recovery;
+mod replays;
 mod result_hash;
 mod store_calls;
 mod store_scan;
@@ -353,7 +354,10 @@ impl Coordinator {
     fn drive(&mut self, tick: bool) {
         let item = match &mut self.role {
             _ if self.appending.is_some() || self.cx.restart.is_some() => None,
-            Role::Recovering(recovery) => recovery.advance(&mut self.cx).map(|state| Item::Checkpoint(Box::new(state))),
+            Role::Recovering(recovery) => match recovery.advance(&mut self.cx) {
+                Some(state) => Some(Item::Checkpoint(Box::new(state))),
+                None => recovery.take_entry().map(|body| Item::Entry(self.cx.record.entry(body))),
+            },
             Role::Leading(_) if self.position - self.checkpoint >= CHECKPOINT_EVERY => {
                 Some(Item::Checkpoint(Box::new(self.cx.record.clone())))
             }

@@ -287,6 +287,7 @@ impl Host {
             state: (record.job.is_some() && !is_known).then(|| Box::new(record.clone())),
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
+            has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));

@@ -6,7 +6,9 @@ use std::time::Duration;
 use super::Context;
 use crate::audit::{Audit, Hashes};
 use crate::clock::ms;
+use crate::commit::CommitRecord;
 use crate::lineage::Shared;
+use crate::loss::ReplayLimit;
 use crate::message::ToLeader;
 use crate::record::Record;
 use crate::{AttemptId, Serial, Step, Term, Time, WorkerId};
@@ -31,6 +33,10 @@ pub struct StateChecks {
     is_deferred: bool,
     /// It has replayed steps since it last loaded a snapshot or took part in a step.
     has_replayed: bool,
+    /// Some of those were not compared.
+    has_skipped: bool,
+    /// The furthest that a replay was right, of those that were compared at every step and then failed.
+    replay_limit: Option<ReplayLimit>,
     reported: Option<Reported>,
     drifts: u32,
     tie: Option<Tie>,
@@ -60,6 +66,7 @@ impl StateChecks {
     ///
     /// | case | hash |
     /// | --- | --- |
+    /// | it has drifted before, and no member has the state | yes, to find out how far the log can be replayed |
     /// | a newer step follows | no: its hash covers this one |
     /// | the first time that this replay reaches the newest step | yes |
     /// | no member has the state to compare with | yes |
@@ -73,7 +80,9 @@ impl StateChecks {
         };
         let has_veterans = record.membership.len() > record.newcomers.len();
         let is_due = step == newest && (!has_veterans || is_member || self.compared.is_none_or(is_affordable));
-        (self.is_deferred, self.has_replayed) = (step < newest, true);
+        let is_due = is_due || (self.drifts > 0 && !has_veterans);
+        (self.is_deferred, self.has_replayed) = (step < newest && !is_due, true);
+        self.has_skipped |= !is_due;
         if is_due {
             self.compared = Some(step);
         }
@@ -100,7 +109,7 @@ impl StateChecks {
     }
 
     pub fn handle_loaded(&mut self) {
-        (self.compared, self.is_deferred, self.has_replayed) = (None, false, false);
+        (self.compared, self.is_deferred, self.has_replayed, self.has_skipped) = (None, false, false, false);
     }
 
     pub fn handle_hashed(&mut self, now: Time, attempt: AttemptId, hashes: Hashes) {
@@ -134,6 +143,24 @@ impl StateChecks {
     /// A hash of another history says nothing about a tie.
     pub fn keep_shared(&mut self, shared: Shared) {
         self.tie.take_if(|tie| !shared.includes(Some(tie.step)));
+    }
+
+    /// The worker has found its state wrong, after it had got to step `reached` of `record`.
+    pub fn handle_failed_replay(&mut self, record: &CommitRecord, reached: Step) {
+        let is_further = self.replay_limit.is_none_or(|limit| !limit.applies_to(record) || limit.step < reached);
+        if self.has_replayed && !self.has_skipped && is_further {
+            self.replay_limit = Some(ReplayLimit::new(record, reached));
+        }
+    }
+
+    /// How far the worker can replay the log, once it has been given up.
+    pub fn replay_limit(&self) -> Option<ReplayLimit> {
+        self.replay_limit.filter(|_| self.verdict().is_some())
+    }
+
+    /// Whether a step that it has been sent may well fail its saved hash, as one did before.
+    pub fn may_fail_again(&self) -> bool {
+        self.has_replayed && self.drifts > 0
     }
 
     /// Why the worker must stop, if it must.
@@ -184,7 +211,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::commit::{CommitRecord, ResultHash};
+    use crate::commit::ResultHash;
     use crate::membership::{Crew, HostInfo, Member, Membership};
     use crate::saved::Manifest;
 

@@ -60,7 +60,7 @@ pub struct Worker {
     ended: bool,
     missed_end: MissedEnd,
     /// It has been told that it has drifted too often.
-    given_up: bool,
+    pub given_up: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -73,9 +73,9 @@ struct Awaited {
 }
 
 impl Worker {
-    /// The last step in its state, once it has handled all that it was sent.
+    /// The last step in its state, once it has handled all that it can be expected to.
     pub fn applied(&self) -> Option<Step> {
-        self.sent
+        self.sent.map(|sent| if self.checks.may_fail_again() { sent.min(self.reached) } else { sent })
     }
 
     pub fn silence(&self, now: Time) -> Option<Duration> {
@@ -277,6 +277,7 @@ impl Host {
             }
             ToAgent::Noticed => worker.going = true,
             ToAgent::Drifted => {
+                worker.checks.handle_failed_replay(&cx.committed, worker.reached);
                 worker.heal();
                 (worker.opened, worker.awaited) = (None, None);
                 // It has ignored any word that the job is over, and is told again.
@@ -419,7 +420,7 @@ impl Host {
         let roster = self.roster();
         if self.cx.leader.is_some() && self.roster_sent.as_ref() != Some(&roster) {
             self.roster_sent = Some(roster.clone());
-            self.cx.send(ToLeader::Roster(roster));
+            self.cx.send(ToLeader::Roster(Box::new(roster)));
         }
     }
 
@@ -563,7 +564,9 @@ impl Host {
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
+        let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
         Roster {
+            replay_limit: replay_limits.max_by_key(|limit| limit.step),
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),

@@ -18,6 +18,13 @@ pub struct DiskBackup(DiskId, DiskContents);
 #[derive(Clone)]
 pub struct StoreBackup(StoreId, StoreContents);
 
+impl StoreBackup {
+    /// What the store held.
+    pub fn contents(&self) -> &StoreContents {
+        &self.1
+    }
+}
+
 /// The length of the ledger at one moment. It is of no use once the ledger has gone back to before it.
 #[derive(Clone, Copy)]
 pub struct LedgerBackup(pub(super) usize);

@@ -1,8 +1,33 @@
 //! `instep recover`: what it finds, what it gives up, and that it ends.
 
-use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::message::{Answer, Command, DecisionKind};
+use instep_protocol::piece::ObjectName;
 use instep_protocol::record::Item;
-use instep_sim::script::{Request, Script, Setup, ms};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+/// A job with a store, whose state is so large that its first snapshot stays the only one for a while.
+fn with_a_long_log() -> Setup {
+    Setup { store: true, state_bytes: 1 << 30, ..Setup::default() }
+}
+
+/// Runs a few steps, and loses every host with its disk. Returns the last step that is committed.
+fn lose_every_host(job: &mut Script) -> u64 {
+    job.run_until_committed(8);
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.run_for(secs(1));
+    job.status().committed.0
+}
+
+/// The first object that a new worker needs of this step, or of the snapshot if that is of this step.
+fn object_of(job: &Script, step: u64) -> ObjectName {
+    job.ledger().commit.needed().find(|location| location.key.step.0 == step).unwrap().object
+}
+
+fn lose_step(job: &mut Script, step: u64) {
+    let object = object_of(job, step);
+    job.damage_store(|store| drop(store.objects.remove(&object)));
+}
 
 /// Runs the command, and returns what it prints: its report, or why it has failed.
 fn recover(job: &mut Script, accept_data_loss: bool) -> Result<String, String> {
@@ -27,5 +52,203 @@ fn a_command_that_arrives_as_a_term_begins_is_answered() {
         assert!(matches!(job.await_decision(), Answer::Done(_)));
         assert!(recover(job, false).is_ok());
         job.settle();
+    });
+}
+
+#[test]
+fn no_more_is_given_up_than_the_dry_run_printed_even_by_another_coordinator() {
+    with_a_long_log().play(|job| {
+        let last = lose_every_host(job);
+        lose_step(job, 6);
+        assert!(recover(job, false).unwrap().contains(&format!("steps 6 to {last} would be lost")));
+        let backup = job.back_up_store();
+        job.kill_coordinator(0);
+        job.run_for(secs(100));
+        lose_step(job, 3);
+        job.start_coordinator(0);
+        for _ in 0..2 {
+            let why = recover(job, true).unwrap_err();
+            assert!(why.contains("more would be lost") && why.contains("steps 3 to"), "{why}");
+            assert_eq!(job.status().committed.0, last);
+        }
+        job.damage_store(|store| store.objects.clone_from(&backup.contents().objects));
+        assert!(recover(job, true).unwrap().contains(&format!("steps 6 to {last} are given up")));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_host_that_has_gone_since_the_dry_run_is_given_up_only_after_another() {
+    Setup { hosts: 2, state_bytes: 1 << 30, ..Setup::default() }.play(|job| {
+        job.run_until_committed(8);
+        job.black_out();
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step.0 < 6));
+        job.damage_disk(1, |disk| disk.pieces.retain(|key, _| key.step.0 < 3));
+        job.start_all();
+        job.run_until_waiting_for("instep recover");
+        assert!(recover(job, false).unwrap().contains("would go on after step 5."));
+        job.black_out();
+        job.start_coordinator(0);
+        job.start_host(1);
+        assert!(recover(job, true).unwrap_err().contains("more would be lost"));
+        assert!(recover(job, false).unwrap().contains("would go on after step 2."));
+        assert!(recover(job, true).unwrap().contains("goes on after step 2."));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_command_without_a_dry_run_is_bound_by_what_it_printed_first() {
+    with_a_long_log().play(|job| {
+        let last = lose_every_host(job);
+        lose_step(job, 6);
+        job.begin_decision(DecisionKind::Recover, true);
+        job.run_until(
+            "it has printed the loss",
+            |job| matches!(job.answer(), Some(Answer::Announced(loss)) if loss.contains("steps 6 to")),
+        );
+        job.kill_coordinator(0);
+        lose_step(job, 3);
+        job.start_coordinator(0);
+        assert!(matches!(job.await_decision(), Answer::Refused(why) if why.contains("more would be lost")));
+        assert_eq!(job.status().committed.0, last);
+        assert!(recover(job, true).unwrap().contains("goes on after step 2."));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_slow_store_is_waited_for() {
+    with_a_long_log().play(|job| {
+        let last = lose_every_host(job);
+        let object = object_of(job, 4);
+        let read = job.hold(
+            move |it| matches!(it, Request::Store { request, .. } if *request == StoreRequest::ReadObject(object)),
+        );
+        job.begin_decision(DecisionKind::Recover, true);
+        job.expect_throughout(secs(300), "the command waits", |job| !matches!(job.answer(), Some(Answer::Done(_))));
+        job.release(read);
+        let kept_all = format!("goes on after step {last}, the newest");
+        assert!(matches!(job.await_decision(), Answer::Done(report) if report.contains(&kept_all)));
+        job.settle();
+    });
+}
+
+#[test]
+fn an_object_that_only_gives_errors_ends_the_command_and_is_given_up_only_once_it_is_deleted() {
+    with_a_long_log().play(|job| {
+        let last = lose_every_host(job);
+        let object = object_of(job, 4);
+        job.make_unreadable(object);
+        for accept_data_loss in [false, true] {
+            let began = job.now();
+            let why = recover(job, accept_data_loss).unwrap_err();
+            assert!(why.contains(&format!("{object} is unreadable")) && job.now() < began + secs(15), "{why}");
+            assert_eq!(job.status().committed.0, last);
+        }
+        job.damage_store(|store| {
+            store.objects.remove(&object);
+            store.unreadable.clear();
+        });
+        assert!(recover(job, true).unwrap().contains("goes on after step 3."));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_disk_that_hangs_is_not_taken_for_an_empty_one() {
+    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+        job.run_until_committed(8);
+        job.black_out();
+        job.damage_disk(1, |disk| disk.pieces.clear());
+        (0..2).for_each(|host| job.start_host(host));
+        job.run_for(secs(1));
+        job.hang_disk(0);
+        job.start_coordinator(0);
+        job.run_for(secs(5));
+        assert!(recover(job, true).unwrap_err().contains("doesn't answer"));
+        job.settle();
+    });
+}
+
+/// The store loses the record of a new snapshot, and a stray run goes on from the one before. Returns the last step,
+/// which both have.
+fn fence_a_record_whose_snapshot_is_gone(job: &mut Script) -> u64 {
+    job.run_until_committed(4);
+    job.command(Command::Resize { min_workers: Some(4), max_workers: None });
+    job.run_until_waiting_for("workers");
+    job.run_for(secs(1));
+    let (last, replaced) = (job.committed(), job.ledger().commit.id.sequence);
+    let records = job.store().records.clone();
+    lose_step(job, 0);
+    job.run_until("a snapshot has repaired the store", |job| job.snapshot() == Some(last));
+    job.command(Command::Resize { min_workers: Some(1), max_workers: None });
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.run_for(secs(1));
+    job.kill_coordinator(0);
+    job.run_for(ms(100));
+
+    job.damage_store(|store| store.records = records);
+    let stray = job.start_stray_run();
+    job.run_until("a stray run has fenced the store", |job| job.store().records.contains_key(&(replaced + 1)));
+    job.kill_host(stray);
+    last
+}
+
+#[test]
+fn a_leader_takes_the_ledgers_snapshot_when_a_newer_record_names_one_that_it_replaced() {
+    with_a_long_log().play(|job| {
+        fence_a_record_whose_snapshot_is_gone(job);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_command_tries_the_ledgers_snapshot_too() {
+    with_a_long_log().play(|job| {
+        let last = fence_a_record_whose_snapshot_is_gone(job);
+        job.start_coordinator(0);
+        assert!(recover(job, true).unwrap().contains(&format!("goes on after step {last}, the newest")));
+        job.settle();
+    });
+}
+
+#[test]
+fn an_older_snapshot_that_is_not_deleted_yet_stands_in_for_a_lost_one() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let deleting = job.hold(|it| matches!(it, Request::Store { request: StoreRequest::Delete { .. }, .. }));
+        job.run_until("there is a second snapshot", |job| job.snapshot() > Some(0));
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.run_for(ms(100));
+        job.discard(deleting);
+        let (snapshot, last) = (job.snapshot().unwrap(), job.ledger().commit.step.0);
+        lose_step(job, snapshot);
+        job.start_coordinator(0);
+        let report = recover(job, true).unwrap();
+        assert!(job.ledger().commit.step.0 + 1 >= last && job.snapshot() == Some(0), "{report}");
+        job.settle();
+    });
+}
+
+#[test]
+fn steps_that_one_worker_could_not_replay_are_kept_while_another_may() {
+    Setup { hosts: 1, late_hosts: 1, ..with_a_long_log() }.play(|job| {
+        job.run_until_committed(5);
+        job.kill_host(0);
+        job.start_host(0);
+        job.run_until("a worker has started", |job| !job.applied_on(0).is_empty());
+        (0..3).for_each(|_| job.spoil_next_replay(0, 0));
+        job.run_until_waiting_for("a worker that can replay steps 1 to");
+        job.kill_host(0);
+
+        let last = job.status().committed;
+        job.begin_decision(DecisionKind::Recover, true);
+        job.run_until("the leader searches", |job| job.status().recovering);
+        job.start_host(1);
+        let kept_all = format!("goes on after step {last}, the newest");
+        assert!(matches!(job.await_decision(), Answer::Done(report) if report.contains(&kept_all)));
+        job.settle();
+        assert_eq!(job.ledger().replay_limit, None);
     });
 }

@@ -21,8 +21,7 @@ pub fn parse_record(name: &str) -> Option<u64> {
 
 /// S3 limits the rate of requests for each prefix, so the name starts with a hash of the rest.
 pub fn of_object(object: &ObjectName) -> String {
-    let ObjectName { owner: Owner { job, generation, term }, step, id, index } = object;
-    let rest = format!("{job}-g{generation}-t{term}-s{step}-{id:016x}-{index}");
+    let rest = object.to_string();
     format!("{:04x}-{rest}", xxh3_64(rest.as_bytes()) as u16)
 }
 

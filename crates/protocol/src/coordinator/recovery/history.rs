@@ -73,6 +73,26 @@ impl Sightings {
         self.0.values().rev().filter(move |sighting| sighting.record.job == job)
     }
 
+    /// The chosen record, with the newest snapshot of its history in its store.
+    ///
+    /// It may be the fence of a leader that went on from an older record, since the store had lost the one with a new
+    /// snapshot. The snapshot that it names has then been released, and is probably deleted.
+    pub fn with_newest_snapshot(&self, chosen: &CommitRecord) -> CommitRecord {
+        let mut record = chosen.clone();
+        for Sighting { record: other, .. } in self.of(chosen.job) {
+            let Some((ours, theirs)) = record.snapshot.as_ref().zip(other.snapshot.as_ref()) else { continue };
+            let is_beside =
+                other.store.is_some() && (&other.store, other.id.generation) == (&chosen.store, chosen.id.generation);
+            let is_shared = other.lineage.shared_with(&chosen.lineage).includes(Some(theirs.step));
+            if is_beside && is_shared && ours.step < theirs.step && theirs.step <= chosen.step {
+                record.snapshot = Some(theirs.clone());
+                record.keep_from = record.keep_from.max(other.keep_from);
+                record.log.retain(|segment| segment.last > record.keep_from);
+            }
+        }
+        record
+    }
+
     /// The record that has every step that was committed since the last accepted loss. `None` if the job has no record.
     ///
     /// | an older record has | then |

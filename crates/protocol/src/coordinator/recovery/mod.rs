@@ -4,11 +4,13 @@
 //! from their answers whether it may go on. With a store, the fence is then put there. In either case it goes into the
 //! ledger, in a checkpoint that begins the term.
 
+mod accept;
 mod history;
 mod plan;
 pub mod quorum;
 mod resume;
 mod salvage;
+mod search;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,15 +18,16 @@ use std::time::Duration;
 use self::history::Sightings;
 use self::plan::Plan;
 pub use self::plan::REDIAL;
-use self::salvage::Salvage;
+use self::search::Search;
 use super::store_calls::Answered;
 use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
 use crate::lineage::Ballot;
+use crate::loss::Forecast;
 use crate::message::{Holdup, Inquiry, Inventory, Promise, ToHost};
 use crate::piece::PieceKey;
-use crate::record::Record;
+use crate::record::{Body, Record};
 use crate::{AttemptId, HostId, JobId, Time};
 
 /// How often the answers are judged, and how often hosts that have not promised are asked again.
@@ -83,7 +86,9 @@ pub struct Recovery {
     scan: Option<StoreScan>,
     /// The scan has created the store's folders and tested it.
     is_prepared: bool,
-    salvage: Option<Salvage>,
+    search: Option<Search>,
+    /// What the ledger is to be given next.
+    forecast: Option<Forecast>,
     phase: Phase,
     pub holdup: Holdup,
     /// This coordinator was started with another store than the job's, so a standby should take over.
@@ -112,7 +117,8 @@ impl Recovery {
             answers: BTreeMap::new(),
             scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
             is_prepared: false,
-            salvage: None,
+            search: None,
+            forecast: None,
             phase: Phase::Gathering,
             holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
             is_misconfigured: false,
@@ -140,8 +146,8 @@ impl Recovery {
 
     pub fn handle_hello(&self, cx: &mut Context, host: HostId) {
         self.ask(cx, vec![host]);
-        if let Some(salvage) = &self.salvage {
-            salvage.handle_reconnected(cx, host);
+        if let Some(search) = &self.search {
+            search.handle_reconnected(cx, host);
         }
     }
 
@@ -176,12 +182,15 @@ impl Recovery {
     }
 
     pub fn handle_pieces(&mut self, host: HostId, pieces: Vec<PieceKey>) {
-        if let Some(salvage) = &mut self.salvage {
-            salvage.handle_host(host, pieces);
+        if let Some(search) = &mut self.search {
+            search.handle_host(host, pieces);
         }
     }
 
     pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
+        if self.search.as_mut().is_some_and(|search| search.handle_store(cx.now, &answered)) {
+            return;
+        }
         let phase = std::mem::replace(&mut self.phase, Phase::Gathering);
         match (phase, &answered.request, &answered.answer) {
             (Phase::Fencing(start), StoreRequest::CreateRecord { .. }, StoreAnswer::Done) => {
@@ -199,10 +208,6 @@ impl Recovery {
                 self.raise_term(cx, start.state.term);
                 self.scan_again(cx, &answered.url, false);
             }
-            (phase, StoreRequest::ReadObject(object), StoreAnswer::Pieces(pieces)) => {
-                self.phase = phase;
-                self.salvage.iter_mut().for_each(|salvage| salvage.handle_object(*object, pieces.clone()));
-            }
             (Phase::Gathering, ..) => {
                 if let Some(scan) = &mut self.scan {
                     scan.handle(cx, answered);
@@ -214,7 +219,7 @@ impl Recovery {
 
     fn scan_again(&mut self, cx: &mut Context, url: &str, prepare: bool) {
         cx.store_calls.abandon();
-        (self.scan, self.salvage) = (Some(StoreScan::begin(cx, url, prepare)), None);
+        (self.scan, self.search) = (Some(StoreScan::begin(cx, url, prepare)), None);
     }
 
     fn raise_term(&mut self, cx: &mut Context, seen: crate::Term) {
@@ -235,7 +240,7 @@ impl Recovery {
             let term = start.state.term;
             self.has_fence_failed = true;
             cx.store_calls.abandon();
-            (self.phase, self.scan, self.salvage, self.is_prepared) = (Phase::Gathering, None, None, false);
+            (self.phase, self.scan, self.search, self.is_prepared) = (Phase::Gathering, None, None, false);
             self.raise_term(cx, term);
         }
         if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {
@@ -245,7 +250,7 @@ impl Recovery {
         let accepts_loss = cx.decisions.current().is_some_and(|decision| decision.accept_data_loss);
         if let Some(since) = self.last_out_of_touch.filter(|_| accepts_loss) {
             if cx.since(since) >= JUDGE_EVERY {
-                (self.last_out_of_touch, self.salvage) = (None, None);
+                (self.last_out_of_touch, self.search) = (None, None);
                 self.answers.clear();
                 self.raise_term(cx, self.ballot.term);
             }
@@ -272,6 +277,7 @@ impl Recovery {
             Ok(Plan::Remember(state)) => Some(*state),
             Ok(Plan::Begin(start)) => {
                 cx.store_calls.abandon();
+                self.search = None;
                 let Some(url) = &start.store else {
                     self.phase = Phase::Ready(start);
                     return self.advance(cx);
@@ -284,6 +290,11 @@ impl Recovery {
                 None
             }
         }
+    }
+
+    /// Returns the entry to append, if `instep recover` waits for one.
+    pub fn take_entry(&mut self) -> Option<Body> {
+        self.forecast.take().map(Body::Forecast)
     }
 
     /// Our checkpoint is in the ledger. Returns how the term begins, if it was the one that begins it.

@@ -17,7 +17,6 @@ use std::time::Duration;
 
 use super::history::Fork;
 use super::quorum::{self, Heard};
-use super::salvage::{Salvage, newest_in_memory};
 use super::{Recovery, Start, resume};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
@@ -25,6 +24,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
 use crate::coordinator::store_scan::Listing;
 use crate::lineage::Fence;
+use crate::loss::Doubt;
 use crate::membership::Crew;
 use crate::message::{Answer, Decision, DecisionKind, Holdup, Inventory, Promise};
 use crate::record::Record;
@@ -44,7 +44,7 @@ const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
 /// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
 pub const REDIAL: Duration = ms(3_500);
-const IF_GONE: &str = "If they are gone for good, run `instep recover`";
+pub const IF_GONE: &str = "If they are gone for good, run `instep recover`";
 
 pub enum Plan {
     Begin(Box<Start>),
@@ -52,7 +52,7 @@ pub enum Plan {
     Remember(Box<Record>),
 }
 
-fn wait<T>(reason: impl Into<String>) -> Result<T, Holdup> {
+pub fn wait<T>(reason: impl Into<String>) -> Result<T, Holdup> {
     Err(Holdup { reason: reason.into(), data_lost: false })
 }
 
@@ -85,12 +85,12 @@ impl Recovery {
         let recovering = decision.filter(|it| it.kind == DecisionKind::Recover || abandons_store);
 
         // What an earlier command found is out of date.
-        self.salvage.take_if(|salvage| recovering.as_ref().is_none_or(|decision| decision.id != salvage.decision));
+        self.search.take_if(|search| recovering.as_ref().is_none_or(|decision| decision.id != search.decision));
 
-        let mut doubts = Vec::new();
-        let mut overrule = |check: Result<(), Holdup>| match check {
+        let mut overruled = Vec::new();
+        let mut overrule = |doubt: Doubt, check: Result<(), Holdup>| match check {
             Err(holdup) if recovering.is_some() => {
-                doubts.push(holdup.reason);
+                overruled.push((doubt, holdup.reason));
                 Ok(())
             }
             check => check,
@@ -100,7 +100,7 @@ impl Recovery {
             None => return wait("a host, to send its commit record"),
             Some(Ok(chosen)) => chosen.record.clone(),
             Some(Err(fork)) => {
-                overrule(wait(describe_fork(&fork)))?;
+                overrule(Doubt::TwoHistories, wait(describe_fork(&fork)))?;
                 fork.0.record
             }
         };
@@ -119,18 +119,21 @@ impl Recovery {
         if let Some(listing) = &listing {
             self.check_last_leader(cx, &commit, listing)?;
             if !self.is_damaged_record_unreported(cx, &commit, listing) {
-                overrule(check_newest_readable(&commit, listing))?;
+                overrule(Doubt::DamagedRecord, check_newest_readable(&commit, listing))?;
             }
         }
         self.outbid(cx, job)?;
         let is_stored = listing.as_ref().is_some_and(|listing| !is_rolled_back(&commit, listing));
         if commit.quorums.is_provisional() && !is_stored && cx.record.commit.id != commit.id {
-            overrule(wait(format!(
-                "hosts that have taken part in the job: those that are here saw only its start. {IF_GONE}"
-            )))?;
+            overrule(
+                Doubt::AbsentHosts,
+                wait(format!(
+                    "hosts that have taken part in the job: those that are here saw only its start. {IF_GONE}"
+                )),
+            )?;
         }
         if commit.quorums.is_provisional() && !is_stored {
-            overrule(self.check_holders_answered(cx, job))?;
+            overrule(Doubt::AbsentHosts, self.check_holders_answered(cx, job))?;
         }
         // A record that our ledger lacks shows that another leader has come since, which may still be committing steps.
         self.is_trusted &= cx.record.commit.id == commit.id;
@@ -140,31 +143,24 @@ impl Recovery {
             let quorum = self.check_quorum(cx, &commit);
             // What shows that the ledger is behind may be known to this process alone.
             self.lacks_access = quorum.is_err() && cx.record.commit.id == commit.id;
-            overrule(quorum)?;
+            overrule(Doubt::AbsentHosts, quorum)?;
         }
         self.check_hosts_had_time(cx, &commit)?;
 
-        let mut commit = Arc::unwrap_or_clone(commit);
-        let mut outcome = None;
-        let mut is_new_generation = abandons_store;
-        if let Some(decision) = recovering {
-            self.check_all_have_promised(cx, job)?;
-            let kept = self.salvage(cx, decision.id, &commit, store.as_deref())?;
-            let report = describe_loss(commit.state(), kept, &doubts, decision.accept_data_loss);
-            if !decision.accept_data_loss {
-                cx.decisions.conclude(decision.id, Answer::Done(report));
-                self.salvage = None;
-                return Err(self.holdup.clone());
-            }
-            is_new_generation |= kept < commit.state() || !doubts.is_empty();
-            if kept < commit.state() {
-                self.states.clear();
-                commit.truncate(kept);
-            }
-            outcome = Some((decision.id, report));
+        let Some(decision) = recovering else {
+            let start = self.start(cx, self.sightings.with_newest_snapshot(&commit), store, listing.as_ref(), false);
+            return Ok(Plan::Begin(Box::new(start)));
+        };
+        self.check_all_have_promised(cx, job)?;
+        let accepted = self.accept(cx, &decision, &commit, store.as_deref(), &overruled)?;
+        if accepted.record.state() < commit.state() {
+            self.states.clear();
         }
-        let start = self.start(cx, commit, store, listing.as_ref(), is_new_generation);
-        Ok(Plan::Begin(Box::new(Start { outcome, ..start })))
+        let is_new_generation = abandons_store || accepted.is_new_generation;
+        let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
+        start.state.forecast = accepted.forecast;
+        start.outcome = Some((decision.id, accepted.report));
+        Ok(Plan::Begin(Box::new(start)))
     }
 
     /// A store that works is never given up, whatever an operator would accept. The leader moves the job out of it.
@@ -524,36 +520,17 @@ impl Recovery {
     }
 
     /// Whether the host's history is that of `commit` up to `step`.
-    fn is_on_history(&self, cx: &Context, answer: &Inventory, commit: &CommitRecord, step: Option<Step>) -> bool {
+    pub(super) fn is_on_history(
+        &self,
+        cx: &Context,
+        answer: &Inventory,
+        commit: &CommitRecord,
+        step: Option<Step>,
+    ) -> bool {
         // A host doesn't send a record that the ledger has, or has gone beyond in the same term.
         let sent = self.sightings.of(commit.job).find(|sighting| Some(sighting.record.id) == answer.newest);
         let theirs = sent.map_or(&cx.record.commit, |sighting| &sighting.record);
         answer.job == Some(commit.job) && commit.lineage.shared_with(&theirs.lineage).includes(step)
-    }
-
-    /// The newest state of `commit` that a worker has, or that can be rebuilt.
-    fn salvage(
-        &mut self,
-        cx: &mut Context,
-        decision: u64,
-        commit: &CommitRecord,
-        store: Option<&str>,
-    ) -> Result<Option<Step>, Holdup> {
-        let ours = self.answers.values().filter(|answer| self.is_on_history(cx, answer, commit, answer.applied));
-        let in_memory = ours.filter_map(|answer| newest_in_memory(commit, answer)).max();
-        if in_memory.is_some() && in_memory == commit.state() {
-            return Ok(in_memory);
-        }
-        if store.is_none() && self.answers.is_empty() {
-            return wait("a host: with none, there is nothing to go on from");
-        }
-        self.salvage.take_if(|salvage| salvage.record != commit.id);
-        let salvage = self.salvage.get_or_insert_with(|| Salvage::begin(cx, decision, commit, store));
-        if salvage.is_complete(cx) {
-            Ok(salvage.newest_state(commit).max(in_memory))
-        } else {
-            wait("the hosts and the store, to check every piece that they hold")
-        }
     }
 
     /// Makes the fence, and the state that goes with it.
@@ -566,7 +543,8 @@ impl Recovery {
         is_new_generation: bool,
     ) -> Start {
         // A state that is ahead of a record which an operator has cut short doesn't continue it.
-        let is_cut = self.sightings.of(commit.job).any(|it| it.record.id == commit.id && *it.record != commit);
+        let is_cut =
+            self.sightings.of(commit.job).any(|it| it.record.id == commit.id && it.record.state() > commit.state());
         let known = self.known_state(cx, &commit).filter(|_| !is_cut);
         let is_held = |attempt| !self.holders(attempt).is_empty();
         // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
@@ -665,28 +643,4 @@ fn describe_fork(Fork(first, second): &Fork) -> String {
          `instep recover` keeps the first. To keep the second, stop the first's hosts, and start a coordinator with an \
          empty ledger and only the second's hosts or store"
     )
-}
-
-fn describe_loss(had: Option<Step>, kept: Option<Step>, doubts: &[String], is_accepted: bool) -> String {
-    let (goes_on, given_up) = if is_accepted { ("goes on", "are given up") } else { ("would go on", "would be lost") };
-    let mut report = match (had, kept) {
-        (None, _) => format!("The job has no state yet, and {goes_on} from the beginning."),
-        (Some(had), None) => format!(
-            "No whole snapshot is left. The job {goes_on} from the beginning, and all {had} committed steps {given_up}."
-        ),
-        (Some(had), Some(kept)) if kept < had => {
-            format!("The job {goes_on} after step {kept}. Committed steps {} to {had} {given_up}.", kept.next())
-        }
-        (Some(had), Some(_)) => {
-            format!("The job {goes_on} after step {had}, the newest that is known to be committed.")
-        }
-    };
-    for doubt in doubts {
-        let doubt = doubt.trim_end_matches(IF_GONE).trim_end();
-        report.push_str(&format!("\nIt was waiting for {doubt} Any such steps {given_up}."));
-    }
-    if !is_accepted && (kept < had || !doubts.is_empty()) {
-        report.push_str("\nNothing has been changed. To go on, run the command again with --accept-data-loss.");
-    }
-    report
 }

@@ -61,6 +61,8 @@ pub fn resume(
         leader: ledger.leader.clone(),
         claims: ledger.claims.clone(),
         recovering: true,
+        forecast: ledger.forecast.clone(),
+        replay_limit: ledger.replay_limit,
         pending: steps.into(),
         commit,
         ..state

@@ -1,89 +1,73 @@
-//! Working out what can still be rebuilt, for `instep recover`. Every piece that counts is read and checked.
+//! The newest step that `instep recover` can rebuild from the pieces that were found.
+//!
+//! The chosen commit record says what the job's history is. But any other record may name a snapshot and a log that give
+//! more of that history: a store that lost a record, for one, leaves an older one whose snapshot has been deleted.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use crate::clock::ms;
-use crate::commit::{CommitRecord, RecordId};
-use crate::coordinator::{Context, StoreRequest};
-use crate::message::{Inventory, ToHost};
-use crate::piece::{ObjectName, PieceKey, PieceKind};
-use crate::{HostId, Step, Time};
+use crate::Step;
+use crate::commit::CommitRecord;
+use crate::lineage::Shared;
+use crate::message::Inventory;
+use crate::piece::{Location, ObjectName, PieceKey, PieceKind};
 
-/// Hosts that are still starting get this long to connect before anything is given up.
-const ARRIVAL: Duration = ms(3_000);
-/// A disk gets this long, and a millisecond for every so many bytes, before it is taken for hung.
-const READING: (Duration, u64) = (ms(15_000), 20_000);
-
-#[derive(Clone, Debug)]
-pub struct Salvage {
-    /// The id of the operator's decision that it is for.
-    pub decision: u64,
-    /// The record whose pieces are sought.
-    pub record: RecordId,
-    began: Time,
-    deadline: Time,
-    asked: BTreeSet<HostId>,
-    unanswered: BTreeSet<HostId>,
-    unread: BTreeSet<ObjectName>,
-    found: BTreeSet<PieceKey>,
+/// The pieces that have passed their checksums.
+#[derive(Clone, Debug, Default)]
+pub struct Found {
+    pub on_disks: BTreeSet<PieceKey>,
+    /// A piece is of use only in the object where a record looks for it.
+    pub in_store: BTreeSet<(ObjectName, PieceKey)>,
 }
 
-impl Salvage {
-    pub fn begin(cx: &mut Context, decision: u64, record: &CommitRecord, store: Option<&str>) -> Self {
-        let bytes = record.needed().map(|location| location.len).fold(0, u64::saturating_add);
-        let mut unread = BTreeSet::new();
-        if let Some(url) = store {
-            unread.extend(record.needed().map(|location| location.object));
-            unread.iter().for_each(|object| cx.call_store(url, StoreRequest::ReadObject(*object)));
-        }
-        let deadline = cx.now + READING.0 + ms(bytes / READING.1);
-        let (asked, unanswered, found) = Default::default();
-        Self { decision, record: record.id, began: cx.now, deadline, asked, unanswered, unread, found }
-    }
-
-    pub fn handle_host(&mut self, host: HostId, pieces: Vec<PieceKey>) {
-        self.unanswered.remove(&host);
-        self.found.extend(pieces);
-    }
-
-    /// The question or its answer may have been lost with the host's old link.
-    pub fn handle_reconnected(&self, cx: &mut Context, host: HostId) {
-        if self.unanswered.contains(&host) {
-            cx.send(host, ToHost::ListPieces);
-        }
-    }
-
-    pub fn handle_object(&mut self, object: ObjectName, pieces: Vec<PieceKey>) {
-        self.unread.remove(&object);
-        self.found.extend(pieces);
-    }
-
-    /// Asks the hosts that have arrived, and returns whether all that can be known is known.
-    pub fn is_complete(&mut self, cx: &mut Context) -> bool {
-        // Later arrivals are not asked, so that hosts in a crash loop can't prolong this.
-        let arriving = cx.since(self.began) < ARRIVAL;
-        if arriving {
-            for host in cx.fleet.ids().filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
-                self.unanswered.insert(host);
-                cx.send(host, ToHost::ListPieces);
-            }
-        }
-        // A member that died without closing its link stays in the fleet.
-        let is_alive = |host: &HostId| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL);
-        self.unanswered.retain(|host| is_alive(host) && cx.now < self.deadline);
-        let has_waited = !arriving || (cx.config.embedded && !self.asked.is_empty());
-        has_waited && self.unanswered.is_empty() && self.unread.is_empty()
-    }
-
-    /// The newest state that the pieces give. `None` if the snapshot is not whole.
-    pub fn newest_state(&self, record: &CommitRecord) -> Option<Step> {
-        match record.needed().find(|location| !self.found.contains(&location.key)) {
+impl Found {
+    /// The newest state of `record` that the pieces give. `None` if its snapshot is not whole.
+    fn newest_state(&self, record: &CommitRecord) -> Option<Step> {
+        let has = |it: &Location| self.on_disks.contains(&it.key) || self.in_store.contains(&(it.object, it.key));
+        match record.needed().find(|location| !has(location)) {
             None => record.state(),
             Some(missing) if missing.key.kind == PieceKind::Slice => None,
             Some(missing) => Some(Step(missing.key.step.0.saturating_sub(1))),
         }
     }
+}
+
+/// The ways in which `other` may rebuild steps of `chosen`, each as a record that could take the place of that.
+///
+/// | `other` has | it offers |
+/// | --- | --- |
+/// | a snapshot on the chosen history | that snapshot with its own log, as far as the histories are one; and with the chosen log, if that reaches back to it |
+/// | another initial state, from since the last accepted loss | that state, which is no step but better than none |
+/// | anything else | nothing |
+pub fn alternatives(chosen: &CommitRecord, other: &CommitRecord) -> Vec<CommitRecord> {
+    let is_ours = other.job == chosen.job && chosen.snapshot.is_some();
+    let Some(snapshot) = other.snapshot.as_ref().filter(|_| is_ours) else { return Vec::new() };
+    let shared = other.lineage.shared_with(&chosen.lineage);
+    let mut with_its_log = CommitRecord {
+        snapshot: other.snapshot.clone(),
+        log: other.log.clone(),
+        step: other.step,
+        keep_from: other.keep_from,
+        result_hash: other.result_hash,
+        ..chosen.clone()
+    };
+    if shared == Shared::UpTo(None) && snapshot.step == Step(0) && other.id.generation >= chosen.last_loss {
+        with_its_log.lineage = other.lineage.clone();
+        with_its_log.truncate(Some(Step(0)));
+        return vec![with_its_log];
+    }
+    if !shared.includes(Some(snapshot.step)) || snapshot.step > chosen.step {
+        return Vec::new();
+    }
+    let last_shared = if let Shared::UpTo(Some(step)) = shared { step } else { other.step };
+    with_its_log.truncate(Some(last_shared.min(other.step).min(chosen.step)));
+    let with_chosen_log = CommitRecord { snapshot: other.snapshot.clone(), ..chosen.clone() };
+    chosen.replays_from(snapshot.step).then_some(with_chosen_log).into_iter().chain([with_its_log]).collect()
+}
+
+/// The newest state of `record` that a new worker would get. No replay gets past `replay_limit`, but a snapshot does.
+pub fn reach(record: &CommitRecord, found: &Found, replay_limit: Option<Step>) -> Option<Step> {
+    let (whole, snapshot) = (found.newest_state(record)?, record.snapshot.as_ref()?.step);
+    Some(replay_limit.map_or(whole, |limit| whole.min(limit.max(snapshot))))
 }
 
 /// The newest state of `record` that one of a host's workers has, or can reach with the results in the host's memory. A
@@ -102,7 +86,53 @@ mod tests {
 
     use super::*;
     use crate::AttemptId;
+    use crate::lineage::Fence;
     use crate::saved::{AgreedStep, Manifest, Segment};
+
+    /// A record with a snapshot, a log of these steps, and a fence for each step that a term has kept.
+    fn record(snapshot: u64, log: std::ops::RangeInclusive<u64>, fences: &[Option<u64>]) -> CommitRecord {
+        let segment = |step| {
+            let steps = vec![Arc::new(AgreedStep { step, ..AgreedStep::default() })];
+            Arc::new(Segment { steps, last: step, ..Segment::default() })
+        };
+        let mut record = CommitRecord {
+            step: Step(*log.end()),
+            snapshot: Some(Arc::new(Manifest { step: Step(snapshot), ..Manifest::default() })),
+            log: log.map(Step).map(segment).collect(),
+            ..CommitRecord::default()
+        };
+        for kept in fences {
+            record.lineage.push(Fence { kept: kept.map(Step), sequence: kept.unwrap_or(0), ..Fence::default() });
+        }
+        record
+    }
+
+    #[test]
+    fn each_row_of_what_another_record_offers() {
+        let chosen = record(15, 11..=20, &[None, Some(12)]);
+        let offered = |other: CommitRecord| -> Vec<(u64, u64)> {
+            let all = alternatives(&chosen, &other).into_iter();
+            all.map(|it| (it.snapshot.unwrap().step.0, it.step.0)).collect()
+        };
+        assert_eq!(offered(record(10, 11..=14, &[None, Some(12)])), [(10, 20), (10, 14)]);
+        assert_eq!(offered(record(5, 6..=14, &[None])), [(5, 12)]);
+        assert_eq!(offered(record(13, 14..=14, &[None])), []);
+
+        let mut stranger = record(0, 1..=3, &[]);
+        stranger.lineage.push(Fence { sequence: 99, ..Fence::default() });
+        assert_eq!(offered(stranger.clone()), [(0, 0)]);
+        assert_eq!(alternatives(&chosen, &stranger)[0].lineage, stranger.lineage);
+        let after_loss = CommitRecord { last_loss: crate::Generation(1), ..chosen.clone() };
+        assert_eq!(alternatives(&after_loss, &stranger), []);
+    }
+
+    #[test]
+    fn only_a_snapshot_gets_past_the_limit_of_a_replay() {
+        let reached = |snapshot, limit: Option<u64>| {
+            reach(&record(snapshot, 11..=20, &[None]), &Found::default(), limit.map(Step)).map(|step| step.0)
+        };
+        assert_eq!([reached(10, None), reached(10, Some(14)), reached(16, Some(14))], [Some(20), Some(14), Some(16)]);
+    }
 
     #[test]
     fn a_worker_that_is_behind_counts_with_the_results_that_its_host_holds() {

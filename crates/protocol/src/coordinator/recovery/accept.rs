@@ -1,0 +1,203 @@
+//! Carrying out `instep recover`: what is kept, what the operator is told, and when steps may be given up.
+//!
+//! | the command | the leader |
+//! | --- | --- |
+//! | would lose steps that an unreadable object or a hung disk may hold | fails it |
+//! | is a dry run | puts its forecast in the ledger, and prints it |
+//! | accepts a loss beyond the forecast that binds it | fails it |
+//! | accepts a loss, and no forecast binds it | puts one in the ledger, and prints that before it goes on |
+//! | accepts a loss within its forecast | goes on |
+
+use super::Recovery;
+use super::plan::{IF_GONE, wait};
+use super::salvage::{alternatives, newest_in_memory, reach};
+use super::search::Search;
+use crate::Step;
+use crate::commit::CommitRecord;
+use crate::coordinator::Context;
+use crate::loss::{Doubt, Forecast, Loss};
+use crate::message::{Answer, Decision, DecisionKind, Holdup};
+
+/// The checks that an operator's command has overruled, each with what the job was waiting for.
+pub type Overruled = Vec<(Doubt, String)>;
+
+/// A decision that may be carried out now.
+pub struct Accepted {
+    /// The record to make the fence from, without the steps that are given up.
+    pub record: CommitRecord,
+    /// It gives something up, or rests on other pieces than the chosen record names.
+    pub is_new_generation: bool,
+    /// What binds the command if this leader dies, and another gets it again.
+    pub forecast: Option<Forecast>,
+    /// What the operator is told.
+    pub report: String,
+}
+
+/// The way to the newest state that is left.
+struct Salvaged {
+    /// The chosen record, or one with another snapshot and log.
+    record: CommitRecord,
+    kept: Option<Step>,
+    /// Workers have failed to replay the step after that.
+    is_unreplayable: bool,
+}
+
+impl Recovery {
+    /// Takes the command as far as it can go. It ends here unless it is accepted.
+    pub(super) fn accept(
+        &mut self,
+        cx: &mut Context,
+        decision: &Decision,
+        chosen: &CommitRecord,
+        store: Option<&str>,
+        overruled: &Overruled,
+    ) -> Result<Accepted, Holdup> {
+        let id = decision.id;
+        let salvaged = self.salvage(cx, id, chosen, store)?;
+        let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
+        let loss = Loss { had: chosen.state(), kept: salvaged.kept, doubts };
+        let obstacle = self.search.as_ref().and_then(|search| search.obstacle(cx));
+        if let Some(why) = obstacle.filter(|_| loss.kept < loss.had) {
+            return self.end(cx, id, Answer::Refused(format!("nothing has been given up, since {why}")));
+        }
+        let is_new_generation = !loss.is_nothing() || salvaged.record != *chosen;
+        let retried = replay_limit(cx, chosen).filter(|limit| self.may_replay_again() && Some(*limit) < loss.kept);
+        let retried = retried.map_or(String::new(), |limit| {
+            format!(
+                "\nEarlier workers could not replay the steps after {limit}, but others may. To give those steps up, run \
+                 this command while no worker is running."
+            )
+        });
+        let describe = |is_accepted| describe(&loss, salvaged.is_unreplayable, overruled, is_accepted) + &retried;
+
+        if !decision.accept_data_loss {
+            self.record_forecast(cx, Forecast { loss: loss.clone(), command: None })?;
+            let next = "\nNothing has been changed. To go on, run the command again with --accept-data-loss.";
+            return self.end(cx, id, Answer::Done(describe(false) + if is_new_generation { next } else { "" }));
+        }
+        // `instep store` has no dry run.
+        let is_bound = decision.kind == DecisionKind::Recover;
+        let printed = cx.record.forecast.clone().filter(|it| is_bound && it.binds(id)).map(|it| it.loss);
+        if printed.as_ref().is_some_and(|printed| !loss.is_within(printed)) {
+            let why = format!(
+                "nothing has been given up, since more would be lost than `instep recover` printed before. {}\nhint: \
+                 bring back what has gone since, or run `instep recover` without the flag and then accept what it prints",
+                describe(false)
+            );
+            return self.end(cx, id, Answer::Refused(why));
+        }
+        if is_bound && printed.is_none() && !loss.is_nothing() {
+            self.record_forecast(cx, Forecast { loss: loss.clone(), command: Some(id) })?;
+        }
+        if is_bound && !loss.is_nothing() && !cx.decisions.announce(id, describe(false)) {
+            return wait("the operator's command, to print what it gives up");
+        }
+        let report = describe(true);
+        let mut record = salvaged.record;
+        if loss.kept < record.state() {
+            record.truncate(loss.kept);
+        }
+        let forecast = printed.map(|loss| Forecast { loss, command: Some(id) });
+        Ok(Accepted { record, is_new_generation, forecast, report })
+    }
+
+    /// Waits until the ledger has the forecast. Another leader, or another process on this directory, may get the next
+    /// command.
+    fn record_forecast(&mut self, cx: &Context, forecast: Forecast) -> Result<(), Holdup> {
+        if cx.record.forecast.as_ref() == Some(&forecast) {
+            return Ok(());
+        }
+        self.forecast = Some(forecast);
+        wait("the ledger, to take what would be lost")
+    }
+
+    /// Ends the command, and leaves the job as it is.
+    fn end(&mut self, cx: &mut Context, id: u64, answer: Answer) -> Result<Accepted, Holdup> {
+        cx.decisions.conclude(id, answer);
+        self.search = None;
+        Err(self.holdup.clone())
+    }
+
+    /// Whether a worker is there that may replay what others could not. Steps that are whole are not given up meanwhile.
+    fn may_replay_again(&self) -> bool {
+        self.answers.values().any(|answer| answer.has_workers)
+    }
+
+    /// The newest state of `chosen` that a worker has, or that can be rebuilt.
+    fn salvage(
+        &mut self,
+        cx: &mut Context,
+        decision: u64,
+        chosen: &CommitRecord,
+        store: Option<&str>,
+    ) -> Result<Salvaged, Holdup> {
+        let ours = self.answers.values().filter(|answer| self.is_on_history(cx, answer, chosen, answer.applied));
+        let in_memory = ours.filter_map(|answer| newest_in_memory(chosen, answer)).max();
+        let mut best = Salvaged { record: chosen.clone(), kept: in_memory, is_unreplayable: false };
+        if in_memory.is_some() && in_memory == chosen.state() {
+            return Ok(best);
+        }
+        if store.is_none() && self.answers.is_empty() {
+            return wait("a host: with none, there is nothing to go on from");
+        }
+        let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
+        let search = self.search.get_or_insert_with(|| Search::begin(cx, decision, chosen, store));
+        let searching = || wait("the hosts and the store, to check every piece that they hold");
+        search.seek(chosen);
+        if !search.advance(cx) {
+            return searching();
+        }
+        best.kept = best.kept.max(reach(chosen, &search.found, limit));
+        if best.kept == chosen.state() {
+            return Ok(best);
+        }
+
+        let sighted = self.sightings.of(chosen.job).map(|sighting| &sighting.record);
+        let others: Vec<_> = sighted.chain(&search.older).flat_map(|other| alternatives(chosen, other)).collect();
+        search.seek_older();
+        others.iter().for_each(|other| search.seek(other));
+        if !search.advance(cx) {
+            return searching();
+        }
+        for record in others {
+            let kept = reach(&record, &search.found, limit);
+            if kept > best.kept {
+                best = Salvaged { record, kept, ..best };
+            }
+        }
+        best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
+        Ok(best)
+    }
+}
+
+/// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.
+fn replay_limit(cx: &Context, chosen: &CommitRecord) -> Option<Step> {
+    cx.record.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
+}
+
+fn describe(loss: &Loss, is_unreplayable: bool, overruled: &Overruled, is_accepted: bool) -> String {
+    let (goes_on, given_up) = if is_accepted { ("goes on", "are given up") } else { ("would go on", "would be lost") };
+    let mut report = match (loss.had, loss.kept) {
+        (None, _) => format!("The job has no state yet, and {goes_on} from the beginning."),
+        (Some(had), None) => format!(
+            "No whole snapshot is left. The job {goes_on} from the beginning, and all {had} committed steps {given_up}."
+        ),
+        (Some(had), Some(kept)) if kept < had => {
+            format!("The job {goes_on} after step {kept}. Committed steps {} to {had} {given_up}.", kept.next())
+        }
+        (Some(had), Some(_)) => {
+            format!("The job {goes_on} after step {had}, the newest that is known to be committed.")
+        }
+    };
+    if is_unreplayable {
+        report.push_str("\nThe workers that last tried could not replay those steps with the saved hashes.");
+    }
+    if is_unreplayable && !is_accepted {
+        report.push_str(" With the program, settings and kind of machine that took them, nothing may need to be lost.");
+    }
+    for (_, reason) in overruled {
+        let reason = reason.trim_end_matches(IF_GONE).trim_end();
+        report.push_str(&format!("\nIt was waiting for {reason} Any such steps {given_up}."));
+    }
+    report
+}

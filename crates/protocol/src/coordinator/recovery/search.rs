@@ -1,0 +1,190 @@
+//! The search for pieces, for `instep recover`. Every piece that counts is read and checked.
+//!
+//! | a piece's holder | the piece |
+//! | --- | --- |
+//! | says that it is absent or damaged | is lost there |
+//! | is a host that is away | is lost there. That is what the operator is asked to accept |
+//! | is a store that is slow, or says SlowDown | is waited for |
+//! | is a store that keeps answering with errors, or a live host whose disk doesn't answer | is unknown, and the search ends with an [`obstacle`](Search::obstacle) |
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::salvage::Found;
+use crate::clock::ms;
+use crate::commit::CommitRecord;
+use crate::coordinator::explain::some_of;
+use crate::coordinator::store_calls::Answered;
+use crate::coordinator::{Context, StoreAnswer, StoreRequest};
+use crate::message::ToHost;
+use crate::piece::{ObjectName, PieceKey};
+use crate::{HostId, Time};
+
+/// Hosts that are still starting get this long to connect before anything is given up.
+const ARRIVAL: Duration = ms(3_000);
+/// A disk gets this long, and a millisecond for every so many bytes, before it is taken for hung.
+const READING: (Duration, u64) = (ms(15_000), 20_000);
+/// Each read holds an object in the coordinator's memory, and a large job has thousands.
+const READS_AT_ONCE: usize = 16;
+/// A read that fails is repeated after this pause, until it has been tried this often.
+const RETRY_AFTER: Duration = ms(500);
+const MOST_TRIES: u32 = 10;
+/// How many of the store's newest records are read when the chosen one can't be rebuilt.
+const OLDER_RECORDS: usize = 32;
+
+/// A request to the store.
+#[derive(Clone, Debug)]
+struct Read {
+    request: StoreRequest,
+    tries: u32,
+    due: Time,
+}
+
+/// One command's search of the hosts' disks and the store.
+#[derive(Clone, Debug)]
+pub struct Search {
+    /// The id of the operator's decision that it is for.
+    pub decision: u64,
+    /// The pieces so far.
+    pub found: Found,
+    /// The commit records that were read from the store.
+    pub older: Vec<Arc<CommitRecord>>,
+    store: Option<String>,
+    began: Time,
+    deadline: Time,
+    asked: BTreeSet<HostId>,
+    unanswered: BTreeSet<HostId>,
+    sought: BTreeSet<ObjectName>,
+    seeks_older: bool,
+    queued: VecDeque<Read>,
+    /// By the number of the call.
+    reading: BTreeMap<u64, Read>,
+    /// What the first read that has failed for good was of, and its error.
+    failure: Option<String>,
+}
+
+impl Search {
+    /// The size of `record` says how long the disks may take.
+    pub fn begin(cx: &Context, decision: u64, record: &CommitRecord, store: Option<&str>) -> Self {
+        let bytes = record.needed().map(|location| location.len).fold(0, u64::saturating_add);
+        Self {
+            decision,
+            found: Found::default(),
+            older: Vec::new(),
+            store: store.map(String::from),
+            began: cx.now,
+            deadline: cx.now + READING.0 + ms(bytes / READING.1),
+            asked: BTreeSet::new(),
+            unanswered: BTreeSet::new(),
+            sought: BTreeSet::new(),
+            seeks_older: false,
+            queued: VecDeque::new(),
+            reading: BTreeMap::new(),
+            failure: None,
+        }
+    }
+
+    /// Has the objects of this record read. Hosts list all that they have in any case.
+    pub fn seek(&mut self, record: &CommitRecord) {
+        for location in record.needed() {
+            if self.sought.insert(location.object) {
+                self.queue(StoreRequest::ReadObject(location.object));
+            }
+        }
+    }
+
+    /// Has the store's older records read.
+    pub fn seek_older(&mut self) {
+        if !std::mem::replace(&mut self.seeks_older, true) {
+            self.queue(StoreRequest::ListRecords);
+        }
+    }
+
+    fn queue(&mut self, request: StoreRequest) {
+        if self.store.is_some() {
+            self.queued.push_back(Read { request, tries: 0, due: Time::ZERO });
+        }
+    }
+
+    pub fn handle_host(&mut self, host: HostId, pieces: Vec<PieceKey>) {
+        self.unanswered.remove(&host);
+        self.found.on_disks.extend(pieces);
+    }
+
+    /// The question or its answer may have been lost with the host's old link.
+    pub fn handle_reconnected(&self, cx: &mut Context, host: HostId) {
+        if self.unanswered.contains(&host) {
+            cx.send(host, ToHost::ListPieces);
+        }
+    }
+
+    /// Returns whether the answer was to this search.
+    pub fn handle_store(&mut self, now: Time, answered: &Answered) -> bool {
+        let Some(read) = self.reading.remove(&answered.id) else { return false };
+        match (&read.request, &answered.answer) {
+            (StoreRequest::ReadObject(object), StoreAnswer::Pieces(pieces)) => {
+                self.found.in_store.extend(pieces.iter().map(|key| (*object, *key)));
+            }
+            (_, StoreAnswer::Records(numbers)) => {
+                for sequence in numbers.iter().rev().take(OLDER_RECORDS) {
+                    self.queue(StoreRequest::GetRecord(*sequence));
+                }
+            }
+            (_, StoreAnswer::Record(record)) => self.older.push(record.clone()),
+            (_, StoreAnswer::Failed(_)) if read.tries + 1 < MOST_TRIES => {
+                self.queued.push_back(Read { tries: read.tries + 1, due: now + RETRY_AFTER, ..read });
+            }
+            (request, StoreAnswer::Failed(failure)) => {
+                let what = match request {
+                    StoreRequest::ReadObject(object) => format!("the object data/*-{object}"),
+                    StoreRequest::GetRecord(sequence) => format!("commit record {sequence}"),
+                    _ => "the list of commit records".into(),
+                };
+                self.failure.get_or_insert(format!("{what} is unreadable in the store: {failure}"));
+            }
+            _ => {}
+        }
+        true
+    }
+
+    /// Asks what is due, and returns whether every host and object has answered or is past waiting for.
+    pub fn advance(&mut self, cx: &mut Context) -> bool {
+        while self.reading.len() < READS_AT_ONCE
+            && let Some(url) = &self.store
+            && self.queued.front().is_some_and(|read| read.due <= cx.now)
+            && let Some(read) = self.queued.pop_front()
+        {
+            cx.call_store_once(url, read.request.clone());
+            self.reading.insert(cx.store_calls.last_id(), read);
+        }
+        // Later arrivals are not asked, so that hosts in a crash loop can't prolong this.
+        let arriving = cx.since(self.began) < ARRIVAL;
+        if arriving {
+            for host in cx.fleet.ids().filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
+                self.unanswered.insert(host);
+                cx.send(host, ToHost::ListPieces);
+            }
+        }
+        // A member that died without closing its link stays in the fleet.
+        self.unanswered.retain(|host| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL));
+        let has_waited = !arriving || (cx.config.embedded && !self.asked.is_empty());
+        let have_hosts_answered = self.unanswered.is_empty() || cx.now >= self.deadline;
+        has_waited && have_hosts_answered && self.queued.is_empty() && self.reading.is_empty()
+    }
+
+    /// Why pieces that were not found may exist all the same, and what the operator can do about it.
+    pub fn obstacle(&self, cx: &Context) -> Option<String> {
+        if let Some(failure) = &self.failure {
+            return Some(format!(
+                "{failure}\nhint: try again once it can be read. If it never will be, delete it from the store, and it \
+                 will count as lost"
+            ));
+        }
+        let names: Vec<String> = self.unanswered.iter().map(|host| cx.fleet.name(*host)).collect();
+        let hosts = some_of(names.iter().map(String::as_str))?;
+        Some(format!(
+            "the disk of {hosts} doesn't answer\nhint: try again once it does, or stop that host to go on without it"
+        ))
+    }
+}

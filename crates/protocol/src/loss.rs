@@ -1,0 +1,116 @@
+//! What `instep recover` would give up, and the limits on that which the ledger remembers between two commands.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::commit::CommitRecord;
+use crate::{AttemptId, Step};
+
+/// A reason to think that there are committed steps which the chosen commit record lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Another history has committed steps too.
+    TwoHistories,
+    /// The store has a later record that can't be read.
+    DamagedRecord,
+    /// Hosts that may have gone on are away.
+    AbsentHosts,
+}
+
+/// What going on would cost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Loss {
+    /// The newest step that is known to be committed. `None` if the job has no state yet.
+    pub had: Option<Step>,
+    /// The step that the job would go on after. `None` is the very beginning.
+    pub kept: Option<Step>,
+    /// Why there may be later steps than `had`, which would be given up too.
+    pub doubts: BTreeSet<Doubt>,
+}
+
+impl Loss {
+    /// Whether no committed step can be lost.
+    pub fn is_nothing(&self) -> bool {
+        self.kept == self.had && self.doubts.is_empty()
+    }
+
+    /// Whether an operator who has accepted the `printed` loss has accepted this one.
+    ///
+    /// | since it was printed | accepted |
+    /// | --- | --- |
+    /// | the job would go on from an earlier step | no |
+    /// | later steps have come to light, and would be lost | no |
+    /// | there is a new kind of doubt | no |
+    /// | nothing has changed, or more has been found | yes |
+    pub fn is_within(&self, printed: &Self) -> bool {
+        let loses_later_steps = self.had > printed.had && self.kept < self.had;
+        self.kept >= printed.kept && !loses_later_steps && self.doubts.is_subset(&printed.doubts)
+    }
+}
+
+/// A loss that an operator has been shown. It holds until the job agrees another step.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Forecast {
+    /// What was printed.
+    pub loss: Loss,
+    /// The one command with `--accept-data-loss` that it binds. That of a dry run is `None`, and binds whichever comes.
+    pub command: Option<u64>,
+}
+
+impl Forecast {
+    /// Whether the command with this id may give up no more than this.
+    pub fn binds(&self, command: u64) -> bool {
+        self.command.is_none_or(|own| own == command)
+    }
+}
+
+/// How far a log can be replayed, when workers keep failing to reach its end with the saved hashes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplayLimit {
+    /// The id of the snapshot that the replays began with.
+    snapshot: Option<u64>,
+    /// The attempt of the log's last step.
+    last: AttemptId,
+    /// The last step after which a replay had the saved hash, or else the snapshot's.
+    pub step: Step,
+}
+
+impl ReplayLimit {
+    /// A replay of this record was right up to `step`.
+    pub fn new(record: &CommitRecord, step: Step) -> Self {
+        Self { snapshot: record.snapshot.as_ref().map(|it| it.id), last: record.position().attempt, step }
+    }
+
+    /// Whether it keeps this record's last step out of reach. It says nothing of another snapshot or another log.
+    pub fn applies_to(&self, record: &CommitRecord) -> bool {
+        *self == Self::new(record, self.step) && self.step < record.step
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn loss(had: u64, kept: Option<u64>, doubts: &[Doubt]) -> Loss {
+        Loss { had: Some(Step(had)), kept: kept.map(Step), doubts: doubts.iter().copied().collect() }
+    }
+
+    #[test]
+    fn each_row_of_what_is_accepted() {
+        let printed = loss(20, Some(10), &[Doubt::AbsentHosts]);
+        let rows = [
+            (loss(20, Some(9), &[]), false),
+            (loss(20, None, &[]), false),
+            (loss(9, Some(9), &[]), false),
+            (loss(25, Some(10), &[]), false),
+            (loss(20, Some(10), &[Doubt::TwoHistories]), false),
+            (printed.clone(), true),
+            (loss(20, Some(15), &[]), true),
+            (loss(25, Some(25), &[]), true),
+        ];
+        for (now, is_accepted) in rows {
+            assert_eq!(now.is_within(&printed), is_accepted, "{now:?}");
+        }
+    }
+}
