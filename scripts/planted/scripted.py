@@ -6,7 +6,7 @@ RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
 QUORUM = "protocol/src/coordinator/recovery/quorum.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
-SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
+SEARCH = "protocol/src/coordinator/recovery/search.rs"
 DURABILITY = "protocol/src/coordinator/durability/mod.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
@@ -74,7 +74,7 @@ SCRIPTED = [
     ),
     scripted(
         "recover-waits-for-the-dead",
-        [Edit(SALVAGE, "is_some_and(|peer| cx.since(peer.heard) < ARRIVAL)", "is_some()")],
+        [Edit(SEARCH, "is_some_and(|peer| cx.since(peer.heard) < ARRIVAL)", "is_some()")],
         "recover_does_not_wait_for_the_disks_of_dead_members",
     ),
     scripted(
@@ -89,12 +89,12 @@ SCRIPTED = [
     ),
     scripted(
         "old-findings-reused",
-        [Edit(PLAN, "self.salvage.take_if(|salvage| recovering", "self.salvage.take_if(|salvage| false && recovering")],
+        [Edit(PLAN, "self.search.take_if(|search| recovering", "self.search.take_if(|search| false && recovering")],
         "recover_does_not_reuse_what_an_interrupted_command_found",
     ),
     scripted(
         "epoch-reused-after-loss",
-        [Edit(PLAN, "let next_epoch = match is_new_generation", "let next_epoch = match false")],
+        [Edit(PLAN, "|| (is_new_generation && commit.id", "|| (false && commit.id")],
         "epochs_that_only_lost_records_reserved_are_not_used_again",
     ),
     scripted(
