@@ -29,11 +29,11 @@ struct Begun {
     fetching_since: Option<Time>,
 }
 
-/// Hosts that are being probed, and since when. An answer from any of them, or from any member, ends that.
-#[derive(Clone, Debug)]
+/// Hosts that are being probed, beside a few members. An answer from any of them, or from any member, ends that.
+#[derive(Clone, Debug, Default)]
 struct Probing {
-    hosts: Vec<HostInfo>,
-    since: Time,
+    sources: Vec<HostInfo>,
+    first_probed: BTreeMap<HostId, Time>,
 }
 
 /// The leader's orders to copy pieces, as far as they are not answered yet.
@@ -110,27 +110,17 @@ impl Copying {
         self.begin_next(cx);
     }
 
-    /// Begins to probe these hosts, in place of any others.
-    pub fn probe(&mut self, cx: &mut Context, hosts: Vec<HostInfo>) {
-        match &mut self.probing {
-            // The pieces were to come from the store.
-            _ if hosts.is_empty() => {}
-            Some(probing) => probing.hosts = hosts,
-            None => {
-                self.probing = Some(Probing { hosts, since: cx.now });
-                self.send_probes(cx);
-            }
+    /// Begins to probe these hosts, in place of any other sources.
+    pub fn probe(&mut self, cx: &mut Context, sources: Vec<HostInfo>) {
+        let probing = self.probing.get_or_insert_default();
+        if probing.sources != sources {
+            probing.sources = sources;
+            probing.send(cx);
         }
     }
 
-    fn send_probes(&self, cx: &mut Context) {
-        let probes = self.probing.iter().flat_map(|probing| probing.targets(cx)).cloned().map(Action::ProbePeer);
-        let probes: Vec<Action> = probes.collect();
-        cx.out.extend(probes);
-    }
-
     pub fn do_chores(&mut self, cx: &mut Context) {
-        self.send_probes(cx);
+        self.probing.iter_mut().for_each(|probing| probing.send(cx));
         let is_slow = |begun: &&Begun| begun.fetching_since.is_some_and(|since| cx.since(since) >= PROBE_AFTER);
         if let Some(slow) = self.begun.values().find(is_slow) {
             self.probe(cx, slow.order.sources.clone());
@@ -139,21 +129,25 @@ impl Copying {
 
     pub fn handle_peer_reached(&mut self, cx: &Context, peer: HostId) {
         let is_member = cx.record.membership.crew(peer).is_some();
-        self.probing.take_if(|probing| is_member || probing.hosts.iter().any(|host| host.id == peer));
+        self.probing.take_if(|probing| is_member || probing.first_probed.contains_key(&peer));
     }
 
-    /// The hosts that are being probed, once none of them has answered for a while.
+    /// The hosts that have been probed in vain for a while.
     pub fn unreached(&self, cx: &Context) -> Vec<HostId> {
-        let probing = self.probing.iter().filter(|probing| cx.since(probing.since) >= CUT_OFF_AFTER);
-        probing.flat_map(|probing| probing.targets(cx)).map(|host| host.id).collect()
+        let probed = self.probing.iter().flat_map(|probing| &probing.first_probed);
+        probed.filter(|(_, since)| cx.since(**since) >= CUT_OFF_AFTER).map(|(host, _)| *host).collect()
     }
 }
 
 impl Probing {
-    fn targets<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a HostInfo> {
+    fn send(&mut self, cx: &mut Context) {
         let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
-        let others = members.filter(|host| host.id != cx.id() && !self.hosts.contains(host));
-        self.hosts.iter().chain(others.take(PROBED_MEMBERS))
+        let others = members.filter(|host| host.id != cx.info.id && !self.sources.contains(host));
+        let before = std::mem::take(&mut self.first_probed);
+        for host in self.sources.iter().chain(others.take(PROBED_MEMBERS)) {
+            self.first_probed.insert(host.id, before.get(&host.id).copied().unwrap_or(cx.now));
+            cx.out.push_back(Action::ProbePeer(host.clone()));
+        }
     }
 }
 
@@ -197,6 +191,11 @@ mod tests {
         copying.handle_fetched(&mut cx, order.id, Err("it".into()));
         assert!(cx.out.contains(&Action::ProbePeer(order.sources[0].clone())) && copying.unreached(&cx).is_empty());
         cx.now += CUT_OFF_AFTER;
+        assert_eq!(copying.unreached(&cx), [order.sources[0].id]);
+
+        // A host that has only just been named has had no time to answer.
+        let other = HostInfo { id: HostId { disk: 8, boot: 0 }, ..HostInfo::default() };
+        copying.probe(&mut cx, vec![order.sources[0].clone(), other]);
         assert_eq!(copying.unreached(&cx), [order.sources[0].id]);
         copying.handle_peer_reached(&cx, order.sources[0].id);
         assert!(copying.unreached(&cx).is_empty());
