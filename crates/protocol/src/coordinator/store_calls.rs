@@ -12,6 +12,8 @@ use crate::transfer::{Failure, FailureKind};
 const RETRY_AFTER: Duration = ms(100);
 /// A request that has had no answer for this long is worth telling an operator about.
 const SLOW: Duration = ms(1_000);
+/// How long a lookup of new objects is repeated after errors.
+const LOOKUP_RETRIES: Duration = ms(5_000);
 
 #[derive(Clone, Debug)]
 struct Call {
@@ -21,6 +23,14 @@ struct Call {
     /// Its last error, and when it is sent again. `None` there means that it has been.
     failure: Option<(Failure, Option<Time>)>,
     on_failure: OnFailure,
+}
+
+impl Call {
+    /// A lookup that keeps failing may be about one bad object. It is reported, so that another can take its place.
+    fn is_worth_repeating(&self, now: Time) -> bool {
+        let is_lookup = matches!(self.request, StoreRequest::FindObjects(_));
+        self.on_failure == OnFailure::Retry && !(is_lookup && now.saturating_sub(self.since) >= LOOKUP_RETRIES)
+    }
 }
 
 /// What becomes of a request that fails. One that is answered with SlowDown is always sent again.
@@ -67,7 +77,7 @@ impl StoreCalls {
         // A deletion is tried once. Nothing depends on it, and the next listing finds what is left.
         if let StoreAnswer::Failed(error) = &answer
             && !matches!(call.request, StoreRequest::Delete { .. })
-            && (call.on_failure == OnFailure::Retry || error.kind == FailureKind::SlowDown)
+            && (call.is_worth_repeating(now) || error.kind == FailureKind::SlowDown)
         {
             call.failure = Some((error.clone(), Some(now + RETRY_AFTER)));
             return None;
@@ -99,15 +109,6 @@ impl StoreCalls {
     /// The store and the request of a call that is pending.
     pub fn get(&self, id: u64) -> Option<(&str, &StoreRequest)> {
         self.calls.get(&id).map(|call| (&*call.url, &call.request))
-    }
-
-    /// Forgets a request that has been under way for this long, if its last answer was an error other than SlowDown.
-    pub fn abandon_if_failing(&mut self, now: Time, request: &StoreRequest, limit: Duration) -> bool {
-        let is_failing = |call: &Call| {
-            let has_failed = call.failure.as_ref().is_some_and(|(error, _)| error.kind != FailureKind::SlowDown);
-            has_failed && now.saturating_sub(call.since) >= limit && call.request == *request
-        };
-        self.calls.extract_if(.., |_, call| is_failing(call)).count() > 0
     }
 
     pub fn is_pending(&self, test: impl Fn(&StoreRequest) -> bool) -> bool {

@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::piece::ObjectName;
+use instep_protocol::piece::{ObjectName, PieceKind};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 fn with_store() -> Setup {
@@ -81,6 +81,24 @@ fn no_step_gets_a_receipt_from_a_host_whose_share_was_mounted_again_from_a_copy(
             survive_losing_every_host(job);
         });
     }
+}
+
+#[test]
+fn a_slice_whose_lookup_only_gives_errors_is_put_again() {
+    Setup { state_bytes: 64, ..with_store() }.play(|job| {
+        let new_slice = |job: &Script| {
+            let mut objects = job.store().objects.iter();
+            objects
+                .rfind(|(name, object)| Some(name.step.0) > job.snapshot() && object[0].key.kind == PieceKind::Slice)
+                .map(|it| *it.0)
+        };
+        job.run_until("a new slice is in the store", |job| new_slice(job).is_some());
+        let (slice, old) = (new_slice(job).unwrap(), job.snapshot());
+        job.make_unreadable(slice);
+        job.expect_within(secs(8), "there is a new snapshot", |job| job.snapshot() > old);
+        assert!(job.ledger().commit.needed().all(|location| location.object != slice));
+        job.settle();
+    });
 }
 
 #[test]

@@ -4,16 +4,11 @@
 //! then succeed in a place where nobody will look. So a step gets no receipt on a host's word alone.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::store_checks;
 use crate::HostId;
-use crate::clock::ms;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::ObjectName;
-
-/// A lookup that has given errors for this long may be about a bad object. Its segments are saved again, under other names.
-const FAILING: Duration = ms(5_000);
 
 /// The objects that hosts have put, and that the leader has yet to find.
 #[derive(Clone, Debug, Default)]
@@ -33,16 +28,9 @@ impl SegmentLookup {
         self.unfound.keys().all(|object| object.id != segment)
     }
 
-    /// Asks for the objects of the segments that are still `wanted`. Returns those segments that must be saved again.
-    pub fn advance(&mut self, cx: &mut Context, is_wanted: impl Fn(u64) -> bool) -> Vec<u64> {
+    /// Asks for the objects of the segments that are still `wanted`.
+    pub fn advance(&mut self, cx: &mut Context, is_wanted: impl Fn(u64) -> bool) {
         self.unfound.retain(|object, _| is_wanted(object.id));
-        if let Some(request @ StoreRequest::FindObjects(objects)) = &self.asked
-            && cx.store_calls.abandon_if_failing(cx.now, request, FAILING)
-        {
-            let segments = objects.iter().map(|object| object.id).collect();
-            self.asked = None;
-            return segments;
-        }
         if self.asked.is_none()
             && !self.unfound.is_empty()
             && let Some(url) = cx.config.store.clone()
@@ -50,23 +38,24 @@ impl SegmentLookup {
             let request = StoreRequest::FindObjects(self.unfound.keys().copied().collect());
             cx.call_store(&url, self.asked.insert(request).clone());
         }
-        Vec::new()
     }
 
     pub fn has_asked(&self, request: &StoreRequest) -> bool {
         self.asked.as_ref() == Some(request)
     }
 
-    /// Returns the segments that lack a part. The hosts that put those parts are left out until they pass a check.
+    /// Returns the segments that must be saved again: those that lack a part, or all if the lookup gave only errors.
     pub fn handle_answer(&mut self, cx: &mut Context, answer: &StoreAnswer) -> Vec<u64> {
         let Some(StoreRequest::FindObjects(objects)) = self.asked.take() else { return Vec::new() };
         let mut incomplete = Vec::new();
         for object in objects {
             let Some(host) = self.unfound.remove(&object) else { continue };
-            if !matches!(answer, StoreAnswer::Objects(found) if found.contains_key(&object)) {
-                store_checks::handle_missing_object(cx, host);
-                incomplete.push(object.id);
+            match answer {
+                StoreAnswer::Objects(found) if found.contains_key(&object) => continue,
+                StoreAnswer::Failed(_) => {}
+                _ => store_checks::handle_missing_object(cx, host),
             }
+            incomplete.push(object.id);
         }
         incomplete
     }

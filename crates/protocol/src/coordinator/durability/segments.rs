@@ -199,8 +199,7 @@ impl SegmentWriter {
     pub fn advance(&mut self, cx: &mut Context) {
         self.drop_lost(cx);
         self.write(cx);
-        let failed = self.lookup.advance(cx, |id| self.saved.iter().any(|segment| segment.id == id));
-        self.save_again(|segment| failed.contains(&segment.id));
+        self.lookup.advance(cx, |id| self.saved.iter().any(|segment| segment.id == id));
     }
 
     /// Whether this request to the store is the lookup of saved segments.
