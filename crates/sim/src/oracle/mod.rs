@@ -25,6 +25,7 @@ use bytes::Bytes;
 use instep_protocol::cursor::{Cursor, Pace, Samples};
 use instep_protocol::local::AttemptStart;
 use instep_protocol::mismatch::Mismatch;
+use instep_protocol::piece::ObjectName;
 use instep_protocol::saved::Manifest;
 use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -105,6 +106,8 @@ pub struct Oracle {
     pub initial_states: Vec<State>,
     /// Every snapshot that a commit record has named.
     manifests: Vec<Arc<Manifest>>,
+    /// Every object that one has named.
+    named_objects: FxHashSet<ObjectName>,
 }
 
 impl Oracle {

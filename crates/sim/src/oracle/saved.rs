@@ -83,6 +83,13 @@ impl Oracle {
     pub fn lands(&mut self, authority: Authority, ledger: LedgerId, record: &CommitRecord) -> usize {
         if let Some(snapshot) = record.snapshot.as_ref().filter(|it| self.manifests.last() != Some(it)) {
             self.manifests.push(snapshot.clone());
+            self.named_objects.extend(snapshot.locations().map(|location| location.object));
+        }
+        for segment in record.log.iter().rev() {
+            if self.named_objects.contains(&segment.object(0)) {
+                break;
+            }
+            self.named_objects.extend((0..segment.replicas.len() as u32).map(|part| segment.object(part)));
         }
         self.records.lands(authority, ledger, record, is_unapplied(&self.log))
     }
@@ -344,7 +351,10 @@ impl Oracle {
     /// Whether the store alone gives the newest step. `excused` counts pieces that a fault took from it as there.
     pub fn is_in_store(&self, store: StoreId, storage: &Storage, excused: bool) -> bool {
         let store = storage.store(store);
-        let pieces: FxHashSet<PieceKey> = store.contents.pieces().collect();
+        let mut pieces: FxHashSet<PieceKey> = store.contents.pieces().collect();
+        // A write that was repeated leaves a second copy that no record names. It is no help once the named one is lost.
+        let named = store.destroyed_copies.iter().filter(|(object, _)| excused && self.named_objects.contains(object));
+        pieces.extend(named.map(|(_, key)| *key));
         self.can_rebuild(|key| pieces.contains(key) || (excused && store.destroyed.contains(key)))
     }
 
