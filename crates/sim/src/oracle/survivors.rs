@@ -37,7 +37,7 @@ impl World {
                 && ledger.membership.crew(host).is_none()
                 && !witnesses.any(|set| set.contains(&host.disk))
                 && !leader.heard.contains_key(&host.disk)
-                && leader.claimed < leader.started + DIALLED_WITHIN
+                && self.now < leader.started + DIALLED_WITHIN
         };
         // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
         let applied = oracle.histories.iter().filter_map(|(worker, history)| {
