@@ -62,7 +62,7 @@ pub struct WorkerHistory {
     pub last: Option<Position>,
     /// It reached that by a replay, though it may have been a member of the step before it last loaded a snapshot.
     was_replayed: bool,
-    /// How many fences had landed when it first loaded the job's initial state.
+    /// If its last load was of an initial state, how many fences had landed when anyone first loaded that state.
     fences_at_start: Option<usize>,
     /// Its last step at its last flush, and what it has applied or loaded since.
     flushed: Option<Position>,
@@ -280,14 +280,18 @@ impl Oracle {
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
         let position = attempt.map(|attempt| Position { step, attempt });
-        let fences = self.records.fences();
+        let fences_at_start = position.is_none().then(|| self.fences_at_first_load(state));
         let history = self.history(worker);
-        history.fences_at_start = history.fences_at_start.or(position.is_none().then_some(fences));
+        history.fences_at_start = fences_at_start;
         history.last = position;
         history.unflushed.extend(position);
         self.report(now, position, storage)?;
         // The state is that of its own history, as was just found.
         if self.fork.is_some() && !self.is_in_log(position) { Ok(()) } else { self.loads(worker, step, state) }
+    }
+
+    fn fences_at_first_load(&mut self, initial: &State) -> usize {
+        *self.first_loads.entry(initial.0.clone()).or_insert(self.records.fences())
     }
 
     /// A worker is handed a receipt.
