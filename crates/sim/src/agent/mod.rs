@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Wanted};
-use instep_protocol::local::{Introduction, ToAgent};
+use instep_protocol::local::{Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, Location, PieceKey};
 use instep_protocol::saved::AgreedStep;
 use instep_protocol::transfer::Moved;
-use instep_protocol::{AttemptId, HostId, Serial, Time, encode};
+use instep_protocol::{AttemptId, HostId, Serial, Time, WorkerId, encode};
 
 use self::copying::CopyFetch;
 use self::exchange::{Chunk, Exchanging};
@@ -27,7 +27,7 @@ pub use self::pieces::Unsynced;
 use crate::control::Packet;
 use crate::nemesis::Fault;
 use crate::net::Connection;
-use crate::oracle::{HostKnowledge, broken};
+use crate::oracle::{HostKnowledge, Sending, broken};
 use crate::storage::{Piece, StoreId};
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, worker};
@@ -376,6 +376,18 @@ impl Agent {
         }
     }
 
+    /// Tells the oracle of the steps and snapshots that a worker is sent.
+    fn note_sent(&self, world: &mut World, serial: Serial, message: &ToWorker<Buffer>) {
+        let (worker, term) = (WorkerId { host: self.id, serial }, self.host.record().commit.ballot());
+        match *message {
+            ToWorker::Apply { attempt, .. } => {
+                world.oracle.is_sent(worker, Some(Sending { attempt, term }));
+            }
+            ToWorker::Load { .. } => world.oracle.is_sent(worker, None),
+            _ => {}
+        }
+    }
+
     fn perform(&mut self, world: &mut World, action: Action) {
         match action {
             Action::Send(link, message) => {
@@ -385,6 +397,7 @@ impl Agent {
             }
             Action::Tell(serial, message) => {
                 trace!(world, Messages, "a{}.{serial} <- a{}: {message:?}", self.pid, self.pid);
+                self.note_sent(world, serial, &message);
                 match message.resolve(|buffer| self.buffers.get(&buffer).map(|held| held.whole.clone())) {
                     Some(message) => {
                         let event = Event::Worker(self.workers[&serial].pid, worker::Input::Told(message));

@@ -31,8 +31,8 @@ use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::copies::Copies;
-pub use self::receipts::Position;
 use self::receipts::{Agreed, WorkerHistory};
+pub use self::receipts::{Position, Sending};
 use self::records::Records;
 pub use self::records::{Answers, Authority};
 use self::saved::Loss;

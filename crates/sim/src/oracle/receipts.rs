@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::lineage::Ballot;
 use instep_protocol::tensor::Signature;
 use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
 use rustc_hash::FxHashSet;
@@ -55,6 +56,14 @@ impl Position {
     }
 }
 
+/// How a host sent its worker a step to apply.
+#[derive(Clone, Copy)]
+pub struct Sending {
+    pub attempt: AttemptId,
+    /// The term that the host followed.
+    pub term: Ballot,
+}
+
 /// What one worker has applied and been told.
 #[derive(Default)]
 pub struct WorkerHistory {
@@ -62,6 +71,10 @@ pub struct WorkerHistory {
     pub last: Option<Position>,
     /// It reached that by a replay, though it may have been a member of the step before it last loaded a snapshot.
     was_replayed: bool,
+    /// The steps that its host has sent and it has yet to apply, with `None` for a snapshot between them.
+    on_the_way: VecDeque<Option<Sending>>,
+    /// How its last step was sent.
+    sending: Option<Sending>,
     /// If its last load was of an initial state, how many fences had landed when anyone first loaded that state.
     fences_at_start: Option<usize>,
     /// Its last step at its last flush, and what it has applied or loaded since.
@@ -75,6 +88,13 @@ pub struct WorkerHistory {
     has_left_loop: bool,
     /// The attempts whose tie has already excused a load.
     ties: FxHashSet<AttemptId>,
+}
+
+impl WorkerHistory {
+    /// The worker handles this step, or else a snapshot. It has passed over whatever was sent before that.
+    fn take_sent(&mut self, attempt: Option<AttemptId>) -> Option<Sending> {
+        std::iter::from_fn(|| self.on_the_way.pop_front()).find(|sent| sent.map(|it| it.attempt) == attempt)?
+    }
 }
 
 impl Oracle {
@@ -131,6 +151,11 @@ impl Oracle {
         before.after.as_ref().filter(|_| before.is_advanced && !before.is_reported)
     }
 
+    /// A host sends its worker a step to apply, or else a snapshot to load.
+    pub fn is_sent(&mut self, worker: WorkerId, step: Option<Sending>) {
+        self.history(worker).on_the_way.push_back(step);
+    }
+
     /// A worker applies a step. `waited` says that it called `commit` for it.
     pub fn worker_applies(
         &mut self,
@@ -147,6 +172,7 @@ impl Oracle {
         let history = self.history(worker);
         (history.last, history.was_replayed) = (Some(position), application.replayed);
         history.unflushed.push(position);
+        history.sending = history.take_sent(Some(attempt));
         if !self.agreed.contains_key(&attempt) {
             let agreed = self.judge_first_application(now, application)?;
             self.agreed.insert(attempt, agreed);
@@ -262,7 +288,9 @@ impl Oracle {
         if let Some(had) = had.filter(|had| was_sound && had.step >= step) {
             // A replay is checked against the hash in the next step. Without that step it is done again.
             let took_part = !was_replayed && self.attempts[&had.attempt].members.contains(&worker);
-            let is_unchecked = !took_part && self.records.has_term_after(had.step);
+            let sending = self.history(worker).sending.filter(|_| !took_part);
+            let is_unchecked =
+                sending.is_some_and(|Sending { term, .. }| self.records.has_new_term_after(had.step, term));
             let has_cause =
                 is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.take_tie(worker, had.step);
             demand!(
@@ -283,6 +311,7 @@ impl Oracle {
         let fences_at_start = position.is_none().then(|| self.fences_at_first_load(state));
         let history = self.history(worker);
         history.fences_at_start = fences_at_start;
+        history.sending = history.take_sent(None);
         history.last = position;
         history.unflushed.extend(position);
         self.report(now, position, storage)?;

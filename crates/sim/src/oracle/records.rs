@@ -222,9 +222,9 @@ impl Records {
         self.kept[fences..].iter().any(|(_, kept)| kept.is_none())
     }
 
-    /// Whether a term has begun with this as its last step.
-    pub fn has_term_after(&self, step: Step) -> bool {
-        self.kept.iter().any(|(_, kept)| *kept == Some(step))
+    /// Whether a term has begun with this as its last step, other than `known` and those that it builds on.
+    pub fn has_new_term_after(&self, step: Step, known: Ballot) -> bool {
+        self.kept.iter().any(|(ballot, kept)| *kept == Some(step) && !self.descends(known, *ballot))
     }
 
     /// Whether a term has begun without this attempt, other than one that the attempt's own builds on.
