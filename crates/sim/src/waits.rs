@@ -26,7 +26,7 @@ pub enum Wait {
     /// The ledger was empty, and has adopted another job or has one in sight.
     OtherJob,
     /// The ledger and the store are empty, and a disk has come back with the job that this one replaced.
-    FormerJob,
+    FormerJob(FormerJob),
     /// A coordinator's `--store` is not this one, which is the job's.
     OtherStore(Option<StoreId>),
     /// A fault has destroyed a piece of the newest record.
@@ -43,13 +43,37 @@ pub enum Wait {
     TwoHistories(&'static str),
 }
 
+/// What a leader must make of a former job, which it can't tell from ours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FormerJob {
+    /// Hosts have two jobs.
+    BesideAnother,
+    /// It had this store, and the coordinator is started with another.
+    HadOtherStore(Option<StoreId>),
+    /// It had the coordinator's store, which has no record of it.
+    HadThisStore(StoreId),
+    /// It had no store, and too few of its hosts are there.
+    LacksWitnesses,
+}
+
+impl FormerJob {
+    fn is_named_by(self, status: &Status) -> bool {
+        match self {
+            Self::BesideAnother => status.waiting_for.as_ref().is_some_and(|reason| reason.contains("Stop the others")),
+            Self::HadOtherStore(store) => Wait::OtherStore(store).is_named_by(status),
+            Self::HadThisStore(store) => Wait::StoreEmptied(store).is_named_by(status),
+            Self::LacksWitnesses => Wait::NoQuorum.is_named_by(status),
+        }
+    }
+}
+
 impl Wait {
     pub fn is_named_by(self, status: &Status) -> bool {
         let says = |words: &str| status.waiting_for.as_ref().is_some_and(|reason| reason.contains(words));
         match self {
             Self::NoJob => says("instep init"),
             Self::OtherJob => status.job.as_ref().is_none_or(|job| *job == FOREIGN_JOB.to_string()),
-            Self::FormerJob => status.job.is_none() && (says("instep ") || says("Stop the others")),
+            Self::FormerJob(case) => status.job.is_none() && case.is_named_by(status),
             Self::OtherStore(None) => says("without --store") || says("that job's --store"),
             Self::OtherStore(Some(store)) => {
                 says(&format!("with --store {};", store.name())) || says("that job's --store")
@@ -65,7 +89,7 @@ impl Wait {
         match self {
             Self::NoJob => "waits: no trace of a job",
             Self::OtherJob => "waits: the ledger has another job",
-            Self::FormerJob => "waits: a host has the job that this one replaced",
+            Self::FormerJob(_) => "waits: a host has the job that this one replaced",
             Self::OtherStore(_) => "waits: --store is not the job's",
             Self::DataLost => "waits: data lost",
             Self::NoQuorum => "waits: no quorum of witnesses",
@@ -95,7 +119,7 @@ impl Cluster {
         }
         let has_former = with_hosts.iter().any(|record| !is_foreign(record) && Some(record.job) != world.job);
         if has_former && ledger.state.job.is_none() && self.in_sight(std::iter::empty()).is_empty() {
-            waits.push(Wait::FormerJob);
+            waits.extend(self.former_job(&with_hosts).map(Wait::FormerJob));
         }
         // A leader may or may not remember hosts that have left.
         waits.extend(self.in_sight(with_hosts.iter()).is_empty().then_some(Wait::NoJob));
@@ -116,6 +140,19 @@ impl Cluster {
             waits.extend(self.waits_after(&record, absent, is_recovering, fork.is_some()));
         }
         waits
+    }
+
+    /// Which case it is, if the hosts have these records and one of them is a former job's.
+    fn former_job(&self, with_hosts: &[Arc<CommitRecord>]) -> Option<FormerJob> {
+        let newest = with_hosts.iter().max_by_key(|record| record.id)?;
+        let flag = self.leader().map_or(self.world.operator.store, |leader| leader.store);
+        let remembered = self.leader().and_then(|leader| self.world.knowledge[leader.pid].remembered.as_ref());
+        Some(match StoreId::of(newest) {
+            _ if with_hosts.iter().chain(remembered).any(|record| record.job != newest.job) => FormerJob::BesideAnother,
+            store if store != flag => FormerJob::HadOtherStore(store),
+            Some(store) => FormerJob::HadThisStore(store),
+            None => FormerJob::LacksWitnesses,
+        })
     }
 
     /// The reasons not to go on from this record. The other history of an excused fork may have let its pieces go.
@@ -257,7 +294,7 @@ impl Cluster {
                 self.restart_coordinators();
                 self.world.restore_ledger(LedgerId::FLEET, 0, Duration::ZERO);
             }
-            Wait::FormerJob => {
+            Wait::FormerJob(_) => {
                 let job = self.world.job;
                 self.clear_hosts(|disk| disk.job().is_some_and(|other| Some(other) != job));
                 self.restart_coordinators();
