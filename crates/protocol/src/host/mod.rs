@@ -346,6 +346,7 @@ impl Host {
             self.crew = (crew, self.cx.record.epoch());
         }
         self.begun = self.cx.record.attempt;
+        self.forget_unchecked_states();
         self.supply.follow_record(&self.cx);
         self.catalogue.next_attempt();
         let schedule = match (self.planned.take().filter(|(attempt, _)| *attempt == self.begun), &self.plan) {

@@ -108,6 +108,13 @@ impl StateChecks {
         !self.has_replayed || self.compared == Some(step)
     }
 
+    /// Whether nothing is left to check its state after the newest agreed step. It followed the members without hashing
+    /// at that step, and they have gone without saving the result's hash. The step's own hash is of the state before.
+    pub fn is_beyond_checking(&self, record: &Record) -> bool {
+        let has_veterans = record.membership.len() > record.newcomers.len();
+        !self.is_checked_at(record.agreed) && !has_veterans && record.hash_after(record.agreed).is_none()
+    }
+
     pub fn handle_loaded(&mut self) {
         (self.compared, self.is_deferred, self.has_replayed, self.has_skipped) = (None, false, false, false);
     }

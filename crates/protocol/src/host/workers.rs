@@ -342,6 +342,16 @@ impl Host {
         }
     }
 
+    /// A learner that nothing can check any more loads the state again, since it may have drifted unnoticed.
+    pub(super) fn forget_unchecked_states(&mut self) {
+        let record = &self.cx.record;
+        for worker in self.workers.values_mut() {
+            if worker.sent == Some(record.agreed) && worker.checks.is_beyond_checking(record) {
+                worker.forget_state();
+            }
+        }
+    }
+
     /// An agreed step shows that there are live members, whose way of counting samples is the job's.
     pub(super) fn check_paces(&mut self) {
         let pace = self.cx.record.pace;

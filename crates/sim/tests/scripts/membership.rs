@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
-use instep_sim::script::{Setup, secs};
+use instep_sim::script::{Script, Setup, secs};
 
 #[test]
 fn a_paused_host_is_left_behind_and_rejoins() {
@@ -72,6 +72,43 @@ fn a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it() {
         // Each host's pieces move to the next. So no host has all of them, and none is where the record says.
         let disks: Vec<_> = (0..3).map(|host| job.disk(host).pieces.clone()).collect();
         (0..3).for_each(|host| job.damage_disk((host + 1) % 3, |disk| disk.pieces.clone_from(&disks[host])));
+        job.settle();
+    });
+}
+
+/// A spare that can afford a hash only every 150 steps drifts, and follows the members for ten more.
+fn let_spare_drift(job: &mut Script) {
+    job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 5));
+    job.make_drift(2, 0);
+    job.run_steps(10);
+    assert_eq!(job.count("drifts healed"), 0, "it can't afford to hash yet");
+}
+
+#[test]
+fn a_learner_hashes_at_once_when_no_member_has_the_state() {
+    Setup { hosts: 2, spares: 1, store: true, state_bytes: 15 << 30, ..Setup::default() }.play(|job| {
+        let_spare_drift(job);
+        let pause = job.pause_worker(2, 0);
+        job.run_steps(10);
+        job.kill_host(0);
+        job.kill_host(1);
+        job.run_for(secs(2));
+        job.end(pause);
+        job.run_steps(3);
+        assert_eq!(job.count("drifts healed"), 1);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchecked() {
+    Setup { hosts: 2, spares: 1, store: true, state_bytes: 15 << 30, ..Setup::default() }.play(|job| {
+        let_spare_drift(job);
+        job.run_until("the spare has the last step", |job| job.applied_on(2) == [job.ledger().agreed]);
+        job.kill_host(0);
+        job.kill_host(1);
+        job.run_steps(3);
+        assert_eq!(job.count("drifts healed"), 1);
         job.settle();
     });
 }
