@@ -380,8 +380,8 @@ impl Agent {
     fn note_sent(&self, world: &mut World, serial: Serial, message: &ToWorker<Buffer>) {
         let (worker, term) = (WorkerId { host: self.id, serial }, self.host.record().commit.ballot());
         match *message {
-            ToWorker::Apply { attempt, .. } => {
-                world.oracle.is_sent(worker, Some(Sending { attempt, term }));
+            ToWorker::Apply { attempt, hash_now, .. } => {
+                world.oracle.is_sent(worker, Some(Sending { attempt, term, is_checked: hash_now }));
             }
             ToWorker::Load { .. } => world.oracle.is_sent(worker, None),
             _ => {}

@@ -62,6 +62,8 @@ pub struct Sending {
     pub attempt: AttemptId,
     /// The term that the host followed.
     pub term: Ballot,
+    /// The worker was to compare its state with a saved hash.
+    pub is_checked: bool,
 }
 
 /// What one worker has applied and been told.
@@ -289,8 +291,10 @@ impl Oracle {
             // A replay is checked against the hash in the next step. Without that step it is done again.
             let took_part = !was_replayed && self.attempts[&had.attempt].members.contains(&worker);
             let sending = self.history(worker).sending.filter(|_| !took_part);
-            let is_unchecked =
-                sending.is_some_and(|Sending { term, .. }| self.records.has_new_term_after(had.step, term));
+            let is_unchecked = sending.is_some_and(|Sending { term, is_checked, .. }| {
+                self.records.has_new_term_after(had.step, term)
+                    || (!is_checked && self.records.has_unknown_result(had.attempt))
+            });
             let has_cause =
                 is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.take_tie(worker, had.step);
             demand!(

@@ -63,6 +63,8 @@ pub struct Records {
     origins: FxHashMap<AttemptId, Origin>,
     /// The attempts that a ledger has had as agreed.
     agreed: FxHashSet<AttemptId>,
+    /// Those after which a ledger has had neither a member that took part, nor a hash of the result.
+    unknown_results: FxHashSet<AttemptId>,
     /// The last step that each term kept from before.
     kept: Vec<(Ballot, Option<Step>)>,
     /// For each step's attempt, the landings that named it before any worker had it reported.
@@ -110,6 +112,10 @@ impl Records {
             let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
             self.origins.entry(state.attempt).or_insert(origin);
             self.agreed.insert(state.last_agreed);
+            let has_hash = state.commit.result_hash.is_some_and(|saved| saved.attempt == state.last_agreed);
+            if !has_hash && state.membership.workers().all(|worker| state.newcomers.contains(&worker)) {
+                self.unknown_results.insert(state.last_agreed);
+            }
         }
     }
 
@@ -195,6 +201,11 @@ impl Records {
 
     pub fn is_synced_by(&self, attempt: AttemptId, witnesses: &Witnesses) -> bool {
         !witnesses.is_empty() && self.syncs.get(&attempt).is_some_and(|disks| witnesses.is_subset(disks))
+    }
+
+    /// Whether the job has been left with nothing to compare a learner's state after this attempt with.
+    pub fn has_unknown_result(&self, attempt: AttemptId) -> bool {
+        self.unknown_results.contains(&attempt)
     }
 
     pub fn is_agreed(&self, attempt: AttemptId) -> bool {

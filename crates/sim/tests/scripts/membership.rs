@@ -112,3 +112,19 @@ fn a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchec
         job.settle();
     });
 }
+
+#[test]
+fn a_sound_learner_succeeds_the_last_members_without_a_reload_if_it_has_just_hashed() {
+    for (state_bytes, reloads) in [(2 << 20, 0), (15 << 30, 1)] {
+        Setup { hosts: 2, spares: 1, store: true, state_bytes, ..Setup::default() }.play(|job| {
+            job.run_until_committed(20);
+            job.run_until("the spare has the last step", |job| job.applied_on(2) == [job.ledger().agreed]);
+            let loads = job.count("snapshots loaded");
+            job.kill_host(0);
+            job.kill_host(1);
+            job.run_steps(3);
+            assert_eq!(job.count("snapshots loaded"), loads + reloads);
+            job.settle();
+        });
+    }
+}
