@@ -138,17 +138,22 @@ SCRIPTED = [
     scripted(
         "no-writer-admitted",
         [Edit(ADMISSION, "let is_stuck = cx.record.can_step()", "let is_stuck = false")],
-        "a_spare_whose_disk_works_replaces_the_only_member",
+        "a_spare_that_can_save_replaces_the_only_member",
     ),
     scripted(
         "no-writer-while-pending",
         [Edit(ADMISSION, "is_none_or(|last| last.finishes.advance)", "is_none()")],
-        "a_spare_whose_disk_works_replaces_a_member_that_has_advanced",
+        "a_spare_is_admitted_to_save_the_snapshot_that_advanced_steps_wait_for",
     ),
     scripted(
-        "writer-before-commit",
-        [Edit(ADMISSION, "is_none_or(|last| last.finishes.advance)", "is_none_or(|_| true)")],
-        "a_spare_whose_disk_works_replaces_the_only_member",
+        "no-hash-without-members",
+        [Edit("protocol/src/host/state_checks.rs", "(!has_veterans || is_member ||", "(is_member ||")],
+        "a_learner_hashes_at_once_when_no_member_has_the_state",
+    ),
+    scripted(
+        "unchecked-learner-succeeds",
+        [Edit("protocol/src/host/mod.rs", "self.forget_unchecked_states();", "")],
+        "a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchecked",
     ),
     scripted(
         "no-hash-on-admission",

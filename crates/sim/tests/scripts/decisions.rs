@@ -122,16 +122,13 @@ fn recover_does_not_reuse_what_an_interrupted_command_found() {
         job.start_coordinator(0);
         job.start_host(0);
         job.run_until_waiting_for("2 more of the last 3 hosts");
-        // The first command never learns that host 0 has nothing, so it is still looking when it lapses.
-        let pieces = job.hold(|it| matches!(it, Request::ToCoordinator { message: ToLeader::Pieces(_), .. }));
+        // The first command is still waiting for that disk when it lapses.
+        let hang = job.hang_disk(0);
         job.begin_decision(DecisionKind::Recover, false);
-        job.run_until("the host has been asked", |job| job.is_holding(pieces));
+        job.run_for(secs(1));
         job.interrupt_decision();
-        job.pause_coordinator(0);
-        job.release(pieces);
-        job.run_for(secs(10));
-        job.end_all_faults();
-        job.run_for(secs(10));
+        job.run_for(secs(20));
+        job.end(hang);
 
         job.start_host(1);
         job.run_until_waiting_for("1 more of the last 3 hosts");

@@ -1,9 +1,8 @@
 //! One leader takes over from another.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
-use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Hold, Request, Script, Setup, secs};
+use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
 
 #[test]
 fn the_late_commit_record_of_a_dead_leader_is_fenced() {
@@ -80,21 +79,24 @@ fn a_term_makes_only_one_fence() {
 
 #[test]
 fn unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader() {
-    Setup { hosts: 2, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
-        job.run_steps(3);
-        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
-        job.run_until("three steps are unsaved", |job| job.ledger().pending.len() >= 3);
-        // Host 1 takes seconds to notice, and host 0 dials at once.
+    Setup { hosts: 1, spares: 1, late_hosts: 1, store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(10);
+        let records =
+            job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+        job.run_until("a step is agreed and not committed", |job| !job.ledger().pending.is_empty());
+        job.run_for(ms(50));
+        let step = job.ledger().pending[0].clone();
+        // The member takes seconds to notice. The spare, which has the step too, dials at once and then dies.
         job.power_off_coordinator(0);
-        job.reset_links(0);
+        job.discard(records);
+        job.reset_links(1);
         job.start_coordinator(0);
-        job.start_host(2);
         let term = job.ledger().commit.id.term;
         job.run_until("the new term has begun", |job| job.ledger().commit.id.term > term);
-        job.kill_host(0);
-        job.discard(puts);
-        job.run_steps(10);
-        assert_eq!(job.count("reloads after steps were given up"), 0);
+        job.kill_host(1);
+        job.start_host(2);
+        job.expect_throughout(secs(3), "the step stays agreed", |job| job.ledger().agreed >= step.step);
+        job.run_until_committed(step.step.0);
         job.settle();
     });
 }

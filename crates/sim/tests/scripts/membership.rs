@@ -27,24 +27,43 @@ fn a_spare_takes_the_place_of_a_host_that_is_cut_off() {
     });
 }
 
-fn fill_the_only_members_disk(finish: Finish) {
-    Setup { hosts: 1, spares: 1, copies: 1, finish, ..Setup::default() }.play(|job| {
-        job.run_steps(3);
-        job.fill_disk(0);
-        let last = job.committed();
-        job.expect_within(secs(20), "the job goes on", |job| job.committed() > last + 10);
-        job.settle();
+/// The only member's host comes back without the share that holds the store, and the spare is down.
+fn unshare_the_only_members_store(job: &mut Script) {
+    job.run_steps(3);
+    job.kill_host(1);
+    job.kill_host(0);
+    job.set_store_shared(0, false);
+    job.start_host(0);
+    job.run_for(secs(5));
+}
+
+fn expect_spare_to_take_over(job: &mut Script) {
+    job.start_host(1);
+    let last = job.status().agreed.0;
+    job.expect_within(secs(20), "the job goes on", |job| job.committed() > last + 10);
+    job.kill_host(0);
+    job.set_store_shared(0, true);
+    job.settle();
+}
+
+#[test]
+fn a_spare_that_can_save_replaces_the_only_member() {
+    Setup { hosts: 1, spares: 1, store: true, ..Setup::default() }.play(|job| {
+        unshare_the_only_members_store(job);
+        expect_spare_to_take_over(job);
     });
 }
 
 #[test]
-fn a_spare_whose_disk_works_replaces_the_only_member() {
-    fill_the_only_members_disk(Finish::Commit);
-}
-
-#[test]
-fn a_spare_whose_disk_works_replaces_a_member_that_has_advanced() {
-    fill_the_only_members_disk(Finish::Advance);
+fn a_spare_is_admitted_to_save_the_snapshot_that_advanced_steps_wait_for() {
+    Setup { hosts: 1, spares: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        unshare_the_only_members_store(job);
+        let snapshot = job.ledger().commit.needed().next().unwrap().object;
+        job.damage_store(|store| drop(store.objects.remove(&snapshot)));
+        job.run_until("the loss is noticed", |job| !job.status().stored);
+        assert!(!job.ledger().pending.is_empty());
+        expect_spare_to_take_over(job);
+    });
 }
 
 #[test]
