@@ -106,6 +106,10 @@ impl Cluster {
             }
             let unnoticed = worker.user.drift_deadline(scenario).is_some_and(|last| worker.applied() > last);
             demand!(!unnoticed, Joiner, "the drift of {} has passed its window", name(&worker.id));
+            // A learner may put its hashes off only while it follows members that have the state.
+            let is_late =
+                worker.user.has_overlooked_drift_before(worker.applied()) && oracle.has_caught_up_alone(worker.id);
+            demand!(!is_late, Joiner, "{} has caught up with no member, and not noticed its drift", name(&worker.id));
         }
         Ok(())
     }

@@ -381,7 +381,12 @@ impl Agent {
         let (worker, term) = (WorkerId { host: self.id, serial }, self.host.record().commit.ballot());
         match *message {
             ToWorker::Apply { attempt, hash_now, .. } => {
-                world.oracle.is_sent(worker, Some(Sending { attempt, term, is_checked: hash_now }));
+                let record = self.host.record();
+                let are_all_new = record.membership.workers().all(|member| record.newcomers.contains(&member));
+                let is_left_to_learners = are_all_new && attempt == record.last_agreed;
+                world
+                    .oracle
+                    .is_sent(worker, Some(Sending { attempt, term, is_checked: hash_now, is_left_to_learners }));
             }
             ToWorker::Load { .. } => world.oracle.is_sent(worker, None),
             _ => {}

@@ -64,6 +64,8 @@ pub struct Sending {
     pub term: Ballot,
     /// The worker was to compare its state with a saved hash.
     pub is_checked: bool,
+    /// It was the newest agreed step, and no member had taken part in it.
+    pub is_left_to_learners: bool,
 }
 
 /// What one worker has applied and been told.
@@ -156,6 +158,11 @@ impl Oracle {
     /// A host sends its worker a step to apply, or else a snapshot to load.
     pub fn is_sent(&mut self, worker: WorkerId, step: Option<Sending>) {
         self.history(worker).on_the_way.push_back(step);
+    }
+
+    /// Whether the worker's last step was the newest, and it followed no member that had the state.
+    pub fn has_caught_up_alone(&self, worker: WorkerId) -> bool {
+        self.histories.get(&worker).and_then(|history| history.sending).is_some_and(|it| it.is_left_to_learners)
     }
 
     /// A worker applies a step. `waited` says that it called `commit` for it.

@@ -123,6 +123,11 @@ impl User {
         self.wrong_applies >= 3 && (self.drifted.is_some() || self.misreplayed || is_found_late)
     }
 
+    /// Whether it drifted while it followed the members, before this step, and has not noticed.
+    pub fn has_overlooked_drift_before(&self, step: Step) -> bool {
+        self.drifted_as_learner && self.unanswered_reports == 0 && self.drifted.is_some_and(|at| at < step)
+    }
+
     /// The last step that it may apply with its drift unnoticed. A member hashes one word in turn before each step.
     /// A learner hashes its whole state, but only a mebibyte for each millisecond that the job's steps take.
     pub fn drift_deadline(&self, scenario: &Scenario) -> Option<Step> {

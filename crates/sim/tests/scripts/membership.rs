@@ -109,9 +109,12 @@ fn a_learner_hashes_at_once_when_no_member_has_the_state() {
         let_spare_drift(job);
         let pause = job.pause_worker(2, 0);
         job.run_steps(10);
+        for member in job.status().members {
+            job.command(Command::Evict(member));
+        }
+        job.run_until("the members have left", |job| job.ledger().membership.is_empty());
         job.kill_host(0);
         job.kill_host(1);
-        job.run_for(secs(2));
         job.end(pause);
         job.run_steps(3);
         assert_eq!(job.count("drifts healed"), 1);
