@@ -182,6 +182,11 @@ impl World {
         } else if let (Some(since), Some(newest)) = (accepted, newest) {
             trace!(self, Story, "a loss is accepted, and {:?} kept", record.state());
             self.count("losses accepted");
+            // The operator may be choosing between two histories, of which workers have had only one reported.
+            let is_choice = !self.oracle.records.descends(record.ballot(), newest.ballot());
+            if let Some(excuse) = is_choice.then(|| self.oracle.records.excuse_for_any_fork()).flatten() {
+                self.oracle.excuse(excuse);
+            }
             let possible = self.reachable_state(control, since, newest, record);
             let kept = record.state();
             demand!(kept >= possible, Saved, "steps after {kept:?} are given up, though {possible:?} can be rebuilt");
