@@ -161,6 +161,16 @@ SCRIPTED = [
         "a_learner_that_seldom_hashes_does_so_when_it_is_admitted",
     ),
     scripted(
+        "strayed-members-kept",
+        [Edit(PLAN, "crews.iter().any(has_strayed)", "false && crews.iter().any(has_strayed)")],
+        "members_that_followed_the_history_that_is_given_up_are_removed",
+    ),
+    scripted(
+        "evicted-worker-not-told",
+        [Edit(WORKERS, "is told again.\n                worker.ended = false;", "\nworker.ended &= worker.going;")],
+        "an_evicted_worker_that_has_ignored_the_end_is_told_again",
+    ),
+    scripted(
         "only-replicas-asked",
         [Edit("protocol/src/host/supply.rs", "location.replicas.extend(others.collect::<Vec<_>>());", "drop(others);")],
         "a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it",

@@ -3,7 +3,8 @@
 use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, DecisionKind, ToLeader};
+use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
+use instep_protocol::record::Body;
 use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, StoreContents, secs};
 
 /// The ledger is lost together with the coordinator and host 2, so the new leader waits for that host.
@@ -222,4 +223,35 @@ fn a_new_store_commits_no_agreed_step_before_it_has_a_snapshot() {
             job.settle();
         });
     }
+}
+
+#[test]
+fn members_that_followed_the_history_that_is_given_up_are_removed() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let (old, last) = (job.back_up_ledger(), job.committed());
+        // The store and the ledger get one more step, and no host hears of it.
+        let news = job.hold(|request| match request {
+            Request::ToHost { coordinator: 0, message: ToHost::Entry(entry), .. } => {
+                matches!(entry.body, Body::Agree { .. })
+            }
+            _ => false,
+        });
+        job.run_until("the ledger has the next record", |job| job.ledger().commit.step > Step(last));
+        job.kill_coordinator(0);
+        job.lose_newest_record();
+        // The store loses it, and new workers on the same hosts compute it again under a rival.
+        (0..3).for_each(|host| job.kill_worker(host, 0));
+        job.allow_excused_fork();
+        let rival = job.start_rival(old);
+        job.run_steps(5);
+        job.kill_coordinator(rival);
+        job.discard(news);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("two histories");
+        job.begin_decision(DecisionKind::Recover, true);
+        job.run_until("the term has begun", |job| !job.ledger().recovering);
+        assert!(job.ledger().membership.is_empty());
+        job.settle();
+    });
 }

@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, Node, Request, Script, Setup, ms, secs};
 
 #[test]
 fn the_late_commit_record_of_a_dead_leader_is_fenced() {
@@ -84,19 +84,23 @@ fn unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader() {
         let records =
             job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
         job.run_until("a step is agreed and not committed", |job| !job.ledger().pending.is_empty());
-        job.run_for(ms(50));
+        job.run_for(ms(700));
         let step = job.ledger().pending[0].clone();
         // The member takes seconds to notice. The spare, which has the step too, dials at once and then dies.
         job.power_off_coordinator(0);
         job.discard(records);
         job.reset_links(1);
+        let (started, slow_dial) = (job.now(), job.cut(&[Node::Host(0)], &[Node::Coordinator(0)]));
         job.start_coordinator(0);
         let term = job.ledger().commit.id.term;
         job.run_until("the new term has begun", |job| job.ledger().commit.id.term > term);
         job.kill_host(1);
+        job.cut(&[Node::Host(2)], &[Node::Host(0)]);
         job.start_host(2);
-        job.expect_throughout(secs(3), "the step stays agreed", |job| job.ledger().agreed >= step.step);
+        job.run_until("a host's 3.5 s are nearly over", |job| job.now() > started + ms(3_300));
+        job.end(slow_dial);
         job.run_until_committed(step.step.0);
+        assert_eq!(job.count("turns refused"), 0);
         job.settle();
     });
 }

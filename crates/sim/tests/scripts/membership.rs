@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
-use instep_sim::script::{Script, Setup, secs};
+use instep_sim::script::{Script, Setup, ms, secs};
 
 #[test]
 fn a_paused_host_is_left_behind_and_rejoins() {
@@ -149,4 +149,23 @@ fn a_sound_learner_succeeds_the_last_members_without_a_reload_if_it_has_just_has
             job.settle();
         });
     }
+}
+
+#[test]
+fn an_evicted_worker_that_has_ignored_the_end_is_told_again() {
+    Setup { hosts: 2, spares: 1, compute: ms(15), ..Setup::default() }.play(|job| {
+        job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 20));
+        let spare = job.status().learners[0].clone();
+        // It reads two steps and the end at once. It finds its state wrong in between, and so ignores the end.
+        job.make_drift(2, 0);
+        let pause = job.pause_worker(2, 0);
+        job.run_steps(1);
+        job.command(Command::Stop);
+        job.run_until("the job has stopped", |job| job.ledger().stopped && job.committed() == job.ledger().agreed.0);
+        job.run_for(ms(10));
+        job.command(Command::Evict(spare));
+        job.run_for(ms(10));
+        job.end(pause);
+        job.settle();
+    });
 }
