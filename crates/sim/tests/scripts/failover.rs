@@ -100,7 +100,7 @@ fn unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader() {
         job.run_until("a host's 3.5 s are nearly over", |job| job.now() > started + ms(3_300));
         job.end(slow_dial);
         job.run_until_committed(step.step.0);
-        assert_eq!(job.count("turns refused"), 0);
+        assert_eq!(job.ledger().commit.logged(step.step).map(|it| it.attempt), Some(step.attempt));
         job.settle();
     });
 }
