@@ -8,7 +8,12 @@ workers, disks, ledger, store and links. A seed fixes the cluster, the subset of
 ```
 cargo run --profile sim -p instep-sim -- --seeds 100000      # on all cores
 cargo run --profile sim -p instep-sim -- --trace 29          # one seed's story; --messages for everything
+cargo run --profile sim -p instep-sim -- --everyday          # no second ledger, stray run, or rollback or change of the store
+cargo run --profile sim -p instep-sim -- --faults Blackout,LedgerBack    # every run has exactly these
 ```
+A sweep sorts its failures by their harm, from a lost step to a needless reload, and exits with an error for any of them.
+A bug that it finds is pinned by [a script](scripted-scenarios.md), and never by its seed.
+
 100,000 seeds are 5.1 million steps, 1.5 billion events, 2.3 million faults and 1.4 million virtual seconds. That takes
 about three minutes on 14 threads.
 
@@ -41,7 +46,7 @@ chosen around the first design's assumptions, and whatever that design could not
 A fork is excused only if, at a takeover that one history builds on and the other doesn't, three things held
 (`oracle/records.rs`). A fault had taken the missed record from the authority, or it was in another ledger. Nothing
 that the leader had read or heard had it. And the leader had heard as many hosts as it must go on with when its
-authority is sound. The run then ends, so what the job does about an excused fork is judged only if it says so first.
+authority is sound.
 
 | excuse | in 100,000 seeds |
 | --- | --- |
@@ -53,11 +58,31 @@ authority is sound. The run then ends, so what the job does about an excused for
 | a second job was created in an emptied store | 24 |
 | an operator accepted a loss for the other job, which an empty ledger had adopted | 64 |
 
+### After an excuse
+An excuse used to end the run, so nothing judged what the job did about its two histories. Now the run goes on (`oracle/forks.rs`).
+The reported steps form a tree. Each is judged on its own branch, and each new branch needs an excuse of its own. When the job reports two
+histories, the operator runs `recover`, and the job must become steady. When a second job has run, the operator removes it.
+
+Three checks hold in every run. A host may not follow a leader that lacks a step which the host knows to be committed. A leader
+that has heard of such a step may not begin a term without it. And the job may not be steady beside a host whose disk has one.
+
+Keeping a whole oracle for each history was the other option. It would have had to be copied at a fork that is recognised only
+afterwards, while the tree of applied steps was there already.
+
+Of seeds 0 to 59,999 on `e0620a6`, 90 had ended at an excuse. With the rest of each run judged, 89 pass. In the other (32670), the store
+loses only a successor's fence, and the deposed leader commits a refused attempt in that gap. Nine more failed at first through errors
+of the oracle. Six looked for the attempts of the foreign job's old steps, and three held a running leader to know that another job
+had been created in its emptied store.
+
+Two things are still judged less after an excuse. Deletions are judged only for the history that was last in use. And a second
+job's steps are judged, but not its takeovers.
+
+### Waits
 A wait for an operator needs a reason that `waits.rs` finds on the disks, in the stores and in the ledger, and status must
 name the command. An accepted loss must keep every step that the store and the undisturbed machines could rebuild.
 
 ## What the new faults found
-No wrong sum. `tests/seeds.rs` pins a seed for most of these; those marked * have none that still shows them.
+No wrong sum. Most of these have [a script](scripted-scenarios.md); those marked * have none.
 
 Steps lost or at risk:
 | fault | what happened | the fix |
@@ -111,7 +136,8 @@ Each of these was broken on purpose, and 1,000 seeds were run:
 | another job's host is not turned away | 1 |
 | the quorum rule is skipped; or only its clause for a ledger that is behind | 0; 0 |
 
-So the simulator is a weak test of the quorum rule, whose forks need several faults in one order. `crates/model` covers it.
+So the simulator is a weak test of the quorum rule, whose forks need several faults in one order. `crates/model` covers it, and
+scripts now do too.
 
 ### Eight rare seeds
 Each seed tells its story only on the commit where it failed, and each fix was shown to pass there.

@@ -68,13 +68,18 @@ So members report their hashes of a result as soon as they have them, and the le
 **What remains.** Take a job that applies `f` at step N and loses every machine an instant later, and one that applies `g`,
 which equals `f` on all earlier steps of the log. Their disks are the same, so no design can tell which of them a restart
 with `f` continues. Only a write between `apply` and the receipt would, and it would add a round trip and a sync to every step.
-That write is now made, but is not waited for. So the last step's result goes unchecked in these cases:
-- The hosts or the leader die before the entry is saved: milliseconds after the first step behind a snapshot, and half a
-  second and one hash after any other. It is also missing if a share's second member dies.
-- A worker that was following the members, with a state too large to hash in each step, outlives them all. The steps since its
-  last comparison are then unchecked, unless the last one's hash was saved.
+That write is now made, but is not waited for. So the last step's result goes unchecked if
+the hosts or the leader die before the entry is saved: milliseconds after the first step behind a snapshot, and half a
+second and one hash after any other. It is also missing if a share's second member dies.
 
-If receipts come to trail the steps, a commit record can carry the hash of its own last result, which would close the first case.
+A worker that was following the members, with a state too large to hash in each step, may outlive them all. The steps since its
+last comparison then used to stay unchecked, unless the last one's hash was saved. A script showed what that means: a spare of
+15 GiB drifted, the two members died, and it committed steps from the wrong state. Hashing at once is no help, since the newest saved
+hash is of the state before the last step. So such a worker now loads the state again (`StateChecks::is_beyond_checking`). At 15.8 GB
+that costs one restore, and only when every member is lost at once. If the saved data is lost too, the job waits for its operator,
+although the worker's state was probably right.
+
+If receipts come to trail the steps, a commit record can carry the hash of its own last result, which would close that gap.
 
 ## Drifting again and again
 A worker used to count only failed replays in a row, and one committed step reset the count. Replicas that diverged in every

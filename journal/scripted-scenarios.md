@@ -1,0 +1,44 @@
+# Scripted scenarios
+
+## The problem
+A regression test for the simulator used to be a pinned seed. A seed fixes a sequence of random draws, so any change to the
+number of messages gives it another story. An independent review switched off the fixes of nine pinned seeds, and all nine
+still passed. The same review planted 13 bugs, and 20,000 seeds missed seven of them. Five of those need several faults in one
+order, such as hosts that are dropped, steps committed without them, a blackout, and a ledger restored to just the right entry.
+
+## Options
+| option | outcome |
+| --- | --- |
+| Pin the seeds again after every change | Not tried. It takes a sweep with each fix switched off, and the sweep had already missed such bugs |
+| Aim the sweep, by giving every run the same few kinds of fault | Built, as `--faults`. With 12 kinds that bear on recovery, 20,000 seeds had 418 excused forks, where 60,000 of the full sweep had 90. It found four new failures. But it still leaves the order to chance |
+| A script that waits for conditions and names its victims | Chosen. The first 29 scripts took 0.6 s together |
+
+## How it works
+`crates/sim/src/script` builds a fixed cluster with the nemesis switched off, and the test drives the event loop. The oracle is
+the sweep's. `settle` hands the run over to the sweep's checks of progress.
+
+- **Delays stay random, and each script is played with four sets of them.** A script that passed only by the luck of one
+  timing would be a pinned seed again.
+- **A fault lasts until the script ends it.** The simulator gives every fault its end when it begins, and queues what is held up for
+  that moment. So a script's fault ends at a moment of its own, a million seconds away. Ending it moves that moment, and the events
+  that wait for it, to the present. A second kind of pause and cut would have needed a second set of rules in the oracle.
+- **A held message holds up its connection,** since TCP doesn't reorder.
+
+## What replaced the pinned seeds
+There were 25. Five were of the live move of a store, which has been removed. Nineteen have a script, and `make planted` switches
+each fix off and names the script that must then fail (`scripts/planted/scripted.py`).
+
+The last has none: a learner that was admitted to save a step before the last one was committed (2033576). With that condition
+removed, no script failed. Learners have since come to fetch unsaved steps, so it may no longer do harm.
+
+## Wrong guesses
+Five scripts at first passed with their fix switched off, so a script proves nothing until it has been seen to fail.
+
+| script | why it could not fail | what it does now |
+| --- | --- | --- |
+| A spare replaces a member that can't save (two scripts) | Without a store, a spare copies the steps without being admitted | The member's host lacks the share that holds the store |
+| `recover` doesn't reuse old findings | It paused the leader, which also drops them | A hung disk keeps the first command busy |
+| Steps are kept for a host that has yet to redial | The new host fetched the step from its holder. Later the step was given up, but the script looked for a refusal that nobody gets | It cuts that link, and looks at which attempt is committed |
+| A learner hashes at once when no member has the state | Dead members stay members until a learner is ready | It evicts them |
+
+Writing that last script found a wrong answer, in which [a drifted spare became the only member](state-hash.md#the-last-step).
