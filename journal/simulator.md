@@ -167,8 +167,9 @@ most blackouts, to spare a reload to workers that were not members yet.
 
 ### An independent review of the corrections
 An independent review read each check that was changed after it had failed, and compared it with the promises. It ran nothing.
-Since then the first excuse has been withdrawn, and the second has its stricter form. The others are still to be built.
-The last six rows are from a second such review, of `605f230`. Their stricter forms are not built either.
+The last six rows are from a second such review, of `605f230`. The stricter forms have since been built, except the one for a
+coordinator's new store, which was about the live move. The form for a replay that starts over at first failed 77 of 30,000 seeds,
+through an error of its own: it noted the term of a step that was sent again before the worker had loaded the snapshot.
 
 | change | verdict | a stricter form |
 | --- | --- | --- |
@@ -397,6 +398,5 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
   | 10082856 of `2c36824` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
   | 10070006 of `2c36824` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
 - By reading, a tie between two members counts as a drift for both. So a partner that drifts three times could end a sound worker.
-- The planted bug `no-second-listing` is never caught here, and `no-quorum` seldom. Only the models cover those rules.
 - Not modelled: detours between hosts, workers that run a second loop, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.
