@@ -173,8 +173,8 @@ impl Oracle {
 
     /// Whether a snapshot is of this step, or of one that builds on it.
     fn is_at_or_after(&self, manifest: &Manifest, applied: Applied) -> bool {
-        // A ledger may have adopted that job for a while. Its attempts were never in one.
-        if manifest.owner.job == FOREIGN_JOB {
+        // The foreign job's first snapshot is made up, and names no attempt. An operator may have made that job go on since.
+        if manifest.owner.job == FOREIGN_JOB && manifest.attempt == AttemptId::default() {
             return false;
         }
         let last = Some(Position { step: manifest.step, attempt: manifest.attempt });
