@@ -34,13 +34,16 @@ struct Loading {
     step: Step,
     bytes: u64,
     since: Time,
+    /// The worker had yet to report on something earlier, so it may be stuck before the load.
+    is_queued: bool,
 }
 
 impl CatchUp {
     /// The worker has been told to load this snapshot.
     pub fn handle_load(&mut self, now: Time, manifest: &Manifest) {
-        self.loading = Some(Loading { step: manifest.step, bytes: manifest.bytes, since: now });
-        self.awaited_since = Some(now);
+        let is_queued = self.awaited_since.is_some();
+        self.loading = Some(Loading { step: manifest.step, bytes: manifest.bytes, since: now, is_queued });
+        self.watch(now, true);
     }
 
     /// The worker reports that its state is that after `step`.
@@ -50,6 +53,7 @@ impl CatchUp {
             self.longest_load = self.longest_load.max(cx.since(loading.since));
             self.lag_after_load = lag(cx, step);
         }
+        self.loading.iter_mut().for_each(|loading| loading.is_queued = false);
         if lag(cx, step) == 0 {
             self.lag_after_load = 0;
         }
@@ -75,7 +79,7 @@ impl CatchUp {
         let apply = APPLY + 2 * ms(cx.record.typical_ms.into()) + ms(step_bytes / BYTES_PER_MS);
         // A worker whose loads are slower than we think would otherwise lose the log after each of them.
         let load = |loading: Loading| (LOAD + ms(loading.bytes / BYTES_PER_MS)).max(2 * self.longest_load);
-        apply + self.loading.map_or(Duration::ZERO, load)
+        apply + self.loading.filter(|loading| !loading.is_queued).map_or(Duration::ZERO, load)
     }
 
     /// Whether a newer snapshot might bring the worker closer to the job than its last one did. If not, it replays.
@@ -131,6 +135,15 @@ mod tests {
             worker.handle_reached(&cx, Step(1));
             assert!(!worker.has_stalled(&cx));
         }
+    }
+
+    #[test]
+    fn a_snapshot_that_is_sent_to_a_worker_that_is_stuck_gains_it_no_time() {
+        let (mut cx, mut worker) = (job(8), CatchUp::default());
+        worker.watch(cx.now, true);
+        cx.now += 2 * SECOND;
+        worker.handle_load(cx.now, &Manifest::default());
+        assert_eq!(patience(&mut cx, &mut worker), 4);
     }
 
     #[test]
