@@ -471,7 +471,8 @@ impl Host {
         self.copying.do_chores(&mut self.cx);
         if self.cx.disk.needs_probe(self.cx.now) {
             // The disk may be full, so it keeps nothing for learners. Trimming takes no room, and no new commit record.
-            self.cx.out.extend(self.cx.committed.snapshot.as_ref().map(|it| Action::Trim { before: it.step }));
+            let snapshot = self.cx.committed.releases_before().and(self.cx.committed.snapshot.as_ref());
+            self.cx.out.extend(snapshot.map(|snapshot| Action::Trim { before: snapshot.step }));
             self.cx.out.push_back(Action::ProbeDisk);
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));
