@@ -11,6 +11,7 @@ mod agent;
 mod cluster;
 mod control;
 mod finishing;
+mod kept;
 mod ledger;
 mod nemesis;
 mod net;

@@ -10,6 +10,7 @@ use instep_protocol::{Time, encode};
 use crate::Violation;
 use crate::cluster::Cluster;
 use crate::control::Input;
+use crate::kept::Kept;
 use crate::ledger::LedgerId;
 use crate::oracle::demand;
 use crate::storage::StoreId;
@@ -51,6 +52,7 @@ pub struct Progress {
     /// The operator's `stop` has reached the ledger.
     is_stopped: bool,
     inspections: u64,
+    pub kept: Kept,
     pub oldest_pending: Option<OldestPending>,
 }
 
@@ -69,7 +71,8 @@ impl Cluster {
         self.nemesis.note_aside(self.world.aside_until);
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_new_copies());
-        let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_recovery());
+        let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());
+        let judged = judged.and_then(|()| self.check_recovery());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
     }

@@ -260,6 +260,7 @@ impl Agent {
                 Wanted::Step(step) => step.buffers().map(|(buffer, extent)| (buffer, extent.shards as usize)).collect(),
                 Wanted::Snapshot(manifest) => vec![(Buffer::Snapshot(manifest.id), pieces.len())],
             };
+            world.learning_until = world.learning_until.max(world.now);
             self.moved.add(Flow::Fetch, pieces.iter().map(|piece| piece.len).sum());
             let mut pieces = pieces.into_iter();
             for (buffer, count) in counts {

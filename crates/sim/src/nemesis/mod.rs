@@ -157,6 +157,8 @@ impl Victim {
 pub struct Nemesis {
     /// When the last fault ends.
     pub troubled_until: Time,
+    /// When the last one ends that is not a worker's hang.
+    pub disturbed_until: Time,
     /// When the last one ends that is not confined to one machine.
     pub widespread_until: Time,
     /// The length of the fleet's ledger at its last backup.
@@ -220,6 +222,9 @@ impl Cluster {
     pub fn note_trouble(&mut self, reach: &Reach, until: Time) {
         let extend = |end: &mut Time| *end = until.max(*end);
         extend(&mut self.nemesis.troubled_until);
+        if !matches!(reach, Reach::HungWorker) {
+            extend(&mut self.nemesis.disturbed_until);
+        }
         match reach {
             Reach::Machine(machine) => extend(&mut self.world.machines[*machine].troubled_until),
             Reach::Workers | Reach::HungWorker => extend(&mut self.nemesis.widespread_until),

@@ -68,6 +68,7 @@ impl Cluster {
         world.net.deadlines().for_each(&mut visit);
         visit(&mut world.unsettled_until);
         visit(&mut self.nemesis.troubled_until);
+        visit(&mut self.nemesis.disturbed_until);
         visit(&mut self.nemesis.widespread_until);
     }
 }

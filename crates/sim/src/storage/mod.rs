@@ -14,7 +14,7 @@ use instep_protocol::{DiskId, Generation, HostId, JobId, Step, Term};
 use rustc_hash::FxHashSet;
 
 pub use self::disk::{Disk, DiskContents};
-pub use self::store::{Object, Put, Quota, Slot, Store, StoreCall, StoreContents, StoreId, is_fence};
+pub use self::store::{Object, Put, Quota, Slot, Store, StoreCall, StoreContents, StoreId, is_fence, size_of_object};
 
 /// Another job, whose data is left on a disk and in a store. It is far ahead of ours, and its state fits no worker.
 pub const FOREIGN_JOB: JobId = JobId(0xf0e1);

@@ -26,7 +26,7 @@ pub use self::state::{Arena, State};
 use crate::oracle::{Position, broken};
 use crate::scenario::Scenario;
 use crate::scenario::pick;
-use crate::world::{Event, Pid, World, trace};
+use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, agent};
 
 pub const SOCKET_DELAY: Duration = Duration::from_micros(50);
@@ -103,6 +103,7 @@ pub struct User {
     pub whim: Option<Whim>,
     /// The next piece of the user's code doesn't return before this time. The process lives, and keeps its heartbeat.
     pub hangs_until: Time,
+    first_hung_load: Option<Time>,
     /// It is in the user's code, and handles no message.
     busy: bool,
     step: UserStep,
@@ -115,6 +116,17 @@ pub struct User {
 }
 
 impl User {
+    /// It is sent a snapshot, or begins to load one. No host can tell a hang at that moment from a slow load, and one
+    /// that has seen a slow load allows twice as long.
+    fn note_load(&mut self, world: &mut World) {
+        if self.hangs_until > world.now {
+            let slowest = ms(30_000) + ms(world.scenario.words * world.scenario.word_bytes / 20_000);
+            let after_slow_load = self.first_hung_load.map_or(Duration::ZERO, |since| 2 * (world.now - since));
+            self.first_hung_load.get_or_insert(world.now);
+            world.learning_until = world.learning_until.max(world.now + slowest.max(after_slow_load));
+        }
+    }
+
     /// Only then may its host give it up. A worker whose state is right again must be kept, unless it has itself
     /// reported three wrong states: a load that was sent before the third report may be handled before the answer.
     /// After a tie of two, it is found to have been wrong only once it has been loaded anew.
@@ -160,6 +172,7 @@ impl Worker {
     pub fn start(world: &mut World, pid: Pid, id: WorkerId) -> Self {
         let (words, pace) = (world.scenario.words, world.scenario.pace);
         let batch = if pace.global_batch.is_some() { 0 } else { world.rng.u64(1..=3) };
+        world.learning_until = world.learning_until.max(world.now);
         let state_bytes = words * world.scenario.word_bytes;
         let introduction = Introduction { pid: pid as u32, batch, pace, state_bytes, launch: None };
         world.after(
@@ -186,6 +199,7 @@ impl Worker {
             noticed: false,
             whim: None,
             hangs_until: Time::ZERO,
+            first_hung_load: None,
             busy: false,
             step: UserStep::default(),
             hashes: Hashes::of_one_block(0, 0),
@@ -217,6 +231,9 @@ impl Worker {
                     && self.user.faulty_replays > 0
                 {
                     self.user.checkable.push(*attempt);
+                }
+                if matches!(message, ToWorker::Load { .. }) {
+                    self.user.note_load(world);
                 }
                 self.machine.receive(message);
             }

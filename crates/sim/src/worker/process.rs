@@ -169,6 +169,7 @@ impl Process for Simulated<'_> {
         user.state = State::parse(&snapshot.image);
         let judged = world.oracle.worker_loads(world.now, *id, snapshot.step, &user.state, was_sound, &world.storage);
         world.check(judged);
+        user.note_load(world);
         let time = world.about(ms(5));
         self.work(time);
         Ok(())
@@ -211,6 +212,7 @@ impl Process for Simulated<'_> {
         world.check(judged);
         if replayed {
             world.count("steps replayed");
+            world.learning_until = world.learning_until.max(world.now);
             let time = world.up_to(world.scenario.compute / 8);
             self.work(time);
         } else {

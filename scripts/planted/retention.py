@@ -1,0 +1,74 @@
+"""Bugs in what is kept and what is deleted."""
+
+from .edits import Bug, Edit, scripted
+
+HOLDS = "protocol/src/coordinator/durability/retention/holds.rs"
+OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
+DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
+OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
+
+RETENTION = [
+    Bug(
+        "hold-never-expires",
+        [
+            Edit(
+                "protocol/src/host/catch_up.rs",
+                "cx.since(since) > self.time_allowed(cx)",
+                "cx.since(since) > 1000 * self.time_allowed(cx)",
+            )
+        ],
+        caught_by=("simulator",),
+        script="a_hung_worker_holds_nothing_on_the_disks",
+    ),
+    Bug(
+        "unfinished-segment-deleted",
+        [Edit(DELETER, "saving.iter().chain(&self.proposed)", "saving.iter().take(0).chain(&self.proposed)")],
+        caught_by=("simulator",),
+    ),
+    scripted(
+        "stalled-download-holds",
+        [Edit("protocol/src/host/supply.rs", "if wanted.is_none() {", "if wanted.is_none() || cx.now > Time::ZERO {")],
+        "a_learner_whose_download_stands_still_holds_nothing",
+    ),
+    scripted(
+        "slow-load-repeated",
+        [Edit("protocol/src/host/supply.rs", "(may_skip && newest", "((may_skip || cx.now > Time::ZERO) && newest")],
+        "a_learner_that_takes_several_snapshots_time_to_load_loads_only_once",
+    ),
+    scripted(
+        "export-hold-never-expires",
+        [Edit(HOLDS, "known.bytes_read < hold.bytes_read", "known.bytes_read <= hold.bytes_read")],
+        "a_store_keeps_the_snapshot_of_an_export_while_that_reads_and_no_log",
+    ),
+    scripted(
+        "full-store-keeps-holds",
+        [Edit(OBJECTS, "Class::Held => self.is_short_of_room,", "Class::Held => false,")],
+        "a_store_that_a_hold_has_filled_lets_it_go_and_the_job_goes_on",
+    ),
+    scripted(
+        "no-room-for-fence",
+        [Edit(DELETER, "fence.log.iter().take(held)", "fence.log.iter().take(held.min(0))")],
+        "a_starting_leader_makes_room_for_its_fence",
+    ),
+    scripted(
+        "no-reserve",
+        [
+            Edit(
+                DELETER,
+                "StoreAnswer::FreeBytes(free) = answer { *free }",
+                "StoreAnswer::FreeBytes(free) = answer { free.and(None) }",
+            )
+        ],
+        "steps_leave_room_for_a_snapshot_where_the_free_space_is_known",
+    ),
+    scripted(
+        "remains-kept",
+        [Edit(OBJECTS, "Class::Abandoned => true,", "Class::Abandoned => false,")],
+        "the_remains_of_snapshots_that_were_given_up_are_deleted_before_any_succeeds",
+    ),
+    scripted(
+        "slow-listing-deletes-nothing",
+        [Edit(OLD_RECORDS, "(KEPT_RECORDS) < newest_then", "(KEPT_RECORDS) < newest_now")],
+        "deleting_keeps_up_with_listings_that_take_ten_seconds",
+    ),
+]
