@@ -15,7 +15,7 @@ use instep_protocol::coordinator::StoreRequest::{
     self, CreateRecord, Delete, FindObjects, GetRecord, ListObjects, ListRecords, Prepare, ReadObject, RepairRecord,
 };
 use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
-use instep_protocol::piece::{Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey};
+use instep_protocol::piece::{ExportHold, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::{Generation, JobId, Step, Term};
 use instep_storage::{Error, Store};
 use s3s::{HttpRequest, HttpResponse};
@@ -455,4 +455,19 @@ async fn urls_are_checked_and_a_delay_is_obeyed() {
     let (store, start) = (Store::open(&format!("{url}?delay_ms=80")).unwrap(), Instant::now());
     put(&store, 1).await.unwrap();
     assert!(start.elapsed() >= Duration::from_millis(80));
+}
+
+#[tokio::test]
+async fn a_renewed_hold_replaces_the_last_and_is_no_object() {
+    for Fixture { store, _dir, .. } in both().await {
+        assert_eq!(store.answer(StoreRequest::ListHolds).await, StoreAnswer::Holds(vec![]));
+        let first = ExportHold { job: JobId(7), export: u64::MAX, snapshot: 3, step: Step(12), bytes_read: 0 };
+        let renewed = ExportHold { bytes_read: 1 << 40, ..first };
+        store.put_hold(first, None).await.unwrap();
+        store.put_hold(renewed, Some(first)).await.unwrap();
+        assert_eq!(store.answer(StoreRequest::ListHolds).await, StoreAnswer::Holds(vec![renewed]));
+        assert_eq!(store.answer(ListObjects).await, Objects([].into()));
+        assert_eq!(store.answer(StoreRequest::DeleteHolds(vec![first, renewed])).await, Done);
+        assert_eq!(store.answer(StoreRequest::ListHolds).await, StoreAnswer::Holds(vec![]));
+    }
 }
