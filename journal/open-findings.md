@@ -8,6 +8,19 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## Copies
 
 ## Holding and deleting data
+- No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
+  `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
+- On hosts' disks, the slices of a snapshot that was given up stay until a later snapshot is committed, since disks are trimmed by step.
+- A full disk drops only its own held pieces, and the leader goes on holding on the others.
+- An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
+  a lost record names.
+- An export with read-only credentials and no `--join` holds nothing. It says so if it then fails.
+- `export --join` without a store holds the log as well, since disks are trimmed by step. So it fails if the job logs more than the bound (six
+  times the state) while it reads. `--dir` has no such limit, but a stopped `export --dir` keeps its snapshots' files until it is killed.
+- Commit records are deleted only after a listing, so their number is the rate of commits times the time of a listing. Those of the term before
+  last stay, if the last term was too short to delete them.
+- While a slow learner holds the log, the snapshots that pass are kept too, although only one is read. They count against the bound.
+- Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
 
 ## Transfers
 

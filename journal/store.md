@@ -9,6 +9,7 @@ store is also the authority for what is committed, so it must fence a deposed le
 | --- | --- |
 | `records/SEQUENCE` | one commit record, behind a format version, its sequence number and a checksum |
 | `data/HASH-JOB-gGENERATION-tTERM-sSTEP-ID-INDEX` | pieces end to end, each behind a 56-byte header |
+| `holds/JOB-EXPORT-sSTEP-SNAPSHOT-BYTES` | nothing: the name is an export's hold. See [retention.md](retention.md) |
 | `conditional-put-check` | a file on which a second conditional put must fail |
 | `last-deletion` | in a directory only: a random mark that changes before any record is deleted |
 

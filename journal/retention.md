@@ -1,0 +1,80 @@
+# Only progress holds data
+
+## The problem
+An independent review broke the old rules in four ways, each with real processes.
+
+| what was done | what happened | why |
+| --- | --- | --- |
+| A worker hangs in its own code. | The store grew until the log's description was 256 KiB: some 2,300 steps, or 12 TB at 5.26 GB a step. | Its host kept asking for the log, and the only bound was not in the bytes of the data. |
+| The same, with a quota. | The job stopped for good, even after the worker was killed. | A lease also put snapshots off, so the store was full of *needed* log. Freeing it took a snapshot and a record, which take room. |
+| An export takes 16 s. | It failed five times. | A snapshot is replaced after 4 s, and the export held nothing. |
+| Listings take a second. | No record was ever deleted. | A listing was compared with the newest record at its end, and more than 8 had been written by then. |
+
+## The rule
+Saved data is needed, held, or neither (`retention/mod.rs`). The decision that the rest follows from is that **a hold never puts a snapshot off.**
+What is needed is then the same with and without holds. Held objects are named by the commit record but not needed by it, so they can be deleted
+with no new record, and a store that a hold has filled recovers by deleting alone. A learner that finds a gap already knew what to do.
+
+Putting snapshots off had hidden a livelock, which we noticed while designing this. A worker more than 32 steps behind a snapshot loads it. If
+loading takes longer than the time between two snapshots, it would load for ever. Now it is sent a newer snapshot only if it has lost ground
+since its last load.
+
+## When has a learner stopped?
+| option | against |
+| --- | --- |
+| The worker's heartbeat | A thread sends it, and a hung loop doesn't stop that. |
+| The leader expires a lease whose step stands still | It stands still for the whole download and load of a snapshot. |
+| A fixed time | One `apply` of 5.26 GB may outlast any time that suits a small job. |
+| **The host times each worker's next report, by the bytes that it was given** | chosen |
+
+A step is allowed 5 s, twice the members' step, and a second for every 20 MB: 268 s at 5.26 GB. A load is allowed 30 s more and the same rate:
+18 minutes in all at 15.8 GB. A load that took longer doubles the next one's time. A download holds until no byte has moved for 10 s. A wrong
+verdict costs one more load and never an answer, so generous times are enough, and at the real size the bound in bytes comes first anyway.
+
+## The bound
+A learner that can catch up at all downloads faster than the log grows, so less than one state's worth of log is written while it gets its
+snapshot. It needs that, the interval in which it began (at least twice the state), the old snapshot, and the log of its own loading. The
+bound is six times the state (or the step, if that is larger): 95 GB, which is 12 steps and two old snapshots, or 15 steps and one.
+
+Replaced snapshots count, since with small steps they are all that matters. Without a store, a loss every 10 s could bring a snapshot of 15.8 GB
+that often, and a hold then lasts about a minute. The floor of 512 MiB is for small jobs, whose learners wait for the user's setup and not for bytes.
+
+## Exports
+| source | hold | against the others |
+| --- | --- | --- |
+| `--join` | a command to the leader, every 2 s | |
+| `--store` alone | an empty object whose name has the snapshot and the bytes read | An expiry time in the object would compare two clocks. An object among the data would be seen only by the large listing. A copy inside the store costs 15.8 GB and the right to write data. |
+| `--dir` | the snapshot's files are open and locked; the host unlinks such a file instead of reusing it | A hold file would need the right to write, a timer, and a look at the folder before every trim. |
+
+The leader times a hold by its own clock, from when it first sees each name, and deletes one that has stood still for 15 s. So an export that
+hangs or dies holds nothing. A replaced snapshot is deleted only after a listing of the holds that began after its replacement. An export that loses
+the race all the same starts again. In a store it holds its snapshot and no log: in the review's case that is 24 MB and not 640.
+
+## Deleting
+What a record releases is deleted by name when the record is committed. At 128 parts a step and three steps a second, a listing of a thousand
+names a second would barely keep up. Listings now find only what no record names. Of this term's objects, any whose id is not in use is deleted
+at once, so snapshots that keep failing no longer pile up. An earlier term's unknown objects wait, since a witness may know a record that names them.
+
+We wanted to delete records by number too, and did not. A record's name doesn't say whose it is, and only a listing shows that the store has
+not been swapped. Each listing is instead judged by the newest record at its beginning.
+
+## Room
+Where the free space is known, a step waits unless it leaves room for a snapshot, the pending steps and 2 MiB of records: 26.3 GB at the real size with
+one step pending. A snapshot is then due at once. Two other ways were weighed for buckets, and set aside.
+
+| option | against |
+| --- | --- |
+| Learn the quota from the first refusal | A passing shortage would teach a limit that the job then never tests again. |
+| Reserve the room with a filler object | 15.8 GB more to write and to pay for, in every job. |
+
+## What went wrong
+- The first reserve demanded its 2 MiB for the snapshot too. Headers and records took the free space past both limits at once, and the job
+  waited with no snapshot ordered. The slack is now there to be used.
+- A full disk was to drop its held pieces when a write of pieces failed. But the commit record failed first, and a failing disk is given no pieces.
+  It now trims before each probe.
+- The simulator's new check found a hung worker that held the log for 35 s. Its host had been paused, sent it a snapshot, and allowed it the time
+  for a load that it had not begun.
+
+## Tests
+The simulator has workers that hang and stores with a quota. Its check (`sim/src/kept.rs`) demands that nothing older than the snapshot is stored
+once nobody has caught up on anything for 16 s. `scripts/planted/retention.py` switches off each rule in turn, and names the script that must fail.
