@@ -14,6 +14,7 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - A full disk drops only its own held pieces, and the leader goes on holding on the others.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
   a lost record names.
+- A coordinator with an empty ledger makes no room for its fence in a full store.
 - An export with read-only credentials and no `--join` holds nothing. It says so if it then fails.
 - `export --join` without a store holds the log as well, since disks are trimmed by step. So it fails if the job logs more than the bound (six
   times the state) while it reads. `--dir` has no such limit, but a stopped `export --dir` keeps its snapshots' files until it is killed.

@@ -52,7 +52,7 @@ the race all the same starts again. In a store it holds its snapshot and no log:
 
 ## Deleting
 What a record releases is deleted by name when the record is committed. At 128 parts a step and three steps a second, a listing of a thousand
-names a second would barely keep up. Listings now find only what no record names. Of this term's objects, any whose id is not in use is deleted
+names a second would barely keep up. Listings now find only what no record names. An object whose id this leader gave out and no longer uses is deleted
 at once, so snapshots that keep failing no longer pile up. An earlier term's unknown objects wait, since a witness may know a record that names them.
 
 We wanted to delete records by number too, and did not. A record's name doesn't say whose it is, and only a listing shows that the store has
@@ -74,6 +74,8 @@ one step pending. A snapshot is then due at once. Two other ways were weighed fo
   It now trims before each probe.
 - The simulator's new check found a hung worker that held the log for 35 s. Its host had been paused, sent it a snapshot, and allowed it the time
   for a load that it had not begun.
+- We first took any unused object with our own term for abandoned. A sweep lost a step that way: a stray run and the fleet's leader, on different
+  ledgers, both had term 2, and one deleted what the other was saving. A term is not a leader. Now only ids that this process gave out count.
 
 ## Tests
 The simulator has workers that hang and stores with a quota. Its check (`sim/src/kept.rs`) demands that nothing older than the snapshot is stored

@@ -221,11 +221,14 @@ impl Durability {
                 self.records.handle_store(cx, answer);
             }
             _ => {
-                let saving: Vec<u64> = self.segments.ids().chain(snapshots.taking_id()).collect();
-                self.deleter.handle_store(cx, &answered, &saving);
+                self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);
             }
         }
+    }
+
+    fn ids_being_saved(&self, snapshots: &Snapshots) -> Vec<u64> {
+        self.segments.ids().chain(snapshots.taking_id()).collect()
     }
 
     /// The ledger has a new commit record, and the hosts have been sent it.
@@ -268,7 +271,7 @@ impl Durability {
         self.store_change = change.and_then(|it| it.advance(cx));
         store_checks::start_due(cx, self.scrub.fence().id);
         self.scrub.handle_tick(cx);
-        self.deleter.handle_tick(cx);
+        self.deleter.handle_tick(cx, &self.ids_being_saved(snapshots));
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);

@@ -3,7 +3,7 @@
 //! What a record releases is deleted by name, so no listing of the data has to keep up with the job. The scrub's listings
 //! find the rest: probes, the remains of failed writes, and whatever an earlier leader or a failed deletion has left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ const LIST_EVERY: Duration = ms(2_000);
 const MEASURE_EVERY: Duration = ms(1_000);
 const MEASURE_WHILE_SHORT: Duration = ms(100);
 const MEASURE_IN_VAIN: Duration = ms(60_000);
+/// For how many listings an id is remembered after its last use. What lands later goes once its step is released.
+const LISTINGS_REMEMBERED: u32 = 16;
 
 #[derive(Clone, Debug)]
 pub struct Deleter {
@@ -35,6 +37,8 @@ pub struct Deleter {
     fence_witnesses: Witnesses,
     /// The ids in the record that is on its way.
     proposed: Vec<u64>,
+    /// The ids that this leader has had objects written under, each with the number of listings since it was last in use.
+    issued: BTreeMap<u64, u32>,
     /// Objects that an export may just have begun to read. They go after a listing of the holds that begins later.
     unchecked: BTreeSet<ObjectName>,
     /// Those for which that listing is in progress.
@@ -59,6 +63,7 @@ impl Deleter {
             next_record_listing: cx.now,
             fence_witnesses: fence.quorums.all().flatten().copied().collect(),
             proposed: Vec::new(),
+            issued: BTreeMap::new(),
             unchecked: BTreeSet::new(),
             checking: None,
             next_hold_listing: cx.now,
@@ -105,8 +110,10 @@ impl Deleter {
         }
     }
 
-    pub fn handle_tick(&mut self, cx: &mut Context) {
+    /// `saving` has the ids of the segments and the snapshot that are being saved.
+    pub fn handle_tick(&mut self, cx: &mut Context, saving: &[u64]) {
         let Some(url) = cx.config.store.clone() else { return };
+        self.issued.extend(saving.iter().copied().chain(probes(cx)).map(|id| (id, 0)));
         let is_short = shortage(cx).is_some();
         if is_short && !self.was_short_of_room {
             let (committed, replaced) = (cx.committed.clone(), cx.holds.replaced().to_vec());
@@ -128,11 +135,12 @@ impl Deleter {
         }
     }
 
-    /// Sees every answer from the job's store, whoever asked. `saving` has the ids of the segments and the snapshot that
-    /// are being saved.
+    /// Sees every answer from the job's store, whoever asked.
     pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: &Answered, saving: &[u64]) {
         match (request, answer) {
             (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
+                self.issued.values_mut().for_each(|listings| *listings += 1);
+                self.issued.retain(|_, listings| *listings < LISTINGS_REMEMBERED);
                 self.delete_unless_exported(cx, objects.keys().copied(), saving);
             }
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.handle_records(cx, url, numbers),
@@ -214,16 +222,13 @@ impl Deleter {
         let mut needed: BTreeSet<u64> = saving.iter().chain(&self.proposed).copied().collect();
         needed.extend(committed.snapshot.iter().map(|snapshot| snapshot.id));
         needed.extend(committed.log_since_snapshot().map(|segment| segment.id));
-        for peer in cx.fleet.iter() {
-            if let StoreAccess::Checking { probe, .. } = &peer.store {
-                needed.insert(probe.id);
-            }
-        }
+        needed.extend(probes(cx));
         let replaced = cx.holds.replaced().iter().map(|snapshot| snapshot.id);
         let following: Witnesses = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id.disk).collect();
         Retained {
             committed,
             needed,
+            issued: self.issued.keys().copied().collect(),
             held: committed.log.iter().map(|segment| segment.id).chain(replaced).collect(),
             exported: cx.holds.exported(cx.now, committed),
             is_short_of_room: shortage(cx).is_some(),
@@ -239,7 +244,8 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     let Some((url, request)) = cx.store_calls.get(call) else { return };
     cx.room.handle_refused(cx.now);
     let StoreRequest::CreateRecord { record: fence, sequence } = request else { return };
-    if fence.lineage.current().sequence != *sequence {
+    // A coordinator whose ledger has no job has yet to show that this one is its own.
+    if fence.lineage.current().sequence != *sequence || cx.record.job != Some(fence.job) {
         return;
     }
     let url = &url.to_owned();
@@ -248,6 +254,14 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     if !objects.is_empty() && !cx.store_calls.is_pending(|request| matches!(request, StoreRequest::Delete { .. })) {
         cx.call_store(url, StoreRequest::Delete { records: Vec::new(), objects });
     }
+}
+
+/// The ids of the probes with which hosts are being checked.
+fn probes(cx: &Context) -> impl Iterator<Item = u64> {
+    cx.fleet.iter().filter_map(|peer| match &peer.store {
+        StoreAccess::Checking { probe, .. } => Some(probe.id),
+        _ => None,
+    })
 }
 
 fn parts(segment: &Arc<Segment>) -> impl Iterator<Item = ObjectName> {

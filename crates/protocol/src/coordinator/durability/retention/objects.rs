@@ -12,6 +12,8 @@ pub struct Retained<'a> {
     pub committed: &'a CommitRecord,
     /// Needed by the committed record, or being saved for a later one.
     pub needed: BTreeSet<u64>,
+    /// Given out by this leader. An owner doesn't show that, since leaders with different ledgers may have the same term.
+    pub issued: BTreeSet<u64>,
     /// Kept for learners, if their steps are not released.
     pub held: BTreeSet<u64>,
     /// Kept for exports, whatever their steps.
@@ -25,13 +27,13 @@ pub struct Retained<'a> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
-    /// Of another job, or of a later term.
+    /// Of another job, of a later term, or perhaps of another leader with our term.
     Foreign,
     Needed,
     Held,
     /// No record from the committed one on can name it.
     Released,
-    /// The remains of a snapshot or segment that this term gave up, or a probe that has been read.
+    /// The remains of a snapshot or segment that this leader gave up, or a probe that has been read.
     Abandoned,
     /// Of an earlier term, and named by no record that we know. A witness may know one.
     Unknown,
@@ -63,7 +65,7 @@ impl Retained<'_> {
         } else if self.held.contains(&object.id) {
             Class::Held
         } else if object.owner == committed.owner() {
-            Class::Abandoned
+            if self.issued.contains(&object.id) { Class::Abandoned } else { Class::Foreign }
         } else if is_before_snapshot {
             Class::Held
         } else {
@@ -93,6 +95,7 @@ mod tests {
     const HELD: u64 = 2;
     const EXPORTED: u64 = 3;
     const OTHER: u64 = 4;
+    const ISSUED: u64 = 5;
 
     #[test]
     fn only_our_own_objects_are_deleted_and_never_one_that_is_needed() {
@@ -113,7 +116,9 @@ mod tests {
             (owner(1, 2, 5), 10, HELD, [false, false, true, true]),
             (owner(1, 2, 4), 10, OTHER, [false, false, true, true]),
             (owner(1, 2, 5), 9, EXPORTED, [false, false, true, true]),
-            (owner(1, 2, 5), 25, OTHER, [true; 4]),
+            (owner(1, 2, 5), 25, ISSUED, [true; 4]),
+            (owner(1, 2, 5), 25, OTHER, [false; 4]),
+            (owner(1, 2, 5), 15, OTHER, [false; 4]),
             (owner(1, 2, 4), 20, OTHER, [false, false, false, true]),
             (owner(1, 2, 5), 20, NEEDED, [false; 4]),
             (owner(1, 2, 4), 25, NEEDED, [false; 4]),
@@ -127,6 +132,7 @@ mod tests {
                 let retained = Retained {
                     committed: &committed,
                     needed: [NEEDED].into(),
+                    issued: [NEEDED, HELD, ISSUED].into(),
                     held: [HELD].into(),
                     exported: [EXPORTED].into(),
                     has_snapshot: column == 1,
