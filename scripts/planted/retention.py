@@ -67,6 +67,11 @@ RETENTION = [
         "the_remains_of_snapshots_that_were_given_up_are_deleted_before_any_succeeds",
     ),
     scripted(
+        "same-term-is-ours",
+        [Edit(OBJECTS, "if self.issued.contains(&object.id)", "if self.issued.contains(&object.id) || object.id > 0")],
+        "an_object_of_another_leader_with_the_same_term_is_not_taken_for_abandoned",
+    ),
+    scripted(
         "slow-listing-deletes-nothing",
         [Edit(OLD_RECORDS, "(KEPT_RECORDS) < newest_then", "(KEPT_RECORDS) < newest_now")],
         "deleting_keeps_up_with_listings_that_take_ten_seconds",

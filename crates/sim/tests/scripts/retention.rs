@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use instep_protocol::Step;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
-use instep_protocol::piece::{ExportHold, PieceKind};
+use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
 use instep_protocol::status::WorkerState;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
@@ -245,6 +246,16 @@ fn a_full_disk_lets_go_of_what_is_only_held() {
         assert!(oldest(job) < snapshot.map(|step| step - 100));
         job.fill_disk(0);
         job.expect_within(secs(1), "the disk is trimmed", |job| oldest(job) >= snapshot);
+        job.settle();
+    });
+}
+
+#[test]
+fn an_object_of_another_leader_with_the_same_term_is_not_taken_for_abandoned() {
+    small_state().play(|job| {
+        let theirs = ObjectName { owner: job.ledger().commit.owner(), step: Step(10_000), id: 7, index: 0 };
+        job.damage_store(|store| drop(store.objects.insert(theirs, Vec::new())));
+        job.expect_throughout(secs(10), "it is kept", |job| job.store().objects.contains_key(&theirs));
         job.settle();
     });
 }
