@@ -132,11 +132,13 @@ impl Recovery {
                 )),
             )?;
         }
-        if commit.quorums.is_provisional() && !is_stored {
-            overrule(Doubt::AbsentHosts, self.check_holders_answered(cx, job))?;
-        }
         // A record that our ledger lacks shows that another leader has come since, which may still be committing steps.
         self.is_trusted &= cx.record.commit.id == commit.id;
+        // A new store has no record yet, but no host knows more than the leader that has just closed the old one.
+        let has_just_closed = self.is_trusted && commit.is_closing;
+        if commit.quorums.is_provisional() && !is_stored && !has_just_closed {
+            overrule(Doubt::AbsentHosts, self.check_holders_answered(cx, job))?;
+        }
         // `instep recover` must report the hosts that it gives up, also those that a trusted leader would not wait for.
         let is_trusted = self.is_trusted && (recovering.is_none() || abandons_store);
         if !is_stored && !is_trusted {
