@@ -82,6 +82,9 @@ impl Oracle {
     /// An authority takes a commit record. Returns the index of the landing.
     pub fn lands(&mut self, authority: Authority, ledger: LedgerId, record: &CommitRecord) -> usize {
         if let Some(snapshot) = record.snapshot.as_ref().filter(|it| self.manifests.last() != Some(it)) {
+            if !self.manifests.contains(snapshot) {
+                self.is_snapshot_on_disks = record.store.is_none();
+            }
             self.manifests.push(snapshot.clone());
             self.named_objects.extend(snapshot.locations().map(|location| location.object));
         }
@@ -362,7 +365,9 @@ impl Oracle {
     /// in the one that the job has moved to since.
     pub fn trimmed(&mut self, storage: &Storage) -> Result<(), Violation> {
         let Some(last) = self.log.last().copied() else { return Ok(()) };
-        let mut places = self.records.namings(last.attempt).chain(self.records.newest()).map(|landing| landing.store);
+        let places = self.records.namings(last.attempt).chain(self.records.newest()).map(|landing| landing.store);
+        // A job that is given a store relies on its disks until it has a snapshot there.
+        let mut places = places.chain(self.is_snapshot_on_disks.then_some(None));
         let rebuilds = places.any(|store| match store {
             Some(store) => self.is_in_store(store, storage, true),
             None => self.can_rebuild(|key| is_on_disks(storage, key)),
