@@ -7,6 +7,7 @@ COPY = "protocol/src/coordinator/durability/store_copy.rs"
 SCRUB = "protocol/src/coordinator/durability/scrub.rs"
 DECISIONS = "protocol/src/coordinator/decisions.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
+LEADER = "protocol/src/coordinator/leader.rs"
 COMMIT = "protocol/src/commit.rs"
 
 STORE_CHANGE = [
@@ -44,6 +45,27 @@ STORE_CHANGE = [
         "closing-record-drops-agreed-steps",
         [Edit(PLAN, "&commit, |_| true)", "&commit, |_| false)")],
         "agreed_steps_outlive_a_closing_record_that_the_ledger_missed",
+    ),
+    scripted(
+        "finished-job-is-not-repaired-for-a-move",
+        [Edit(LEADER, "finished || cx.decisions.current().is_some())", "finished || false)")],
+        "a_job_that_is_between_two_loops_replaces_a_lost_object_and_moves",
+    ),
+    scripted(
+        "move-waits-for-a-silent-host",
+        [Edit(PLAN, "self.is_trusted && commit.is_closing", "false")],
+        "a_silent_host_does_not_hold_up_the_move_of_a_job_that_has_no_witnesses_yet",
+    ),
+    scripted(
+        "first-store-releases-the-disks",
+        [
+            Edit(
+                COMMIT,
+                "(snapshot.owner.generation == self.id.generation).then_some(self.keep_from)",
+                "Some(if snapshot.owner.generation == self.id.generation { self.keep_from } else { self.step.next() })",
+            )
+        ],
+        "a_job_returns_to_a_full_store_while_only_its_disks_have_the_snapshot",
     ),
     scripted(
         "lost-snapshot-releases-the-disks",

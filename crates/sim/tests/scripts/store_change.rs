@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
 use instep_sim::script::{Request, Script, Setup, StoreContents, StoreId, ms, secs};
 
 fn change_to(store: Option<StoreId>) -> DecisionKind {
@@ -225,6 +225,62 @@ fn a_first_store_that_is_lost_with_its_first_snapshot_is_left_with_the_members_s
         job.start_all();
         job.decide(change_to(None), true);
         assert!(job.ledger().commit.step.0 >= committed);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_job_that_is_between_two_loops_replaces_a_lost_object_and_moves() {
+    Setup { store: true, first_loop: Some(5), last_step: Some(10), ..Setup::default() }.play(|job| {
+        job.run_until("the first loop has finished", |job| job.ledger().finished);
+        let new = job.new_store();
+        let late = job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Report(..), .. }));
+        job.damage_store(|store| store.objects.clear());
+        job.begin_decision(change_to(Some(new)), false);
+        job.run_for(ms(150));
+        job.release(late);
+        run_until_closed(job);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_silent_host_does_not_hold_up_the_move_of_a_job_that_has_no_witnesses_yet() {
+    let setup = Setup { hosts: 1, store: true, cold: true, compute: secs(30), ..Setup::default() };
+    // The disk must have failed a write before the first snapshot is committed.
+    Setup { store_delay: ms(300), ..setup }.play(|job| {
+        job.fill_disk(0);
+        job.start_all();
+        job.decide(DecisionKind::Init, false);
+        job.run_until("it has a member", |job| !job.status().members.is_empty());
+        // Its next greeting says that it holds the job.
+        job.reset_links(0);
+        job.run_for(secs(1));
+        assert!(job.ledger().commit.quorums.is_provisional());
+        job.pause_host(0);
+        let new = job.new_store();
+        change(job, Some(new));
+    });
+}
+
+#[test]
+fn a_job_returns_to_a_full_store_while_only_its_disks_have_the_snapshot() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.command(Command::Resize { min_workers: Some(4), max_workers: None });
+        job.run_for(secs(1));
+        let store = job.store_id();
+        change(job, None);
+        job.begin_decision(change_to(Some(store)), false);
+        run_until_closed(job);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("the fence is committed", |job| job.ledger().commit.quorums.earlier.is_empty());
+        let limit = job.limit_store(1, true);
+        job.release(puts);
+        job.run_until("the old objects make room", |job| job.store().objects.keys().all(|it| it.step.0 > 0));
+        job.end(limit);
+        job.await_decision();
+        job.command(Command::Resize { min_workers: Some(1), max_workers: None });
         job.settle();
     });
 }
