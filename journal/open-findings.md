@@ -37,3 +37,10 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## Changing the store
 
 ## Tests
+- The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
+  disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
+- After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
+- No test fails if a learner is admitted to save a step while an earlier one waits in `commit` (the condition on `pending` in
+  `Admission::add_writer`). The condition may no longer be needed.
+- `old-chunk` and `receipt-by-step-number` fail only 2 or 3 of 1,000 seeds, so a change that gives the seeds other runs may let
+  `make planted` miss them.

@@ -1,8 +1,9 @@
 # Planted bugs
 
 The problem: the simulator and the drills pass, and that means nothing until they are seen to fail. `make planted` puts
-one bug at a time into a copy of the sources, builds it, runs seeds 0 to 999 of the simulator and one drill of 8 to 14 s,
-and fails unless the bug is caught and the code as it is passes. It took 5 minutes, and its drills need root.
+one bug at a time into a copy of the sources, builds it, and runs seeds 0 to 999 of the simulator, its scripted scenarios, and
+one drill of 8 to 14 s. It prints what caught each bug, and fails unless every bug is caught and the code as it is passes. Its drills
+need root, and `ARGS=--no-drills` leaves them out. A bug that only a script must catch gets neither a sweep nor a drill.
 
 The bugs are replacements of text (`scripts/planted/bugs.py`). Switches in the runtime would save the builds, but would
 ship with it, and patch files go stale when a neighbouring line changes. A test checks that each replacement still fits.
@@ -43,11 +44,28 @@ control itself failed two seeds. It passed all 1,000 on the later code that the 
 | `no-quorum` | a starting leader asks for no quorum of hosts | 1, and only as a wait that no command ends |
 | `no-second-listing` | a fence counts as soon as the store has taken it | **none** |
 
-- **`no-second-listing` is not caught, so `make planted` fails.** Of 8,000 seeds 13 failed, all as waits for a quorum, which
+- **`no-second-listing` is not caught by a sweep.** Of 8,000 seeds 13 failed, all as waits for a quorum, which
   the bug has nothing to do with; the control was not run on those seeds. The bug needs a starting leader that is paused
   between its listing and its fence, while the old leader writes more than eight records and deletes the first of them.
 - **`no-quorum` is seldom caught.** Of 8,000 seeds 30 failed, and 10 of those broke a promise. A leader also gives connected
   hosts 250 ms to answer, which is usually enough. The model of the real machines finds the lost step in five moves.
+
+## Bugs that only scripts catch
+An independent review planted five bugs in recovery that 20,000 seeds each did not find. Each needs several faults in one order,
+so [a script](scripted-scenarios.md) now brings that order about. So do scripts for the two bugs above, and for a second pair of weakened quorums.
+
+| bug | what is changed | what the script does |
+| --- | --- | --- |
+| `no-veto` | a host follows a leader with a higher record, although that lacks its committed steps | a witness of another history returns |
+| `highest-step-hides-fork` | of two histories, the one with more steps is chosen | the same |
+| `promise-forgotten` | a host that restarts ignores the promise on its disk | it restarts between its promise to a rival and that rival's fence, and meets the first leader |
+| `quorum-trusts-old-ledger` | a ledger that is known to be behind needs only the usual quorum | one of three hosts commits alone, and the ledger is lost |
+| `quorum-one-short`, `no-quorum` | k hosts may be away, or all | two of three commit, and the third returns with an old ledger |
+| `quorum-by-copies-alone` | k is `--copies`, also where that is over half | one of two commits, and the other returns with an old ledger |
+| `quorum-of-restarted-hosts` | any majority is enough | two of five commit, and the other three restart with an old ledger |
+| `no-second-listing` | a fence counts although later records exist | a stray run's fence is held until its number has been used and deleted |
+
+The rest of `scripts/planted/scripted.py` switches off the fixes of bugs that sweeps once found.
 
 ## What masks what
 - **Fencing.** In the drill, the leader that wakes is told by the first host's greeting that it lacks steps, and steps down,
