@@ -10,6 +10,7 @@ use instep_protocol::local::{ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{CopyId, Greeting, Sink};
 use instep_protocol::piece::{Buffer, Location, PieceKey};
+use instep_protocol::transfer::FetchFailure;
 use instep_protocol::{AttemptId, Serial, Step};
 use instep_storage::Disk;
 use instep_worker::heap::Heap;
@@ -368,7 +369,10 @@ impl Control {
             let outcome = match (&what, parts) {
                 (Wanted::Snapshot(_), Some(mut parts)) => fetcher.snapshot(pieces, parts.remove(0)).await,
                 (Wanted::Step(step), Some(rounds)) => fetcher.step(step, pieces, rounds, &shelf).await,
-                (_, None) => Err("room for it in this host's memory".into()),
+                (_, None) => Err(FetchFailure {
+                    error: Some("it has no room in its memory".into()),
+                    ..FetchFailure::absent("the state")
+                }),
             };
             desk.post(Event::Fetched(tokio::task::id(), what, outcome));
         });

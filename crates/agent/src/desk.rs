@@ -7,7 +7,7 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::message::{CopyId, Sink, ToHost};
 use instep_protocol::piece::ObjectName;
-use instep_protocol::transfer::Failure;
+use instep_protocol::transfer::{Failure, FetchFailure};
 use instep_protocol::{AttemptId, HostId, Serial};
 use tokio::sync::mpsc;
 
@@ -37,7 +37,7 @@ pub enum Event {
     PromiseSaved(Ballot, bool),
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
-    Fetched(tokio::task::Id, Wanted, Result<(), String>),
+    Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
     Notice,

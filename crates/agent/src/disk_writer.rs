@@ -13,7 +13,7 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
-use instep_protocol::transfer::{Failure, Flow};
+use instep_protocol::transfer::{Failure, Flow, STALL};
 use instep_storage::Disk;
 
 use crate::desk::{Desk, Event};
@@ -24,8 +24,8 @@ use crate::traffic::Traffic;
 
 /// The most that one sync covers, so that the first piece of a backlog doesn't wait for the last.
 const BATCH_BYTES: usize = 32 << 20;
-/// A lane that is this far behind takes no more writes. Each holds memory, and with a store no step waits for them.
-const MAX_LAG: Duration = Duration::from_secs(10);
+/// A lane that has stalled takes no more writes. Each holds memory, and with a store no step waits for them.
+const MAX_LAG: Duration = STALL;
 /// So many tasks pile up only behind one that hangs.
 const MAX_MAINTENANCE: usize = 64;
 
@@ -53,7 +53,6 @@ enum Maintenance {
 struct QueuedWrite {
     id: WriteId,
     pieces: Vec<Piece>,
-    queued: Instant,
 }
 
 impl QueuedWrite {
@@ -100,13 +99,13 @@ impl DiskWriter {
         let is_log = id.is_log();
         let lane = if is_log { &self.log } else { &self.slices };
         if lock(&lane.lagging_since).is_some_and(|since| since.elapsed() > MAX_LAG) {
-            let error = format!("an earlier write to the disk has taken more than {} s", MAX_LAG.as_secs());
+            let error = format!("an earlier write to the disk has not moved for {} s", MAX_LAG.as_secs());
             return self.desk.post(Event::Written(id, Sink::Disk, Err(error.into())));
         }
         if is_log {
             self.gate.log_queued();
         }
-        lane.writes.send(QueuedWrite { id, pieces, queued: Instant::now() }).ok();
+        lane.writes.send(QueuedWrite { id, pieces }).ok();
     }
 
     pub fn save_record(&self, record: Arc<CommitRecord>) {
@@ -171,7 +170,7 @@ fn maintain(disk: &Disk, desk: &Desk, tasks: mpsc::Receiver<Maintenance>) {
 /// A thread that writes pieces.
 struct Lane {
     writes: mpsc::Receiver<QueuedWrite>,
-    /// What the lag of the batch under way is counted from.
+    /// When the batch under way last moved.
     lagging_since: Arc<Mutex<Option<Instant>>>,
     disk: Arc<Disk>,
     gate: Arc<Gate>,
@@ -182,16 +181,15 @@ struct Lane {
 impl Lane {
     fn write_log(&self) {
         while let Some(batch) = self.next_batch() {
-            self.write(&batch, batch[0].queued);
+            self.write(&batch);
             self.gate.log_done(batch.len());
         }
     }
 
-    /// Slices give way to the log on purpose, so their time in the queue is not lag.
     fn write_slices(&self) {
         while let Some(batch) = self.next_batch() {
             self.gate.give_way(batch.iter().map(|write| write.bytes() as u64).sum());
-            self.write(&batch, Instant::now());
+            self.write(&batch);
         }
     }
 
@@ -206,19 +204,21 @@ impl Lane {
         Some(batch)
     }
 
-    fn write(&self, batch: &[QueuedWrite], since: Instant) {
+    fn write(&self, batch: &[QueuedWrite]) {
         let pieces = batch.iter().flat_map(|write| &write.pieces);
         let pieces: Vec<_> = pieces.map(|piece| (piece.key, &piece.bytes[..])).collect();
-        *lock(&self.lagging_since) = Some(since);
-        let outcome = self.disk.write(&pieces).map_err(Failure::from);
+        let meter = |bytes| {
+            *lock(&self.lagging_since) = Some(Instant::now());
+            // A lane has either parts or slices.
+            self.traffic.add_write(batch[0].id, Flow::Disk, bytes);
+        };
+        *lock(&self.lagging_since) = Some(Instant::now());
+        let outcome = self.disk.write_metered(&pieces, &meter).map_err(Failure::from);
         *lock(&self.lagging_since) = None;
         if let Err(error) = &outcome {
             tracing::warn!("{error}");
         }
         for write in batch {
-            if outcome.is_ok() {
-                self.traffic.add_write(write.id, Flow::Disk, write.bytes() as u64);
-            }
             let outcome = outcome.clone().and_then(|()| check_unchanged(&write.pieces));
             self.desk.post(Event::Written(write.id, Sink::Disk, outcome));
         }

@@ -18,7 +18,7 @@ use crate::inbox::{Inbox, Input};
 use crate::message::{Purpose, ShardHead, ToPeer};
 use crate::shelf::Shelf;
 
-const DIAL: Duration = Duration::from_secs(3);
+pub const DIAL: Duration = Duration::from_secs(3);
 /// A connection that has carried nothing for this long is closed, since its other end may have vanished.
 pub const IDLE: Duration = Duration::from_secs(120);
 
@@ -71,12 +71,13 @@ impl Server {
     }
 
     async fn serve(&self, mut reader: Reader, mut writer: Writer) {
+        writer.give_up_after(IDLE);
         while let Ok(Ok((key, _))) = timeout(IDLE, reader.recv::<PieceKey>()).await {
             let Ok(piece) = timeout(IDLE, self.read(key)).await else { return };
             // Making a frame hashes its payload.
             let answer = tokio::task::spawn_blocking(move || Frame::new(&piece.is_some(), piece.unwrap_or_default()));
             let Ok(answer) = answer.await else { return };
-            if !matches!(timeout(IDLE, writer.send(answer)).await, Ok(Ok(()))) {
+            if writer.send(answer).await.is_err() {
                 return;
             }
         }

@@ -1,7 +1,7 @@
-//! Pieces on their way to being saved, and putting them in the store. A put is never cancelled, and is answered once.
+//! Pieces on their way to being saved, and putting them in the store. A put is answered once, and given up only if it stalls.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use instep_protocol::commit::RecordId;
@@ -22,10 +22,6 @@ use crate::traffic::Traffic;
 /// Objects that are put at a time. Slices have a limit of their own, which leaves the store room for the log.
 const PARALLEL_PARTS: usize = 16;
 const PARALLEL_SLICES: usize = 4;
-/// The pauses before a failed put is tried again. A longer outage is for the leader to see.
-const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(100)];
-/// A put that took this long to fail is not tried again.
-const RETRY_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Piece {
@@ -119,19 +115,20 @@ impl Uploader {
     pub fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
         let (store, desk, traffic) = (self.store.clone(), self.desk.clone(), self.traffic.clone());
         self.data.spawn(async move {
-            let bytes = pieces.iter().map(|piece| piece.bytes.len() as u64).sum();
-            let outcome = async { store?.put(id, object, pieces).await }.await;
-            if outcome.is_ok() {
-                traffic.add_write(id, Flow::Store, bytes);
-            }
+            let outcome = async { store?.put(id, object, pieces, traffic).await }.await;
             desk.post(Event::Written(id, Sink::Store, outcome));
         });
     }
 
     pub fn check(&self, fence: RecordId, probe: ObjectName) {
-        let (store, desk) = (self.store.clone(), self.desk.clone());
+        let (store, desk, traffic) = (self.store.clone(), self.desk.clone(), self.traffic.clone());
         self.data.spawn(async move {
-            let outcome = async { store?.store.check(fence, probe).await.map_err(|error| error.to_string()) }.await;
+            let outcome = match store {
+                Ok(it) => {
+                    traffic.with_retries(|| it.store.check(fence, probe)).await.map_err(|error| error.to_string())
+                }
+                Err(why) => Err(why),
+            };
             desk.post(Event::StoreChecked(probe, outcome));
         });
     }
@@ -147,7 +144,7 @@ impl Destination {
         }
     }
 
-    async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) -> Result<(), Failure> {
+    async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>, traffic: Traffic) -> Result<(), Failure> {
         let permits = if id.is_log() { &self.part_permits } else { &self.slice_permits };
         let queued = Instant::now();
         let permit = permits.acquire().await;
@@ -155,7 +152,10 @@ impl Destination {
         if let Some(failure) = lock(&self.last_failure).as_ref().filter(|failure| failure.at > queued) {
             return Err(failure.error.clone());
         }
-        if let Err(error) = self.put_with_retries(object, &pieces).await {
+        let counted = traffic.clone();
+        let store = self.store.metered(move |bytes| counted.add_write(id, Flow::Store, bytes));
+        let put = || store.put(object, pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect());
+        if let Err(error) = traffic.with_retries(put).await {
             let error = Failure::from(error);
             *lock(&self.last_failure) = Some(FailedPut { at: Instant::now(), error: error.clone() });
             return Err(error);
@@ -165,18 +165,6 @@ impl Destination {
             return Ok(());
         }
         tokio::task::spawn_blocking(move || check_unchanged(&pieces)).await.map_err(|error| error.to_string())?
-    }
-
-    async fn put_with_retries(&self, object: ObjectName, pieces: &[Piece]) -> instep_storage::Result<()> {
-        let put = || self.store.put(object, pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect());
-        let began = Instant::now();
-        for pause in RETRY_PAUSES {
-            match put().await {
-                Err(_) if began.elapsed() < RETRY_WITHIN => tokio::time::sleep(pause).await,
-                outcome => return outcome,
-            }
-        }
-        put().await
     }
 }
 

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use instep_protocol::host::WriteId;
-use instep_protocol::transfer::{Flow, Moved};
+use instep_protocol::transfer::{FailureKind, Flow, Moved, Retries};
+use instep_storage::{Error, Result};
 
 use crate::lock;
 
@@ -18,8 +19,20 @@ impl Traffic {
     /// Counts bytes of a write to the store or to the disk.
     pub fn add_write(&self, id: WriteId, flow: Flow, bytes: u64) {
         self.add(flow, bytes);
-        if matches!(id, WriteId::Slice { .. }) {
+        if !id.is_log() {
             self.add(Flow::Snapshot, bytes);
+        }
+    }
+
+    /// Repeats a request to the store for as long as [`Retries`] says, and counts its SlowDowns.
+    pub async fn with_retries<T, F: Future<Output = Result<T>>>(&self, request: impl Fn() -> F) -> Result<T> {
+        let mut retries = Retries::default();
+        loop {
+            let outcome = request().await;
+            let Err(Error::Store { cause, .. }) = &outcome else { return outcome };
+            self.add(Flow::SlowDowns, (cause.kind == FailureKind::SlowDown).into());
+            let Some(pause) = retries.pause_after(cause.kind, crate::random()) else { return outcome };
+            tokio::time::sleep(pause).await;
         }
     }
 

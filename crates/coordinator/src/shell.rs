@@ -1,5 +1,7 @@
 //! The loop that feeds the machine events and carries out its actions.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Listener};
@@ -20,11 +22,17 @@ use crate::{Error, links};
 /// How long an operator is kept on the line while a demand is pending. Less than the client waits for one answer.
 const HOLD: Duration = Duration::from_millis(500);
 
+struct OpenStore {
+    store: Store,
+    /// Bytes of a request to it have moved since the last tick.
+    has_moved: Arc<AtomicBool>,
+}
+
 pub struct Shell {
     machine: Coordinator,
     ledger: Ledger,
     /// By URL. There is another only when an operator names one.
-    stores: FxHashMap<String, Store>,
+    stores: FxHashMap<String, OpenStore>,
     links: FxHashMap<HostId, Link>,
     desk: Desk,
     events: mpsc::UnboundedReceiver<Event>,
@@ -99,6 +107,9 @@ impl Shell {
     fn tick(&mut self) -> Result<(), Error> {
         while let Ok(event) = self.events.try_recv() {
             self.handle(event)?;
+        }
+        for (url, _) in self.stores.iter().filter(|(_, open)| open.has_moved.swap(false, Relaxed)) {
+            self.machine.handle_store_moved(url);
         }
         self.machine.handle_tick(self.now());
         Ok(())
@@ -195,11 +206,13 @@ impl Shell {
     }
 
     fn store(&mut self, url: String) -> instep_storage::Result<Store> {
-        if let Some(store) = self.stores.get(&url) {
-            return Ok(store.clone());
+        if let Some(open) = self.stores.get(&url) {
+            return Ok(open.store.clone());
         }
-        let store = Store::open(&url)?;
-        self.stores.insert(url, store.clone());
+        let has_moved = Arc::<AtomicBool>::default();
+        let flag = has_moved.clone();
+        let store = Store::open(&url)?.metered(move |_| flag.store(true, Relaxed));
+        self.stores.insert(url, OpenStore { store: store.clone(), has_moved });
         Ok(store)
     }
 }

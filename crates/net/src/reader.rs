@@ -41,6 +41,11 @@ impl Reader {
         self.local
     }
 
+    /// How much has arrived of the payload that an interrupted [`Self::recv`] was reading.
+    pub fn payload_so_far(&self) -> usize {
+        self.payload.as_ref().map_or(0, Vec::len)
+    }
+
     /// The next frame's head and payload. The payload is an allocation of its own. Cancel-safe.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<(T, Bytes), Error> {
         let outcome = self.next_frame().await;

@@ -1,6 +1,7 @@
 //! The sending half of a connection, and the frames that it sends.
 
 use std::io::{self, IoSlice};
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::frame::{HEADER_BYTES, Header};
@@ -47,11 +48,17 @@ impl Frame {
 /// Writes frames.
 pub struct Writer {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
+    stall_limit: Option<Duration>,
 }
 
 impl Writer {
     pub(crate) fn new(stream: impl AsyncWrite + Send + Unpin + 'static) -> Self {
-        Self { stream: Box::new(stream) }
+        Self { stream: Box::new(stream), stall_limit: None }
+    }
+
+    /// From now on a send fails if the connection takes none of its bytes for this long.
+    pub fn give_up_after(&mut self, stall: Duration) {
+        self.stall_limit = Some(stall);
     }
 
     /// Writes and flushes one frame. If this is cancelled, part of it may have gone: drop the connection.
@@ -85,11 +92,20 @@ impl Writer {
         let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
         let mut rest = slices.as_mut_slice();
         while !rest.is_empty() {
-            match self.stream.write_vectored(rest).await? {
+            let write = self.stream.write_vectored(rest);
+            let written = match self.stall_limit {
+                Some(limit) => tokio::time::timeout(limit, write).await.map_err(io::Error::from)?,
+                None => write.await,
+            };
+            match written? {
                 0 => return Err(io::Error::from(io::ErrorKind::WriteZero).into()),
                 written => IoSlice::advance_slices(&mut rest, written),
             }
         }
-        Ok(self.stream.flush().await?)
+        let flush = self.stream.flush();
+        match self.stall_limit {
+            Some(limit) => Ok(tokio::time::timeout(limit, flush).await.map_err(io::Error::from)??),
+            None => Ok(flush.await?),
+        }
     }
 }

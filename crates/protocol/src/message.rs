@@ -21,7 +21,7 @@ use crate::plan::{Plan, StepProfile};
 use crate::record::{Entry, Record};
 use crate::saved::{Extent, Finishes, Segment};
 use crate::tensor::{Key, Signature};
-use crate::transfer::{Failure, Moved};
+use crate::transfer::{Failure, FetchFailure, Moved, Progress as TransferProgress};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step};
 
 /// The first message on a connection to a coordinator.
@@ -121,7 +121,7 @@ pub enum ToLeader {
     Snapshot(u64, SnapshotReport),
     /// A piece could be had from nobody. Answered with a directory.
     Missing {
-        what: String,
+        failure: FetchFailure,
         tries: u32,
     },
     /// A part of a segment is on the host's disk or in the store, or with an error could not be written.
@@ -235,6 +235,10 @@ pub struct Heartbeat {
     pub holds: Option<AttemptId>,
     /// The bytes that it has saved and fetched so far.
     pub moved: Moved,
+    /// How far it has got with its writes to the store, or without one to its disk, if any is unfinished.
+    pub saving: Option<TransferProgress>,
+    /// How far it has got with a snapshot that it is downloading.
+    pub downloading: Option<TransferProgress>,
 }
 
 /// Why a worker takes no part in steps.

@@ -13,6 +13,7 @@ mod control;
 mod finishing;
 mod kept;
 mod ledger;
+mod lines;
 mod nemesis;
 mod net;
 mod operator;

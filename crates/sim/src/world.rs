@@ -10,6 +10,7 @@ use instep_protocol::{JobId, Time};
 
 use crate::finishing::Finishing;
 use crate::ledger::{Call, Ledger, LedgerId};
+use crate::lines::Lines;
 use crate::nemesis::Sequel;
 use crate::net::Net;
 use crate::operator::Operator;
@@ -111,6 +112,7 @@ pub struct World {
     /// Each worker's shared memory.
     pub arenas: Vec<Arena>,
     pub net: Net,
+    pub lines: Lines,
     pub ledgers: [Ledger; 3],
     pub storage: Storage,
     /// A worker steps aside only at the end of a step, which may be long after the fault that told it to.
@@ -158,6 +160,7 @@ impl World {
             homes: Vec::new(),
             arenas: Vec::new(),
             net: Net::new(machines, seats),
+            lines: Lines::default(),
             knowledge: Vec::new(),
             ledgers: Default::default(),
             storage,

@@ -7,7 +7,6 @@ mod envelope;
 mod error;
 pub mod etcd_member;
 mod files;
-mod latency;
 mod ledger;
 mod record;
 mod store;

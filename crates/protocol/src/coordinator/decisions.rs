@@ -138,6 +138,12 @@ impl Coordinator {
             self.step_down("an operator has given up what the store held".into());
         }
         let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));
-        Answer::Waiting(reason.unwrap_or_else(|| awaited.into()))
+        match self.cx.own_store_trouble() {
+            // This operator has asked to leave the store, and is told what that takes.
+            Some(trouble) if matches!(decision.kind, DecisionKind::Store(_)) && !decision.accept_data_loss => {
+                Answer::Waiting(format!("{trouble}. {}", super::moving::IF_STORE_IS_GONE))
+            }
+            _ => Answer::Waiting(reason.unwrap_or_else(|| awaited.into())),
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::durability::{Protection, retention};
 use super::leader::Leader;
-use super::{Context, Coordinator, Role, finish, liveness};
+use super::{Context, Coordinator, Role, finish, liveness, moving};
 use crate::clock::ms;
 use crate::commit::Witnesses;
 use crate::message::{Holdup, Stage};
@@ -80,44 +80,27 @@ impl Coordinator {
             return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
         }
         match &self.role {
-            Role::Recovering(recovery) => match cx.store_calls.trouble(cx.now) {
-                Some(trouble) => {
-                    let reason = retention::holdup(cx).unwrap_or_else(|| store_trouble(&trouble));
-                    Some(Holdup { reason, data_lost: false })
-                }
+            Role::Recovering(recovery) => match moving::store_holdup(cx, |_| true) {
+                Some(reason) => Some(Holdup { reason: retention::holdup(cx).unwrap_or(reason), data_lost: false }),
                 None => Some(recovery.holdup.clone()),
             },
             Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
-            Role::Leading(leader) => {
-                if let Some(holdup) = leader.replays.holdup(cx) {
-                    return Some(holdup);
-                }
-                let missing = leader.snapshots.missing.as_ref().filter(|(_, at)| cx.since(*at) < ms(3_000));
-                match missing.filter(|_| !Leader::has_state(cx)) {
-                    Some((what, _)) => Some(Holdup {
-                        reason: format!("a host or a store that holds {what}. If it is gone, run `instep recover`"),
-                        data_lost: true,
-                    }),
-                    None if are_all_lost(cx, leader) => Some(Holdup {
-                        reason: format!(
-                            "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
+            Role::Leading(leader) if let Some(holdup) = leader.replays.holdup(cx) => Some(holdup),
+            Role::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !Leader::has_state(cx)) {
+                Some(holdup) => Some(holdup),
+                None if are_all_lost(cx, leader) => Some(Holdup {
+                    reason: format!(
+                        "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
                              are gone, run `instep recover`",
-                            cx.committed.step
-                        ),
-                        data_lost: true,
-                    }),
-                    None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
-                }
-            }
+                        cx.committed.step
+                    ),
+                    data_lost: true,
+                }),
+                None => awaited(cx, leader).map(|reason| Holdup { reason, data_lost: false }),
+            },
             Role::Standby(_) | Role::Claiming => None,
         }
     }
-}
-
-pub fn store_trouble(trouble: &str) -> String {
-    format!(
-        "{trouble}. If it is gone for good, run `instep store --accept-data-loss` with its URL, another URL or --none"
-    )
 }
 
 /// Why no further step may be committed on top of the last.
@@ -138,14 +121,24 @@ fn are_all_lost(cx: &Context, leader: &Leader) -> bool {
     let has_hosts = cx.fleet.heard(cx.now).next().is_some();
     let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
     let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));
-    is_away && has_hosts && cx.record.commit.snapshot.is_some() && !Leader::has_state(cx)
+    let is_restoring = || leader.failed_downloads.is_any_moving(cx);
+    is_away && has_hosts && !is_restoring() && cx.record.commit.snapshot.is_some() && !Leader::has_state(cx)
 }
 
 fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let record = &cx.record;
     let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
     let is_stalled = is_behind || cx.since(leader.last_commit) >= ms(500) || leader.durability.pauses_steps();
-    if let Some(reason) = is_stalled.then(|| leader.durability.holdup(cx)).flatten() {
+    let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
+    if record.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
+        let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
+        let detail = saving.or_else(|| cx.store_access_trouble()).map(|reason| format!("; that waits for {reason}"));
+        return Some(format!(
+            "the first snapshot, to be saved to {place}{}",
+            detail.unwrap_or_else(|| moving::writes(cx))
+        ));
+    }
+    if let Some(reason) = saving {
         return Some(reason);
     }
     if finish::is_at_an_end(cx) || record.is_over() {
@@ -161,13 +154,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
             return Some(trouble);
         }
-        if record.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {
-            let place = if cx.config.store.is_some() { "the store" } else { "a host's disk" };
-            return Some(format!("the first snapshot, to be saved to {place}"));
-        }
         return Some(format!(
-            "workers: {members} of at least {least} are members, {} are on their way",
-            present.saturating_sub(members)
+            "workers: {members} of at least {least} are members, {} are on their way{}",
+            present.saturating_sub(members),
+            leader.failed_downloads.describe_downloads(cx)
         ));
     };
     if cx.since(leader.last_commit) < ms(500) {
@@ -175,7 +165,8 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     }
     if negotiation.is_voted() && !Leader::is_short_of_hosts(cx) {
         let is_safe = Protection::of(cx).allows_commit(cx);
-        return Some(if is_safe { "the ledger, to take the step" } else { why_unprotected(cx) }.into());
+        let unprotected = || format!("{}{}", why_unprotected(cx), moving::writes(cx));
+        return Some(if is_safe { "the ledger, to take the step".into() } else { unprotected() });
     }
     let peers = || record.membership.crews.iter().map(|crew| (crew, cx.fleet.get(crew.host.id)));
     let silent = peers().filter(|(_, peer)| peer.is_none_or(|peer| cx.since(peer.heard) > ms(500)));

@@ -11,6 +11,7 @@ use super::durability::{Durability, Protection, Snapshots};
 use super::finish;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
+use super::moving::FailedDownloads;
 use super::negotiation::Negotiation;
 use super::planner::Planner;
 use super::recovery::Start;
@@ -57,6 +58,7 @@ pub struct Leader {
     pub troubles: Troubles,
     pub admission: Admission,
     pub snapshots: Snapshots,
+    pub failed_downloads: FailedDownloads,
     pub durability: Durability,
     /// As of the last step that was agreed. Finding it out walks the whole log.
     protection: Option<Protection>,
@@ -83,6 +85,7 @@ impl Leader {
             replays: Replays::default(),
             troubles: Troubles::default(),
             admission: Admission::default(),
+            failed_downloads: FailedDownloads::default(),
             snapshots: Snapshots::new(cx),
             durability: Durability::new(cx, start),
             protection: None,
@@ -134,10 +137,13 @@ impl Leader {
                 self.negotiation.iter_mut().for_each(|negotiation| negotiation.advance(cx, &self.catalogue));
             }
             ToLeader::Snapshot(snapshot, report) => self.snapshots.handle_report(cx, host, snapshot, report),
-            ToLeader::Missing { what, tries } => {
+            ToLeader::Missing { failure, tries } => {
                 // The first tries may only lack an address, or have raced with a newer snapshot.
                 if tries >= 3 {
-                    self.snapshots.missing = Some((what, cx.now));
+                    if !failure.is_only_slow() {
+                        self.snapshots.missing = Some((failure.what.clone(), cx.now));
+                    }
+                    self.failed_downloads.handle_report(cx, host, failure);
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));
             }

@@ -18,6 +18,7 @@ mod inquest;
 mod laggards;
 mod leader;
 mod liveness;
+mod moving;
 mod negotiation;
 mod patience;
 mod planner;
@@ -167,6 +168,11 @@ impl Coordinator {
             }
             _ => {}
         }
+    }
+
+    /// Bytes of a request to this store have moved since the last call. It is to be called before a tick.
+    pub fn handle_store_moved(&mut self, url: &str) {
+        self.cx.store_calls.handle_heard(self.cx.now, url);
     }
 
     /// Answers the [`Action::Store`] with this id.

@@ -7,7 +7,7 @@ use super::action::{Action, StoreAnswer, StoreRequest};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::store_name;
-use crate::transfer::{Failure, FailureKind};
+use crate::transfer::{Failure, FailureKind, Latency, STALL, backoff};
 
 const RETRY_AFTER: Duration = ms(100);
 /// A request that has had no answer for this long is worth telling an operator about.
@@ -20,9 +20,39 @@ struct Call {
     url: String,
     request: StoreRequest,
     since: Time,
+    /// When it was sent, or its store has since given bytes or an answer that shows it to be working.
+    heard: Time,
     /// Its last error, and when it is sent again. `None` there means that it has been.
     failure: Option<(Failure, Option<Time>)>,
     on_failure: OnFailure,
+    /// How often it has been answered with SlowDown.
+    slow_downs: u32,
+}
+
+impl Call {
+    /// A SlowDown is a failure only once it has lasted for as long as a stall.
+    fn is_failing(&self, now: Time) -> bool {
+        self.failure.as_ref().is_some_and(|(failure, _)| {
+            now.saturating_sub(self.since) > if failure.kind == FailureKind::SlowDown { STALL } else { SLOW }
+        })
+    }
+
+    /// A large object may rightly take long to read.
+    fn is_small(&self) -> bool {
+        !matches!(self.request, StoreRequest::ReadObject(_) | StoreRequest::CopyObject { .. })
+    }
+
+    fn describe(&self, otherwise: &str) -> String {
+        let why = self.failure.as_ref().map_or(otherwise, |(failure, _)| &failure.message);
+        format!("the store {}: {why}", store_name(&self.url))
+    }
+}
+
+/// A request that is failing or slow, as an operator is told of it.
+pub struct Delay {
+    pub description: String,
+    /// The kind of its last failure, if it has had one.
+    pub failure: Option<FailureKind>,
 }
 
 impl Call {
@@ -50,11 +80,20 @@ pub struct Answered {
     pub answer: StoreAnswer,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct StoreCalls {
     /// Oldest first.
     calls: BTreeMap<u64, Call>,
     next_id: u64,
+    /// How long answers take.
+    usual: Latency,
+}
+
+impl Default for StoreCalls {
+    fn default() -> Self {
+        let usual = Latency::new(SLOW, Duration::ZERO, STALL);
+        Self { calls: BTreeMap::new(), next_id: 0, usual }
+    }
 }
 
 impl StoreCalls {
@@ -62,7 +101,15 @@ impl StoreCalls {
         self.next_id += 1;
         self.calls.insert(
             self.next_id,
-            Call { url: url.into(), request: request.clone(), since: now, failure: None, on_failure },
+            Call {
+                url: url.into(),
+                request: request.clone(),
+                since: now,
+                heard: now,
+                failure: None,
+                on_failure,
+                slow_downs: 0,
+            },
         );
         Action::Store { id: self.next_id, url: url.into(), request }
     }
@@ -73,17 +120,33 @@ impl StoreCalls {
     }
 
     pub fn handle(&mut self, now: Time, id: u64, answer: StoreAnswer) -> Option<Answered> {
+        let url = self.calls.get(&id)?.url.clone();
+        let failure = if let StoreAnswer::Failed(failure) = &answer { Some(failure.kind) } else { None };
+        if matches!(failure, None | Some(FailureKind::SlowDown)) {
+            self.handle_heard(now, &url);
+        }
         let call = self.calls.get_mut(&id)?;
+        call.slow_downs += u32::from(failure == Some(FailureKind::SlowDown));
+        if failure.is_none() && call.failure.is_none() && call.is_small() {
+            self.usual.record(now.saturating_sub(call.since));
+        }
         // A deletion is tried once. Nothing depends on it, and the next listing finds what is left.
         if let StoreAnswer::Failed(error) = &answer
             && !matches!(call.request, StoreRequest::Delete { .. })
             && (call.is_worth_repeating(now) || error.kind == FailureKind::SlowDown)
         {
-            call.failure = Some((error.clone(), Some(now + RETRY_AFTER)));
+            let is_slow_down = error.kind == FailureKind::SlowDown;
+            let pause = if is_slow_down { backoff(call.slow_downs, now.subsec_micros().into()) } else { RETRY_AFTER };
+            call.failure = Some((error.clone(), Some(now + pause)));
             return None;
         }
         let Call { url, request, .. } = self.calls.remove(&id)?;
         Some(Answered { id, url, request, answer })
+    }
+
+    /// The store has answered some request, or has moved bytes of one.
+    pub fn handle_heard(&mut self, now: Time, url: &str) {
+        self.calls.values_mut().filter(|call| call.url == url).for_each(|call| call.heard = now);
     }
 
     pub fn retry(&mut self, now: Time, out: &mut VecDeque<Action>) {
@@ -117,24 +180,72 @@ impl StoreCalls {
 
     /// Whether a request has been answered with errors for a while.
     pub fn is_failing(&self, now: Time) -> bool {
-        self.calls.values().any(|call| call.failure.is_some() && now.saturating_sub(call.since) > SLOW)
+        self.calls.values().any(|call| call.is_failing(now))
     }
 
-    /// What is wrong with the store, if a request has been failing or hanging for a while.
+    /// What is wrong with the store, if a request has been failing for a while, or it has been silent for unusually
+    /// long. A store that is only slow is not in trouble, so it is no reason to hand over or to give it up.
     pub fn trouble(&self, now: Time) -> Option<String> {
         self.trouble_with(now, |_| true)
     }
 
     /// The same, for the stores whose URLs are picked.
     pub fn trouble_with(&self, now: Time, is_picked: impl Fn(&str) -> bool) -> Option<String> {
-        // A large object may rightly take long to read.
-        let is_slow = |call: &&Call| {
-            call.failure.is_some()
-                || !matches!(call.request, StoreRequest::ReadObject(_) | StoreRequest::CopyObject { .. })
-        };
-        let mut calls = self.calls.values().filter(|call| is_picked(&call.url));
-        let call = calls.find(is_slow).filter(|call| now.saturating_sub(call.since) > SLOW)?;
-        let why = call.failure.as_ref().map_or("it doesn't answer", |(error, _)| &error.message);
-        Some(format!("the store {}: {why}", store_name(&call.url)))
+        let calls = || self.calls.values().filter(|call| is_picked(&call.url));
+        let is_unanswered =
+            |call: &&Call| call.slow_downs == 0 && now.saturating_sub(call.heard) > self.usual.patience();
+        let failing = calls().find(|call| call.is_failing(now));
+        Some(failing.or_else(|| calls().find(is_unanswered))?.describe("it doesn't answer"))
+    }
+
+    /// The request that has been failing for longest, or else the one that has waited longest, if that is a while.
+    pub fn delay(&self, now: Time, is_picked: impl Fn(&str) -> bool) -> Option<Delay> {
+        let late = || self.calls.values().filter(|call| is_picked(&call.url) && now.saturating_sub(call.since) > SLOW);
+        let call = late().find(|call| call.failure.is_some()).or_else(|| late().find(|call| call.is_small()))?;
+        let waited = format!("a request has had no answer for {} s", now.saturating_sub(call.since).as_secs());
+        Some(Delay { description: call.describe(&waited), failure: call.failure.as_ref().map(|(it, _)| it.kind) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn begin(calls: &mut StoreCalls, now: Time) -> u64 {
+        calls.start(now, "s3://bucket", StoreRequest::ListRecords, OnFailure::Retry);
+        calls.next_id
+    }
+
+    #[test]
+    fn a_store_is_in_trouble_when_it_is_silent_and_not_when_it_is_slow() {
+        let mut calls = StoreCalls::default();
+        let id = begin(&mut calls, Time::ZERO);
+        assert!(calls.trouble(ms(1_001)).is_some());
+        calls.handle_heard(ms(59_500), "s3://bucket");
+        assert!(calls.trouble(ms(60_000)).is_none() && calls.delay(ms(60_000), |_| true).is_some());
+        calls.handle(ms(60_000), id, StoreAnswer::Done);
+
+        let troubles = [1, 2, 3].map(|turn| {
+            let (id, end) = (begin(&mut calls, ms(60_000) * turn), ms(60_000) * turn + ms(4_000));
+            let trouble = calls.trouble(end);
+            calls.handle(end, id, StoreAnswer::Done);
+            trouble.is_some()
+        });
+        assert_eq!(troubles, [true, false, false]);
+    }
+
+    #[test]
+    fn slow_down_is_answered_with_ever_fewer_requests_and_is_trouble_only_if_it_lasts() {
+        let (mut calls, mut sent) = (StoreCalls::default(), 0);
+        let mut out = VecDeque::from([calls.start(Time::ZERO, "s3://b", StoreRequest::ListRecords, OnFailure::Report)]);
+        for now in (0..1_000).map(|tick| ms(10) * tick) {
+            if out.pop_front().is_some() {
+                sent += 1;
+                assert!(calls.handle(now, 1, StoreAnswer::Failed(Failure::new(FailureKind::SlowDown, ""))).is_none());
+            }
+            calls.retry(now, &mut out);
+            assert!(calls.trouble(now).is_none());
+        }
+        assert!((5..20).contains(&sent) && calls.trouble(STALL + ms(1)).is_some());
     }
 }

@@ -9,10 +9,10 @@ use super::disk::DiskHealth;
 use crate::commit::CommitRecord;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
-use crate::message::{Cadence, ToLeader};
+use crate::message::{Cadence, Sink, ToLeader};
 use crate::piece::Buffer;
 use crate::record::Record;
-use crate::transfer::Activity;
+use crate::transfer::{Activity, Backlog, Flow, Progress};
 use crate::{HostId, Serial, Step, Time};
 
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,9 @@ pub struct Context {
     pub disk: DiskHealth,
     /// When this host last moved bytes.
     pub activity: Activity,
+    /// The writes that are under way.
+    pub disk_backlog: Backlog,
+    pub store_backlog: Backlog,
     pub out: VecDeque<Action>,
 }
 
@@ -53,10 +56,28 @@ impl Context {
     pub fn write(&mut self, write: Write, bytes: u64) {
         if write.to_disk {
             self.disk.write_started(self.now, write.id, bytes);
+            self.disk_backlog.handle_begun(bytes, self.activity.moved()[Flow::Disk]);
+        }
+        if write.to_store.is_some() {
+            self.store_backlog.handle_begun(bytes, self.activity.moved()[Flow::Store]);
         }
         if write.to_disk || write.to_store.is_some() {
             self.out.push_back(Action::Write(write));
         }
+    }
+
+    pub fn backlog(&mut self, sink: Sink) -> &mut Backlog {
+        match sink {
+            Sink::Disk => &mut self.disk_backlog,
+            Sink::Store => &mut self.store_backlog,
+        }
+    }
+
+    /// How far the writes that count have got.
+    pub fn saving_progress(&mut self) -> Option<Progress> {
+        let sink = if self.record.commit.store.is_some() { Sink::Store } else { Sink::Disk };
+        let moved = self.activity.moved()[Flow::of(sink)];
+        self.backlog(sink).progress(moved)
     }
 
     pub fn since(&self, then: Time) -> Duration {

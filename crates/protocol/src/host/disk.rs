@@ -5,12 +5,12 @@ use std::time::Duration;
 use super::action::WriteId;
 use crate::Time;
 use crate::clock::ms;
+use crate::transfer::{Activity, Flow};
 
-/// A disk counts as hung when a write has taken this long, and a millisecond for every so many bytes that are queued.
-const HUNG: (Duration, u64) = (ms(5_000), 10_000);
-/// Whatever is queued, it also counts as hung when a commit record has taken this long, or when no write has ended for
-/// this long and the time that the oldest is allowed for its own bytes. The job waits for a disk until then.
-const STUCK: Duration = ms(8_000);
+/// A disk counts as hung when a write has waited this long without a byte moving. A slow disk is not hung.
+const HUNG: Duration = ms(5_000);
+/// It also does when a commit record has taken this long, whatever else moves. The job waits for a disk until then.
+const RECORD_STUCK: Duration = ms(8_000);
 /// With a store the disk is only a cache. Writes are then skipped beyond this backlog, which they would pin in memory.
 const MOST_CACHE_BACKLOG: u64 = 2 << 30;
 
@@ -27,7 +27,9 @@ pub struct DiskHealth {
     has_failed: bool,
     /// Oldest first.
     writes: Vec<Unfinished>,
-    last_write_ended: Time,
+    /// When any write last moved or ended, and when one of a snapshot did.
+    last_moved: Time,
+    snapshot_last_moved: Time,
     record_since: Option<Time>,
 }
 
@@ -37,17 +39,21 @@ impl DiskHealth {
     }
 
     pub fn is_hung(&self, now: Time) -> bool {
-        let limit = HUNG.0 + ms(self.backlog() / HUNG.1);
-        let mut starts = self.writes.first().map(|write| write.since).into_iter().chain(self.record_since);
-        starts.any(|since| now.saturating_sub(since) > limit) || self.is_stuck(now)
+        let stands_still = |since: Time, moved: Time| now.saturating_sub(since.max(moved)) > HUNG;
+        let oldest = |is_log: bool| self.writes.iter().find(|write| write.id.is_log() == is_log);
+        // The log and the snapshots are written by different threads, and one may hang alone.
+        oldest(true).is_some_and(|write| stands_still(write.since, self.last_moved))
+            || oldest(false).is_some_and(|write| stands_still(write.since, self.snapshot_last_moved))
+            || self
+                .record_since
+                .is_some_and(|since| stands_still(since, self.last_moved) || now.saturating_sub(since) > RECORD_STUCK)
     }
 
-    fn is_stuck(&self, now: Time) -> bool {
-        let stands_still = |oldest: &Unfinished| {
-            now.saturating_sub(oldest.since.max(self.last_write_ended)) > STUCK + ms(oldest.bytes / HUNG.1)
-        };
-        self.writes.first().is_some_and(stands_still)
-            || self.record_since.is_some_and(|since| now.saturating_sub(since) > STUCK)
+    pub fn handle_activity(&mut self, activity: &Activity) {
+        self.last_moved = self.last_moved.max(activity.last_moved(Flow::Disk));
+        // That flow also counts puts to the store.
+        let snapshot = activity.last_moved(Flow::Snapshot).min(activity.last_moved(Flow::Disk));
+        self.snapshot_last_moved = self.snapshot_last_moved.max(snapshot);
     }
 
     pub fn needs_probe(&self, now: Time) -> bool {
@@ -67,7 +73,10 @@ impl DiskHealth {
     }
 
     pub fn write_ended(&mut self, now: Time, id: WriteId, saved: bool) {
-        self.last_write_ended = now;
+        self.last_moved = now;
+        if !id.is_log() {
+            self.snapshot_last_moved = now;
+        }
         if let Some(index) = self.writes.iter().position(|write| write.id == id) {
             self.writes.remove(index);
         }

@@ -43,7 +43,7 @@ use crate::message::{
 };
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
-use crate::transfer::{Failure, FailureKind, Moved};
+use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Time};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
@@ -384,6 +384,7 @@ impl Host {
         if sink == Sink::Store && outcome.as_ref().is_err_and(|failure| failure.kind == FailureKind::Full) {
             self.cx.send(ToLeader::StoreFull);
         }
+        self.cx.backlog(sink).handle_ended();
         if sink == Sink::Disk {
             self.cx.disk.write_ended(self.cx.now, id, outcome.is_ok());
         }
@@ -403,6 +404,7 @@ impl Host {
     /// The shell's counters of the bytes that it has moved, to be given before every tick.
     pub fn handle_moved(&mut self, moved: Moved) {
         self.cx.activity.observe(self.cx.now, moved);
+        self.cx.disk.handle_activity(&self.cx.activity);
     }
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
@@ -419,8 +421,8 @@ impl Host {
         }
     }
 
-    /// `outcome` names the piece that could not be had.
-    pub fn handle_fetched(&mut self, now: Time, what: &Wanted, outcome: Result<(), String>) {
+    /// After a failure, the buffers keep the pieces that have arrived.
+    pub fn handle_fetched(&mut self, now: Time, what: &Wanted, outcome: Result<(), FetchFailure>) {
         self.cx.now = self.clock.advance(now);
         self.supply.handle_fetched(&mut self.cx, what, outcome);
         self.tend_workers();
@@ -500,6 +502,8 @@ impl Host {
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             unreached: self.copying.unreached(&self.cx),
             moved: self.cx.activity.moved(),
+            saving: self.cx.saving_progress(),
+            downloading: self.supply.image_progress(&self.cx),
             ..Heartbeat::default()
         };
         if let Some(attempt) = &self.attempt {

@@ -12,7 +12,7 @@ use crate::message::ToLeader;
 use crate::piece::{Location, Replicas};
 use crate::record::Record;
 use crate::saved::{AgreedStep, Manifest};
-use crate::transfer::Flow;
+use crate::transfer::{FetchFailure, Flow, Progress};
 use crate::{AttemptId, Step, Time};
 
 /// A worker this many steps behind a snapshot loads it instead of replaying, unless it is gaining on the job.
@@ -46,6 +46,12 @@ pub struct Supply {
     /// Each with whether it has arrived.
     steps: BTreeMap<Step, (Arc<AgreedStep>, bool)>,
     image: Option<(Arc<Manifest>, bool)>,
+    /// Why the download of that image has stopped, until it is resumed. Its buffer keeps the slices that have arrived.
+    image_failure: Option<FetchFailure>,
+    /// The count of fetched bytes when it began.
+    image_start: u64,
+    /// The steps whose downloads have failed. Their buffers keep the shards that have arrived.
+    interrupted: BTreeMap<Step, AttemptId>,
     /// What was asked for in this pass over the workers: the states to go on from, and whether any needs the image.
     asked: BTreeSet<Step>,
     image_needed: bool,
@@ -97,6 +103,7 @@ impl Supply {
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
         self.steps.retain(|step, _| shared.includes(Some(*step)));
+        self.interrupted.retain(|step, _| shared.includes(Some(*step)));
         self.gaps.retain(|step| shared.includes(Some(*step)));
         self.image.take_if(|(manifest, _)| !shared.includes(Some(manifest.step)));
     }
@@ -200,13 +207,31 @@ impl Supply {
                 && !self.has_gap(held.step, newest.step);
             held.id == newest.id || (useful && !cx.record.finished)
         };
-        if !self.image.as_ref().is_some_and(|(held, _)| serves(held)) {
-            self.image = (cx.now >= self.retry_at).then(|| (newest.clone(), false));
-            if self.image.is_some() {
-                self.fetch(cx, Wanted::Snapshot(newest.clone()));
+        // A snapshot that can't be read may have been replaced for that very reason.
+        let is_unreadable = self.image_failure.as_ref().is_some_and(|failure| !failure.is_only_slow());
+        let held = self.image.as_ref().map(|(held, _)| held.clone());
+        match held.filter(|held| serves(held) && (held.id == newest.id || !is_unreadable)) {
+            Some(held) if cx.now >= self.retry_at && self.image_failure.is_some() => {
+                self.image_failure = None;
+                self.fetch(cx, Wanted::Snapshot(held));
+            }
+            Some(_) => {}
+            None => {
+                self.image = (cx.now >= self.retry_at).then(|| (newest.clone(), false));
+                (self.image_failure, self.image_start) = (None, cx.activity.moved()[Flow::Fetch]);
+                if self.image.is_some() {
+                    self.fetch(cx, Wanted::Snapshot(newest.clone()));
+                }
             }
         }
         self.image.as_ref().map_or(newest.step, |(held, _)| held.step)
+    }
+
+    /// How far the download of a snapshot has got, if there is one. The first steps of the log count towards it too.
+    pub fn image_progress(&self, cx: &Context) -> Option<Progress> {
+        let (manifest, _) = self.image.as_ref().filter(|(_, here)| !here)?;
+        let done = cx.activity.moved()[Flow::Fetch].saturating_sub(self.image_start);
+        Some(Progress { done: done.min(manifest.bytes), total: manifest.bytes })
     }
 
     /// Whether a replay from the state after `from` to that after `to` would need a step that could not be fetched.
@@ -239,6 +264,11 @@ impl Supply {
         self.progressed = now;
     }
 
+    /// Whether downloads have been failing, and a worker is still behind.
+    fn is_retrying(&self, cx: &Context) -> bool {
+        self.tries > 0 && self.asked.first().is_some_and(|oldest| *oldest < cx.committed.step)
+    }
+
     /// Ends a pass over the workers, and lets go of what none asked for. Workers that are still starting will want
     /// the image, so it is fetched for them once, and kept. The last one is fetched in any case, since its keepers
     /// are about to go.
@@ -251,7 +281,9 @@ impl Supply {
                 self.next(cx, None);
             }
         }
-        if !std::mem::take(&mut self.image_needed) {
+        // While the log is tried in place of a snapshot that has failed, the slices that have arrived are kept.
+        let may_be_resumed = self.image_failure.is_some() && self.is_retrying(cx);
+        if !std::mem::take(&mut self.image_needed) && !may_be_resumed {
             self.image = None;
         }
         let asked = std::mem::take(&mut self.asked);
@@ -264,19 +296,21 @@ impl Supply {
         self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
         let reach = 2 * depth(&cx.record);
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
-        self.steps.retain(|step, _| {
+        let is_wanted = |step: &Step| {
             let nearest = asked.range(..*step).next_back();
             let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
             // The leader may have any host save a step that is not committed yet.
             is_asked || *step > cx.committed.step
-        });
+        };
+        self.steps.retain(|step, _| is_wanted(step));
+        self.interrupted.retain(|step, _| is_wanted(step));
         self.unsaved.retain(|step| self.steps.contains_key(step));
         // A host that only follows the attempts has been sent the shards of steps that it may not apply yet.
         let uncommitted = (cx.committed.step.0..cx.record.agreed.0).rev();
         let uncommitted = uncommitted.map_while(|before| cx.record.step(Step(before + 1)));
         let attempts = self.steps.values().map(|(step, _)| step).chain(uncommitted).map(|step| step.attempt);
         let keep = Keep {
-            attempts: attempts.collect::<BTreeSet<_>>().into_iter().collect(),
+            attempts: attempts.chain(self.interrupted.values().copied()).collect::<BTreeSet<_>>().into_iter().collect(),
             open: cx.record.attempt,
             snapshot: self.image.as_ref().map(|(manifest, _)| manifest.id),
         };
@@ -286,7 +320,7 @@ impl Supply {
         }
     }
 
-    pub fn handle_fetched(&mut self, cx: &mut Context, what: &Wanted, outcome: Result<(), String>) {
+    pub fn handle_fetched(&mut self, cx: &mut Context, what: &Wanted, outcome: Result<(), FetchFailure>) {
         let here = match what {
             Wanted::Step(commit) => self
                 .steps
@@ -299,11 +333,12 @@ impl Supply {
         };
         let Some(here) = here.filter(|here| !**here) else { return };
         let was_unsaved = matches!(what, Wanted::Step(step) if self.unsaved.remove(&step.step));
-        let Err(missing) = outcome else {
+        let Err(failure) = outcome else {
             *here = true;
             self.misses = 0;
             if let Wanted::Step(commit) = what {
                 self.gaps.remove(&commit.step);
+                self.interrupted.remove(&commit.step);
             }
             self.gaps.retain(|gap| *gap > cx.committed.keep_from);
             if cx.now >= self.retry_at && (self.gaps.is_empty() || matches!(what, Wanted::Snapshot(_))) {
@@ -318,7 +353,7 @@ impl Supply {
                     self.misses += 1;
                     // The hosts that have the step may have left the membership. The answer names all hosts.
                     if self.misses.is_multiple_of(MISSES_AT_MEMBERS) {
-                        cx.send(ToLeader::Missing { what: missing, tries: 0 });
+                        cx.send(ToLeader::Missing { failure, tries: 0 });
                     }
                 }
                 self.look_again_at = cx.now + (LOOK_AGAIN * self.misses.clamp(1, 100)).min(PASSING);
@@ -326,15 +361,23 @@ impl Supply {
             }
             Wanted::Step(commit) => {
                 self.steps.remove(&commit.step);
-                self.gaps.insert(commit.step);
+                self.interrupted.insert(commit.step, commit.attempt);
+                if !failure.is_only_slow() {
+                    self.gaps.insert(commit.step);
+                }
             }
-            // The log gets another try, since it may be back first.
-            Wanted::Snapshot(_) => (self.image, self.gaps) = (None, BTreeSet::new()),
+            Wanted::Snapshot(_) => {
+                // The log gets another try, since it may be back first.
+                if !failure.is_only_slow() {
+                    self.gaps.clear();
+                }
+                self.image_failure = Some(failure.clone());
+            }
         }
         if cx.now >= self.retry_at {
             self.tries += 1;
             self.retry_at = cx.now + ms(100) * self.tries.min(5);
-            cx.send(ToLeader::Missing { what: missing, tries: self.tries });
+            cx.send(ToLeader::Missing { failure, tries: self.tries });
         }
     }
 
@@ -392,7 +435,7 @@ mod tests {
             supply.next(&mut cx, Some(Step(0)));
             let Some(Action::Fetch { pieces, .. }) = cx.out.pop_back() else { panic!("nothing is fetched") };
             assert_eq!(Vec::from_iter(pieces.into_iter().flat_map(|piece| piece.replicas)), expected);
-            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err("it".into()));
+            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err(FetchFailure::absent("it")));
             cx.now += PASSING;
         }
     }
@@ -404,7 +447,7 @@ mod tests {
         for _ in 0..MISSES_AT_MEMBERS {
             cx.now += PASSING;
             supply.need_step(&mut cx, step.clone());
-            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err("it".into()));
+            supply.handle_fetched(&mut cx, &Wanted::Step(step.clone()), Err(FetchFailure::absent("it")));
         }
         assert!(matches!(cx.out.back(), Some(Action::Send(_, ToLeader::Missing { tries: 0, .. }))));
     }
@@ -426,7 +469,7 @@ mod tests {
         let mut cx = context(&snapshot, 1..4, 3);
         let (mut supply, lost) = (Supply::default(), Wanted::Step(cx.committed.logged(Step(2)).unwrap().clone()));
         supply.next(&mut cx, Some(Step(1)));
-        supply.handle_fetched(&mut cx, &lost, Err("it".into()));
+        supply.handle_fetched(&mut cx, &lost, Err(FetchFailure::absent("it")));
         cx.now = ms(1_000);
         supply.next(&mut cx, Some(Step(1)));
         supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));

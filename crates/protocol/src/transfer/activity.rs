@@ -1,11 +1,14 @@
 //! Counters of the bytes that a host has moved, and when each last grew.
 
+use std::fmt;
 use std::ops::Index;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::STALL;
 use crate::Time;
+use crate::message::Sink;
 
 /// A kind of traffic that is counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -18,10 +21,20 @@ pub enum Flow {
     Snapshot,
     /// Everything that is downloaded, from any source.
     Fetch,
+    /// Not bytes, but the host's requests that the store has answered with SlowDown.
+    SlowDowns,
 }
 
 impl Flow {
-    pub const ALL: [Self; 4] = [Self::Store, Self::Disk, Self::Snapshot, Self::Fetch];
+    pub const ALL: [Self; 5] = [Self::Store, Self::Disk, Self::Snapshot, Self::Fetch, Self::SlowDowns];
+
+    /// The flow of all writes to this sink.
+    pub fn of(sink: Sink) -> Self {
+        match sink {
+            Sink::Disk => Self::Disk,
+            Sink::Store => Self::Store,
+        }
+    }
 }
 
 /// The bytes of each [`Flow`] that a host has moved since it started. Bytes that are sent again count again.
@@ -68,9 +81,66 @@ impl Activity {
         self.changed[flow as usize]
     }
 
+    /// Whether a byte of this flow has moved within the last `time`.
+    pub fn has_moved_within(&self, flow: Flow, time: Duration, now: Time) -> bool {
+        self.moved[flow] > 0 && now.saturating_sub(self.last_moved(flow)) < time
+    }
+
     /// Whether work that began at `since` has gone for [`STALL`] without moving a byte of this flow.
     pub fn has_stalled(&self, flow: Flow, since: Time, now: Time) -> bool {
         now.saturating_sub(since.max(self.last_moved(flow))) >= STALL
+    }
+}
+
+/// How far some transfers have got, for an operator to read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+}
+
+impl std::iter::Sum for Progress {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, next| Self {
+            done: sum.done.saturating_add(next.done),
+            total: sum.total.saturating_add(next.total),
+        })
+    }
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1} of {:.1} MB", self.done as f64 / 1e6, self.total as f64 / 1e6)
+    }
+}
+
+/// The transfers of one flow that a host has begun since it last had none.
+#[derive(Clone, Debug, Default)]
+pub struct Backlog {
+    unfinished: u32,
+    total: u64,
+    /// The flow's counter when the first began.
+    start: u64,
+}
+
+impl Backlog {
+    /// `moved` is the flow's counter.
+    pub fn handle_begun(&mut self, bytes: u64, moved: u64) {
+        if self.unfinished == 0 {
+            (self.total, self.start) = (0, moved);
+        }
+        self.unfinished += 1;
+        self.total = self.total.saturating_add(bytes);
+    }
+
+    pub fn handle_ended(&mut self) {
+        self.unfinished = self.unfinished.saturating_sub(1);
+    }
+
+    /// `None` if every transfer has ended.
+    pub fn progress(&self, moved: u64) -> Option<Progress> {
+        let done = moved.saturating_sub(self.start).min(self.total);
+        (self.unfinished > 0).then_some(Progress { done, total: self.total })
     }
 }
 

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::HostId;
+
 /// The kinds of failure that call for different responses. None of them shows that data is lost or damaged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FailureKind {
@@ -11,6 +13,8 @@ pub enum FailureKind {
     SlowDown,
     /// There is no room: a full disk, or an exhausted quota.
     Full,
+    /// The store's folder or bucket doesn't exist. It may be a share that is not mounted.
+    NoStore,
     /// No byte has moved for too long.
     Stalled,
     /// Any other error.
@@ -50,3 +54,71 @@ impl fmt::Display for Failure {
 }
 
 impl std::error::Error for Failure {}
+
+/// Why a download is incomplete. The pieces that have arrived are kept for the next try.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FetchFailure {
+    /// Names a piece that could not be had.
+    pub what: String,
+    /// The error that the store, or this host itself, gave in place of an answer.
+    pub error: Option<Failure>,
+    /// The hosts that were asked for the piece, and didn't say whether they have it.
+    pub silent: Vec<HostId>,
+    /// This try brought other pieces.
+    pub has_progressed: bool,
+}
+
+impl FetchFailure {
+    /// Every source has answered that it lacks this.
+    pub fn absent(what: impl Into<String>) -> Self {
+        Self { what: what.into(), ..Self::default() }
+    }
+
+    /// Whether the download is only slow. The host then goes on with it, and looks for no other way to the state.
+    pub fn is_only_slow(&self) -> bool {
+        self.has_progressed || self.error.as_ref().is_some_and(|error| error.kind == FailureKind::SlowDown)
+    }
+
+    /// Whether it shows that the piece is lost: every source that is still there has said that it lacks it.
+    pub fn shows_loss(&self, is_there: impl Fn(HostId) -> bool) -> bool {
+        !self.has_progressed && self.error.is_none() && !self.silent.iter().copied().any(is_there)
+    }
+}
+
+impl fmt::Display for FetchFailure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.error {
+            Some(error) => write!(f, "{} ({error})", self.what),
+            None => f.write_str(&self.what),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_answers_show_a_loss() {
+        let (here, gone) = (HostId { disk: 1, boot: 0 }, HostId { disk: 2, boot: 0 });
+        let absent = || FetchFailure::absent("a slice");
+        let failed = |kind| FetchFailure { error: Some(Failure::new(kind, "")), ..absent() };
+        // Whether it shows a loss, and whether the download is only slow.
+        let rows = [
+            (absent(), true, false),
+            (FetchFailure { silent: vec![gone], ..absent() }, true, false),
+            (FetchFailure { silent: vec![gone, here], ..absent() }, false, false),
+            (FetchFailure { has_progressed: true, ..absent() }, false, true),
+            (failed(FailureKind::SlowDown), false, true),
+            (failed(FailureKind::Stalled), false, false),
+            (failed(FailureKind::Other), false, false),
+        ];
+        for (failure, is_lost, is_slow) in rows {
+            assert_eq!(
+                (failure.shows_loss(|host| host == here), failure.is_only_slow()),
+                (is_lost, is_slow),
+                "{failure:?}"
+            );
+        }
+    }
+}

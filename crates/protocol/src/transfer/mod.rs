@@ -1,15 +1,37 @@
-//! Transfers: puts to a store, writes to a disk, and downloads.
+//! Transfers: requests to a store, writes to a disk, and downloads from other hosts.
 //!
 //! A transfer resumes, and times out only when it stops moving. No deadline here assumes a speed.
+//!
+//! | question | answered by |
+//! | --- | --- |
+//! | When has a request stalled, and when is it hedged? | [`Transfer`], with the [`Timing`] of its kind |
+//! | When is a request that failed sent again? | [`Retries`] |
+//! | How many requests may be in flight after a SlowDown? | [`Throttle`] |
+//! | When does the leader give a put to a second host? | [`PutWatch`] |
+//! | When is another source asked for a piece? | [`Asked`] |
+//! | What does a failed download show? | [`FetchFailure`] |
+//! | How much is written between two signs of progress? | [`next_chunk`] |
 
 mod activity;
 mod failure;
+mod latency;
+mod puts;
+mod slowing;
+mod sources;
+mod timing;
 
 use std::time::Duration;
 
-pub use self::activity::{Activity, Flow, Moved};
-pub use self::failure::{Failure, FailureKind};
+pub use self::activity::{Activity, Backlog, Flow, Moved, Progress};
+pub use self::failure::{Failure, FailureKind, FetchFailure};
+pub use self::latency::Latency;
+pub use self::puts::{PutWatch, Puts};
+pub use self::slowing::{Retries, Throttle, backoff};
+pub use self::sources::Asked;
+pub use self::timing::{Kind, Timing, Transfer, next_chunk};
 use crate::clock::ms;
 
 /// A transfer has stalled when none of its bytes has moved for this long.
 pub const STALL: Duration = ms(10_000);
+/// A request of up to this many bytes is small: one shard of the log with its header, and some slack.
+pub const SMALL_BYTES: u64 = 5 << 20;

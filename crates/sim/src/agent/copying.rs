@@ -36,8 +36,9 @@ impl Agent {
             }
         }
         world.after(GIVE_UP, Event::Agent(self.pid, Input::CopyServed(number, None)));
-        let saved = |location: &Location| location.is_saved().then(|| self.find(world, location, &[])).flatten();
-        let at_hand = |location: &Location| self.shard_in_memory(location.key).or_else(|| saved(location));
+        let mut saved =
+            |location: &Location| location.is_saved().then(|| Some(self.find(world, location, &[]).ok()?.0)).flatten();
+        let mut at_hand = |location: &Location| self.shard_in_memory(location.key).or_else(|| saved(location));
         let found = locations.iter().filter_map(|location| Some((location.key, at_hand(location)?))).collect();
         self.copy_fetches.insert(number, CopyFetch { id, locations, found, unanswered: peers.len() + 1 });
         self.receive_copy(world, number, Some(Vec::new()));

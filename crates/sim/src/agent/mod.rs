@@ -1,9 +1,11 @@
 //! An agent process: the host's real machine in a model of its shell. This file has its links and its workers.
 
 mod copying;
+mod downloads;
 mod exchange;
 mod passing;
 mod pieces;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,16 +16,18 @@ use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Wanted};
 use instep_protocol::local::{Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{ToHost, ToLeader};
-use instep_protocol::piece::{Buffer, Location, PieceKey};
+use instep_protocol::piece::{Buffer, PieceKey};
 use instep_protocol::saved::AgreedStep;
-use instep_protocol::transfer::Moved;
+use instep_protocol::transfer::{Moved, Retries};
 use instep_protocol::{AttemptId, HostId, Serial, Time, WorkerId, encode};
 
 use self::copying::CopyFetch;
+use self::downloads::Download;
 use self::exchange::{Chunk, Exchanging};
 use self::passing::PassedShard;
 use self::pieces::Held;
 pub use self::pieces::Unsynced;
+use self::transfers::Transfers;
 use crate::control::Packet;
 use crate::nemesis::Fault;
 use crate::net::Connection;
@@ -57,7 +61,7 @@ pub enum Input {
     CopyServed(u64, Option<Vec<(PieceKey, Piece)>>),
     PeerTrouble(AttemptId, HostId),
     Written(u64),
-    Fetched(Wanted, Vec<Location>, Vec<HostInfo>),
+    Fetched(Box<Download>),
     /// The disk has been read, for the coordinator on this connection.
     Listed(usize),
     Notice,
@@ -131,6 +135,11 @@ pub struct Agent {
     copied: BTreeMap<PieceKey, Piece>,
     unsynced: BTreeMap<u64, Unsynced>,
     writes: u64,
+    /// The SlowDowns so far of those writes.
+    retries: BTreeMap<u64, Retries>,
+    transfers: Transfers,
+    /// The pieces of downloads that are not complete.
+    arrived: BTreeMap<Buffer, BTreeMap<PieceKey, Piece>>,
     moved: Moved,
 }
 
@@ -179,6 +188,9 @@ impl Agent {
             copied: BTreeMap::new(),
             unsynced: BTreeMap::new(),
             writes: 0,
+            retries: BTreeMap::new(),
+            transfers: Transfers::default(),
+            arrived: BTreeMap::new(),
             moved: Moved::default(),
         }
     }
@@ -215,7 +227,7 @@ impl Agent {
             Input::Passed(shard) => self.receive_passed(shard),
             Input::PeerTrouble(attempt, peer) => self.host.handle_peer_trouble(attempt, peer),
             Input::Written(write) => self.finish_write(world, write),
-            Input::Fetched(what, locations, peers) => self.finish_fetch(world, &what, &locations, &peers),
+            Input::Fetched(download) => self.continue_download(world, *download),
             Input::Listed(connection) => self.list_pieces(world, connection),
             Input::Notice => {
                 self.noticed = true;
@@ -242,6 +254,7 @@ impl Agent {
         }
         self.read_submissions(world);
         self.watch_exchange(world, period);
+        self.advance_transfers(world, period);
         self.host.handle_moved(self.moved);
         self.host.handle_tick(world.now);
         world.after(period, Event::Agent(self.pid, Input::Tick));
@@ -426,11 +439,13 @@ impl Agent {
                     self.ask_members(world, step, &peers);
                 }
                 let delay = world.about(4 * world.scenario.latency);
-                world.after(delay, Event::Agent(self.pid, Input::Fetched(what, pieces, peers)));
+                world
+                    .after(delay, Event::Agent(self.pid, Input::Fetched(Box::new(Download::new(what, pieces, peers)))));
             }
             Action::FetchCopy { id, pieces, peers } => self.fetch_copy(world, id, pieces, &peers),
             Action::Keep(keep) => {
                 self.buffers.retain(|buffer, _| keep.covers(*buffer));
+                self.arrived.retain(|buffer, _| keep.covers(*buffer));
                 self.passed.retain(|buffer, _| keep.covers(*buffer));
                 self.keep = keep;
             }

@@ -1,23 +1,25 @@
-//! The agent's saving and fetching of pieces and commit records.
+//! The agent's saving of pieces and commit records.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::commit::{CommitRecord, RecordId};
-use instep_protocol::host::{Source, Wanted, Write, WriteId};
+use instep_protocol::host::{Source, Write, WriteId};
 use instep_protocol::lineage::Ballot;
-use instep_protocol::membership::HostInfo;
 use instep_protocol::message::Sink;
-use instep_protocol::piece::{Buffer, Location, ObjectName, PieceKey};
+use instep_protocol::piece::{ObjectName, PieceKey};
 use instep_protocol::saved::part_hash;
-use instep_protocol::transfer::{Failure, Flow};
+use instep_protocol::transfer::{Failure, FailureKind, Flow, Retries};
 use instep_protocol::{Step, Time};
 
+use super::transfers::{Cargo, Remote};
 use super::{Agent, Input};
 use crate::Promise;
+use crate::lines::Route;
 use crate::oracle::broken;
 use crate::storage::{Piece, Put, StoreId, UNSHARED_STORE};
-use crate::world::{Event, StoreMistake, World, ms, trace};
+use crate::world::{Event, StoreMistake, World, ms};
 
 /// Bytes in the agent's memory, whole and as the pieces that they are saved in.
 pub struct Held {
@@ -45,6 +47,10 @@ pub enum Unsynced {
     Probe(RecordId, Put),
     /// It fails, since its bytes or its store are not there.
     Impossible(WriteId, Sink),
+}
+
+fn bytes_of(pieces: &[(PieceKey, Piece)]) -> u64 {
+    pieces.iter().map(|(_, piece)| piece.len).sum()
 }
 
 impl Agent {
@@ -124,6 +130,13 @@ impl Agent {
     pub(super) fn start_write(&mut self, world: &mut World, write: Unsynced) {
         let is_remote = matches!(write, Unsynced::Object(..) | Unsynced::Probe(..));
         self.writes += 1;
+        if let Unsynced::Object(_, put) = &write
+            && world.lines.thin(Route::Store, world.now).is_some()
+        {
+            let (store, bytes) = (Remote::Store(put.store), bytes_of(&put.pieces));
+            self.unsynced.insert(self.writes, write);
+            return self.begin_transfer(world, Cargo::Put(self.writes), store, bytes);
+        }
         self.unsynced.insert(self.writes, write);
         let delay = world.about(world.scenario.latency * if is_remote { 4 } else { 2 });
         let delay =
@@ -141,14 +154,24 @@ impl Agent {
         let outcome = match self.land(world, &write) {
             Ok(outcome) => outcome,
             Err(blocked_until) => {
+                let store = if let Unsynced::Object(_, put) = &write { Some(put.store) } else { None };
                 self.unsynced.insert(number, write);
+                if let Some(store) = store {
+                    return self.begin_transfer(world, Cargo::Put(number), Remote::Store(store), 0);
+                }
                 let at = blocked_until + world.up_to(ms(20));
                 return world.at(at, Event::Agent(self.pid, Input::Written(number)));
             }
         };
+        let mut retries = self.retries.remove(&number).unwrap_or_default();
+        if let Some(pause) = outcome.as_ref().err().and_then(|error| self.pause_after(world, &mut retries, error)) {
+            self.unsynced.insert(number, write);
+            self.retries.insert(number, retries);
+            return world.after(pause, Event::Agent(self.pid, Input::Written(number)));
+        }
         match &write {
-            Unsynced::Pieces(id, pieces) if outcome.is_ok() => self.count_write(*id, Flow::Disk, pieces),
-            Unsynced::Object(id, put) if outcome.is_ok() => self.count_write(*id, Flow::Store, &put.pieces),
+            Unsynced::Pieces(id, pieces) if outcome.is_ok() => self.count_write(*id, Flow::Disk, bytes_of(pieces)),
+            Unsynced::Object(id, put) if outcome.is_ok() => self.count_write(*id, Flow::Store, bytes_of(&put.pieces)),
             _ => {}
         }
         match write {
@@ -161,12 +184,35 @@ impl Agent {
         }
     }
 
-    fn count_write(&mut self, id: WriteId, flow: Flow, pieces: &[(PieceKey, Piece)]) {
-        let bytes = pieces.iter().map(|(_, piece)| piece.len).sum();
+    pub(super) fn count_write(&mut self, id: WriteId, flow: Flow, bytes: u64) {
         self.moved.add(flow, bytes);
-        if matches!(id, WriteId::Slice { .. }) {
+        if !id.is_log() {
             self.moved.add(Flow::Snapshot, bytes);
         }
+    }
+
+    /// The pause before a request to the store that has failed is sent again, if it is.
+    pub(super) fn pause_after(
+        &mut self,
+        world: &mut World,
+        retries: &mut Retries,
+        error: &Failure,
+    ) -> Option<Duration> {
+        // The quick retries after other errors are left out, so that the host's machine sees more failures.
+        if error.kind != FailureKind::SlowDown {
+            return None;
+        }
+        self.moved.add(Flow::SlowDowns, 1);
+        retries.pause_after(error.kind, world.rng.u64(..))
+    }
+
+    /// The put has stalled. It may take effect all the same.
+    pub(super) fn fail_put(&mut self, world: &mut World, number: u64, failure: Failure) {
+        let Some(Unsynced::Object(id, put)) = self.unsynced.remove(&number) else { return };
+        if world.one_in(4) {
+            world.within(ms(3_000), Event::LatePut(Box::new(put)));
+        }
+        self.host.handle_written(id, Sink::Store, Err(failure));
     }
 
     /// Of what was being written when the process died, any part may have arrived. A put may do so much later.
@@ -215,64 +261,5 @@ impl Agent {
                 Ok(Ok(()))
             }
         }
-    }
-
-    /// Looks on this host's disk, on those of the replica hosts that answer, and in the store.
-    pub(super) fn find(&self, world: &World, location: &Location, peers: &[HostInfo]) -> Option<Piece> {
-        let asked = peers.iter().filter(|peer| location.replicas.iter().any(|replica| replica.disk == peer.id.disk));
-        let machines = asked.filter_map(|peer| world.machine_of(peer.id));
-        let machines = machines.filter(|machine| world.answers(self.machine, *machine)).chain([self.machine]);
-        let mut disks =
-            machines.map(|machine| &world.storage.disks[machine]).filter(|disk| disk.hung_until < world.now);
-        let on_disk = disks.find_map(|disk| disk.contents.pieces.get(&location.key));
-        let in_store = || {
-            let store = Some(world.storage.store(self.store?)).filter(|store| store.down_until < world.now)?;
-            let stored = store.contents.read(location.object, location.offset)?;
-            (stored.key == location.key).then_some(&stored.piece)
-        };
-        let is_sound = |piece: &&Piece| {
-            location.hash.is_none_or(|hash| hash == part_hash(location.key.index.into(), &piece.bytes))
-        };
-        on_disk.filter(is_sound).or_else(|| in_store().filter(is_sound)).cloned()
-    }
-
-    pub(super) fn finish_fetch(
-        &mut self,
-        world: &mut World,
-        what: &Wanted,
-        locations: &[Location],
-        peers: &[HostInfo],
-    ) {
-        if let Wanted::Step(step) = what {
-            if step.buffers().all(|(buffer, _)| self.buffers.contains_key(&buffer)) {
-                world.tally.add("uncommitted steps that a listener had", u64::from(locations.is_empty()));
-                return self.host.handle_fetched(world.now, what, Ok(()));
-            } else if !locations.iter().any(Location::is_saved) {
-                return self.host.handle_fetched(world.now, what, Err(format!("step {}, unsaved", step.step)));
-            }
-        }
-        let find = |location: &Location| {
-            let PieceKey { kind, index, step, .. } = location.key;
-            self.find(world, location, peers).ok_or_else(|| format!("{kind:?} {index} of step {step}"))
-        };
-        let outcome = locations.iter().map(find).collect::<Result<Vec<Piece>, String>>().map(|pieces| {
-            let counts: Vec<(Buffer, usize)> = match what {
-                Wanted::Step(step) => step.buffers().map(|(buffer, extent)| (buffer, extent.shards as usize)).collect(),
-                Wanted::Snapshot(manifest) => vec![(Buffer::Snapshot(manifest.id), pieces.len())],
-            };
-            world.learning_until = world.learning_until.max(world.now);
-            self.moved.add(Flow::Fetch, pieces.iter().map(|piece| piece.len).sum());
-            let mut pieces = pieces.into_iter();
-            for (buffer, count) in counts {
-                let held = Held::new(pieces.by_ref().take(count).collect());
-                if self.keep.covers(buffer) {
-                    self.buffers.insert(buffer, held);
-                }
-            }
-        });
-        if let Err(missing) = &outcome {
-            trace!(world, Story, "a{} can't fetch {missing}", self.pid);
-        }
-        self.host.handle_fetched(world.now, what, outcome);
     }
 }

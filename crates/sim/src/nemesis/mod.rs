@@ -13,6 +13,7 @@ use instep_protocol::message::Command;
 pub use self::mistakes::Sequel;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
+use crate::lines::{Line, Route};
 use crate::scenario::{MINUTES, pick};
 use crate::storage::Quota;
 use crate::worker::{self, Mistake, Whim};
@@ -68,6 +69,10 @@ faults! {
     StoreDown,
     /// It answers with errors, and may take the requests all the same.
     StoreFlaky,
+    /// It answers most requests with SlowDown.
+    SlowDown,
+    /// The line to the store, or that between the hosts, is so thin that the state takes seconds or minutes.
+    ThinLine,
     /// It loses or damages objects or commit records.
     StoreDamage,
     /// It comes back old or empty.
@@ -292,7 +297,8 @@ impl Cluster {
             Fault::SwapDisk => self.swap_disk(until),
             Fault::ChangeStore => self.change_store(until),
             Fault::AcceptLoss => self.accept_loss_early(until),
-            Fault::LedgerDown | Fault::LedgerFlaky | Fault::StoreDown | Fault::StoreFlaky => {
+            Fault::ThinLine => Some(self.thin_line(until)),
+            Fault::LedgerDown | Fault::LedgerFlaky | Fault::StoreDown | Fault::StoreFlaky | Fault::SlowDown => {
                 // The newest store may be the one that the job is moving to.
                 let newest = self.world.storage.own_stores().last();
                 let store = if self.world.one_in(3) { newest } else { self.job_store() };
@@ -302,12 +308,24 @@ impl Cluster {
                     Fault::LedgerDown => &mut ledger.down_until,
                     Fault::LedgerFlaky => Some(&mut ledger.flaky_until).filter(|_| world.scenario.shared_ledger)?,
                     Fault::StoreDown => &mut world.storage.store_mut(store?).down_until,
+                    Fault::SlowDown => &mut world.storage.store_mut(store?).slow_down_until,
                     _ => &mut world.storage.store_mut(store?).flaky_until,
                 };
                 *end = until.max(*end);
                 Some(Victim::shared("all"))
             }
         }
+    }
+
+    fn thin_line(&mut self, until: Time) -> Victim {
+        let world = &mut self.world;
+        let route = if world.scenario.store && !world.one_in(3) { Route::Store } else { Route::Hosts };
+        let seconds = pick(&mut world.rng, &[0.3, 2., 15., 100.]);
+        let bytes_per_second = (world.scenario.words * world.scenario.word_bytes) as f64 / seconds;
+        let delay = ms(pick(&mut world.rng, &[0, 100, 1_500])).min(until - world.now);
+        let line = &mut world.lines.lines[route as usize];
+        *line = Line { until: until.max(line.until), bytes_per_second, delay };
+        Victim::shared(format!("{route:?}, on which the state takes {seconds} s"))
     }
 
     fn any_worker(&mut self) -> Option<Pid> {

@@ -7,6 +7,7 @@ use instep_protocol::piece::{ExportHold, ObjectName};
 
 use super::{DiskContents, Ongoing, Script, StoreContents, StoreId};
 use crate::ledger::LedgerId;
+use crate::lines::{Line, Route};
 use crate::nemesis::Reach;
 use crate::storage::{Disk, Quota};
 
@@ -150,6 +151,23 @@ impl Script {
         let store = self.store_id();
         self.begin("the store is flaky", Reach::Shared, |cluster, until| {
             cluster.world.storage.store_mut(store).flaky_until = until;
+        })
+    }
+
+    /// The store answers most requests with SlowDown.
+    pub fn throttle_store(&mut self) -> Ongoing {
+        let store = self.store_id();
+        self.begin("the store asks to slow down", Reach::Shared, |cluster, until| {
+            cluster.world.storage.store_mut(store).slow_down_until = until;
+        })
+    }
+
+    /// All transfers on this route share so many bytes a second. On the way to the store, each of a coordinator's
+    /// requests takes `delay` longer.
+    pub fn make_line_thin(&mut self, route: Route, bytes_per_second: u64, delay: Duration) -> Ongoing {
+        self.begin(&format!("{route:?} gets {bytes_per_second} bytes a second"), Reach::Shared, |cluster, until| {
+            cluster.world.lines.lines[route as usize] =
+                Line { until, bytes_per_second: bytes_per_second as f64, delay };
         })
     }
 

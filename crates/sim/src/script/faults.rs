@@ -61,6 +61,10 @@ impl Cluster {
             visit(&mut store.down_until);
             visit(&mut store.flaky_until);
             visit(&mut store.quota.until);
+            visit(&mut store.slow_down_until);
+        }
+        for line in &mut world.lines.lines {
+            visit(&mut line.until);
         }
         for ledger in &mut world.ledgers {
             visit(&mut ledger.down_until);

@@ -37,6 +37,7 @@ pub use self::requests::{Hold, Request};
 pub use self::setup::Setup;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
+pub use crate::lines::Route;
 pub use crate::storage::{DiskContents, StoreContents, StoreId};
 pub use crate::world::ms;
 use crate::world::trace;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
@@ -13,6 +14,7 @@ use rustc_hash::FxHashSet;
 use super::Piece;
 use crate::Violation;
 use crate::control::Input;
+use crate::lines::Route;
 use crate::oracle::{Authority, demand};
 use crate::world::{Event, Pid, World, ms, trace};
 
@@ -144,6 +146,8 @@ pub struct Store {
     /// Until then, half of all requests are answered with an error, whatever becomes of them.
     pub flaky_until: Time,
     pub quota: Quota,
+    /// Until then, most requests are answered with SlowDown.
+    pub slow_down_until: Time,
     /// A fault has left it without any record.
     pub was_emptied: bool,
     /// Pieces that a fault has taken from it, so that the job is not to blame for their absence.
@@ -181,17 +185,22 @@ enum Handling {
     Held(Time),
     /// The caller gets an error. The request takes effect at that time, if ever.
     Failed(Option<Time>),
+    SlowDown,
 }
 
 impl World {
     fn handling(&mut self, store: StoreId) -> Handling {
-        let Store { down_until, flaky_until, .. } = *self.storage.store(store);
+        let Store { down_until, flaky_until, slow_down_until, .. } = *self.storage.store(store);
         if self.now < down_until {
             return if self.one_in(2) {
                 Handling::Held(down_until + self.up_to(ms(50)))
             } else {
                 Handling::Failed(None)
             };
+        }
+        if self.now < slow_down_until && !self.one_in(8) {
+            self.count("requests answered with SlowDown");
+            return Handling::SlowDown;
         }
         if self.now >= flaky_until || self.one_in(2) {
             return Handling::Served;
@@ -202,7 +211,8 @@ impl World {
 
     pub fn call_store(&mut self, call: StoreCall) {
         let delay = self.about(2 * self.scenario.latency) + self.finishing.store_write_time();
-        self.after(delay, Event::Store(Box::new(call)));
+        let queued = self.lines.thin(Route::Store, self.now).map_or(Duration::ZERO, |line| line.delay);
+        self.after(delay + queued, Event::Store(Box::new(call)));
     }
 
     pub fn serve_store(&mut self, call: StoreCall) {
@@ -213,6 +223,7 @@ impl World {
         let control = call.control;
         let answer = match self.handling(call.store) {
             Handling::Served => self.execute(&call),
+            Handling::SlowDown => StoreAnswer::Failed(slow_down()),
             Handling::Held(until) => return self.at(until, Event::Store(Box::new(call))),
             Handling::Failed(effect) => {
                 if let Some(time) = effect {
@@ -230,6 +241,7 @@ impl World {
         match self.handling(put.store) {
             Handling::Served => Ok(self.land_put(put)),
             Handling::Held(until) => Err(until),
+            Handling::SlowDown => Ok(Err(slow_down())),
             Handling::Failed(effect) => {
                 if let Some(time) = effect {
                     self.count("store requests that took effect after an error");
@@ -254,11 +266,21 @@ impl World {
         Err(Failure::new(FailureKind::Full, "the store's quota is used up"))
     }
 
+    /// Whether a host's read is answered.
+    pub fn serve_read(&mut self, store: StoreId) -> Result<(), Failure> {
+        match self.handling(store) {
+            Handling::Served if !self.storage.store(store).contents.has_folders => Err(no_folders()),
+            Handling::Served => Ok(()),
+            Handling::SlowDown => Err(slow_down()),
+            Handling::Held(_) | Handling::Failed(_) => Err("the store doesn't answer".into()),
+        }
+    }
+
     pub fn land_put(&mut self, put: &Put) -> Result<(), Failure> {
         self.find_room(put.store, put.pieces.iter().map(|(_, piece)| PIECE_HEADER_BYTES + piece.len).sum())?;
         let contents = &mut self.storage.store_mut(put.store).contents;
         if !contents.has_folders {
-            return Err("the store's folders don't exist".into());
+            return Err(no_folders());
         }
         let stored =
             |(key, piece): &(PieceKey, Piece)| StoredPiece { key: *key, piece: piece.clone(), is_damaged: false };
@@ -283,7 +305,7 @@ impl World {
                 None => StoreAnswer::Absent,
             },
             StoreRequest::CreateRecord { .. } | StoreRequest::RepairRecord(_) if !contents.has_folders => {
-                StoreAnswer::Failed("the store's folders don't exist".into())
+                StoreAnswer::Failed(no_folders())
             }
             StoreRequest::CreateRecord { sequence, record } => match contents.records.get(sequence) {
                 Some(slot) if !slot.is_damaged && slot.record == *record => StoreAnswer::Done,
@@ -419,6 +441,14 @@ impl World {
         }
         self.oracle.trimmed(&self.storage)
     }
+}
+
+fn slow_down() -> Failure {
+    Failure::new(FailureKind::SlowDown, "SlowDown")
+}
+
+fn no_folders() -> Failure {
+    Failure::new(FailureKind::NoStore, "the store's folders don't exist")
 }
 
 /// Whether it is the first record of its term.

@@ -153,12 +153,17 @@ impl Disk {
     ///
     /// Batches with a slice in them wait only for each other, and so do those without.
     pub fn write(&self, pieces: &[(PieceKey, &[u8])]) -> Result<()> {
+        self.write_metered(pieces, &|_| {})
+    }
+
+    /// As [`Self::write`], with `meter` told of the bytes as the device takes them.
+    pub fn write_metered(&self, pieces: &[(PieceKey, &[u8])], meter: &dyn Fn(u64)) -> Result<()> {
         if pieces.is_empty() {
             return Ok(());
         }
         let lane = if pieces.iter().any(|(key, _)| key.kind == PieceKind::Slice) { Lane::Snapshot } else { Lane::Log };
         let writer = &self.writable()?[lane as usize];
-        self.with_all_space(|| writer.write(pieces, &self.index))
+        self.with_all_space(|| writer.write(pieces, &self.index, meter))
     }
 
     /// A piece that proves corrupt is an error, and is from then on no longer held, so that it can be written again.

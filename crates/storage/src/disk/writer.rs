@@ -56,12 +56,12 @@ impl Writer {
     }
 
     /// Writes and syncs one batch, and only then adds it to `index`.
-    pub fn write(&self, pieces: &[(PieceKey, &[u8])], index: &Mutex<Index>) -> Result<()> {
+    pub fn write(&self, pieces: &[(PieceKey, &[u8])], index: &Mutex<Index>, meter: &dyn Fn(u64)) -> Result<()> {
         let size = segment::batch_size(pieces);
         let (open, buffer) = &mut *lock(&self.open);
         let segment = open.take().filter(|segment| segment.has_room_for(size));
         let written = segment.map_or_else(|| self.start_segment(), Ok).and_then(|mut segment| {
-            let places = segment.write(buffer, pieces, size).inspect_err(|_| segment.abandon());
+            let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon());
             let places = places.doing("write", &segment.path)?;
             *open = Some(segment);
             Ok(places)
@@ -149,8 +149,9 @@ impl OpenSegment {
         buffer: &mut Buffer,
         pieces: &[(PieceKey, &[u8])],
         size: u64,
+        meter: &dyn Fn(u64),
     ) -> io::Result<Vec<(PieceKey, Place)>> {
-        let mut out = buffer.writer(&self.file, self.end);
+        let mut out = buffer.writer(&self.file, self.end, meter);
         let places = segment::write_batch(&mut out, self.name, self.end, pieces)?;
         if self.end + size > self.size && size <= SMALL_BATCH {
             // On a nearly full disk, the batch matters and the zeros don't.

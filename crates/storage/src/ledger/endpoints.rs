@@ -11,10 +11,10 @@ use std::time::Duration;
 use etcd_client::{Client, ConnectOptions};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use instep_protocol::transfer::Latency;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::latency::Latency;
 use crate::{Error, Result, lock};
 
 /// A little more than etcd's own limit on a request, so a cluster that is merely slow gets to answer.
@@ -40,7 +40,7 @@ pub struct Endpoints {
     members: Vec<Arc<Member>>,
     /// The member that last answered first, or that last said it leads, which saves a hop.
     preferred: Arc<AtomicUsize>,
-    latency: [Latency; 2],
+    latency: [Mutex<Latency>; 2],
     _watchers: JoinSet<()>,
 }
 
@@ -51,7 +51,7 @@ impl Endpoints {
         let preferred = Arc::new(AtomicUsize::new(0));
         let watch = |(index, member): (usize, &Arc<Member>)| member.clone().watch(index, preferred.clone());
         let _watchers = members.iter().enumerate().map(watch).collect();
-        let latency = std::array::from_fn(|_| Latency::new(MIN_PATIENCE, Duration::ZERO, MAX_PATIENCE));
+        let latency = std::array::from_fn(|_| Mutex::new(Latency::new(MIN_PATIENCE, Duration::ZERO, MAX_PATIENCE)));
         Self { members, preferred, latency, _watchers }
     }
 
@@ -73,13 +73,13 @@ impl Endpoints {
                 open.push(async move { (index, sent_at, self.members[index].send(request).await) });
                 sent += 1;
                 // Copies are work for a cluster that may only be slow, so they thin out as the call ages.
-                next_send = sent_at + latency.patience().max(start.elapsed() / 8);
+                next_send = sent_at + lock(latency).patience().max(start.elapsed() / 8);
             }
             tokio::select! {
                 biased;
                 Some((index, sent_at, answer)) = open.next() => match answer {
                     Ok(answer) => {
-                        latency.record(sent_at.elapsed());
+                        lock(latency).record(sent_at.elapsed());
                         if index != first {
                             self.preferred.store(index, Ordering::Relaxed);
                         }

@@ -1,9 +1,10 @@
 //! The few operations that a store is built on, over either kind of storage.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use bytes::Bytes;
-use instep_protocol::transfer::Failure;
+use instep_protocol::transfer::{Failure, FailureKind};
 
 use super::bucket::{self, Bucket};
 use super::directory::Directory;
@@ -17,7 +18,14 @@ pub fn classify(error: AnyError) -> Failure {
     if let Some(failure) = error.downcast_ref::<Failure>() {
         return failure.clone();
     }
+    if error.to_string() == bucket::NO_BUCKET {
+        return Failure::new(FailureKind::NoStore, bucket::NO_BUCKET);
+    }
     match error.downcast::<crate::Error>() {
+        // A directory answers for a file that is not there. What it can't find is the folder.
+        Ok(error) if matches!(&*error, crate::Error::Io { cause, .. } if cause.kind() == ErrorKind::NotFound) => {
+            Failure::new(FailureKind::NoStore, error.to_string())
+        }
         Ok(error) => Failure::from(*error),
         Err(error) => Failure::new(bucket::kind_of(&error.to_string()), error.to_string()),
     }

@@ -8,15 +8,13 @@ use futures_util::{StreamExt, stream};
 use instep_protocol::transfer::FailureKind;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
-use object_store::{
-    BackoffConfig, ClientConfigKey, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-};
+use object_store::{BackoffConfig, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 use url::Url;
 
-use super::READ_DEADLINE;
 use super::backend::{Answer, Created, Listed, Unsuitable};
+use super::http::Connector;
 
-/// Rides out a dropped connection or one "slow down". A longer outage is for the caller to see and report.
+/// Rides out a dropped connection or one internal error. SlowDown and a longer outage are for the caller to see and report.
 const RETRIES: RetryConfig = RetryConfig {
     backoff: BackoffConfig {
         init_backoff: Duration::from_millis(20),
@@ -26,6 +24,8 @@ const RETRIES: RetryConfig = RetryConfig {
     max_retries: 3,
     retry_timeout: Duration::from_secs(10),
 };
+
+pub const NO_BUCKET: &str = "its bucket doesn't exist";
 
 pub struct Bucket {
     s3: AmazonS3,
@@ -39,7 +39,7 @@ impl Bucket {
         let _ = rustls::crypto::ring::default_provider().install_default();
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(url.host_str().ok_or("the URL names no bucket")?)
-            .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", READ_DEADLINE.as_secs()))
+            .with_http_connector(Connector)
             .with_retry(RETRIES);
         for (option, value) in url.query_pairs() {
             builder = builder.with_config(option.parse()?, value);
@@ -62,7 +62,7 @@ impl Bucket {
         match self.s3.put_opts(&self.path(path), bytes.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(Created::Yes),
             Err(Error::AlreadyExists { .. }) => Ok(Created::Refused),
-            Err(error) if has_code(&error, "NoSuchBucket") => Err(Unsuitable("its bucket doesn't exist".into()).into()),
+            Err(error) if has_code(&error, "NoSuchBucket") => Err(Unsuitable(NO_BUCKET.into()).into()),
             Err(error) if matches!(error, Error::NotImplemented { .. }) || has_code(&error, "NotImplemented") => {
                 Err(Unsuitable(format!("it has no conditional put: {error}")).into())
             }
@@ -130,6 +130,8 @@ pub fn kind_of(error: &str) -> FailureKind {
     const FULL: [&str; 3] = ["QuotaExceeded</Code>", "StorageFull</Code>", "507 Insufficient Storage"];
     if FULL.iter().any(|sign| error.contains(sign)) {
         FailureKind::Full
+    } else if error.contains("<Code>NoSuchBucket</Code>") {
+        FailureKind::NoStore
     } else if SLOW_DOWN.iter().any(|sign| error.contains(sign)) {
         FailureKind::SlowDown
     } else {

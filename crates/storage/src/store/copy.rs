@@ -1,21 +1,22 @@
 //! Copying objects from one store to another.
 
 use instep_protocol::piece::{ObjectName, PieceKey};
+use instep_protocol::transfer::Kind;
 
 use super::backend::Answer;
-use super::{READ_DEADLINE, Store, compute, object, object_path, within};
+use super::{Store, compute, object, object_path};
 
 impl Store {
     /// Copies an object byte for byte, under its own name, and returns the pieces of it that pass their checksums.
     /// Nothing is written if there are none.
     pub(super) async fn copy_object(&self, source: &Self, name: ObjectName) -> Answer<Vec<PieceKey>> {
         let path = object_path(&name);
-        let found = within(READ_DEADLINE, source.0.backend.get(&path, None)).await;
+        let found = source.send(Kind::LargeGet, || source.0.backend.get(&path, None)).await;
         let bytes = found.map_err(|error| source.unavailable(error))?.unwrap_or_default();
         let scanned = bytes.clone();
         let pieces = compute(bytes.len(), move || object::scan(&scanned)).await?;
         if !pieces.is_empty() {
-            self.hedged_put(bytes.len(), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
+            self.send(Kind::put(bytes.len() as u64), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
         }
         Ok(pieces)
     }

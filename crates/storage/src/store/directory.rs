@@ -18,7 +18,9 @@ use tokio::sync::Semaphore;
 use url::Url;
 
 use super::backend::{Answer, Created, Listed, Unsuitable};
+use super::chunks::{self, Chunks};
 use super::name::{DATA, RECORDS};
+use super::progress::Progress;
 use crate::error::{Doing, Error, Result};
 use crate::{files, unblock};
 
@@ -36,11 +38,12 @@ pub struct Directory {
     root: PathBuf,
     delay: Duration,
     threads: Arc<Semaphore>,
+    chunks: Chunks,
 }
 
 impl Directory {
     pub fn new(root: PathBuf, delay: Duration) -> Self {
-        Self { root, delay, threads: Arc::new(Semaphore::new(MAX_THREADS)) }
+        Self { root, delay, threads: Arc::new(Semaphore::new(MAX_THREADS)), chunks: Chunks::new() }
     }
 
     pub async fn create_folders(&self) -> Answer<()> {
@@ -71,9 +74,10 @@ impl Directory {
     }
 
     pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
-        let path = self.root.join(path);
+        let (path, chunks, progress) = (self.root.join(path), self.chunks.clone(), Progress::current());
         self.run(move |_| {
-            publish(&path, &parts, |draft| fs::rename(draft, &path)).doing("write", &path)?;
+            let write = |file: &mut File| chunks.write_synced(file, &parts, progress.as_ref());
+            publish(&path, write, |draft| fs::rename(draft, &path)).doing("write", &path)?;
             files::sync_dir(folder_of(&path))
         })
         .await
@@ -82,7 +86,7 @@ impl Directory {
     pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
         let path = self.root.join(path);
         let create = move |_: &Path| {
-            let created = match publish(&path, &[bytes], |draft| fs::hard_link(draft, &path)) {
+            let created = match publish(&path, |file| write_synced(file, &bytes), |draft| fs::hard_link(draft, &path)) {
                 Ok(()) => Created::Yes,
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::Refused,
                 Err(error) => return Err(error).doing("link", &path),
@@ -91,7 +95,7 @@ impl Directory {
             files::sync_dir(folder_of(&path))?;
             Ok(created)
         };
-        self.run(|root| Ok(create(root))).await?.map_err(unsuitable_if_lasting)
+        self.run(move |root| Ok(create(root))).await?.map_err(unsuitable_if_lasting)
     }
 
     pub async fn size(&self, path: &str) -> Answer<Option<u64>> {
@@ -104,10 +108,10 @@ impl Directory {
     }
 
     pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
-        let path = self.root.join(path);
+        let (path, progress) = (self.root.join(path), Progress::current());
         self.run(move |root| {
             let folder = folder_of(&path);
-            let bytes = match read(&path, range.unwrap_or(0..u64::MAX)) {
+            let bytes = match read(&path, range.unwrap_or(0..u64::MAX), progress.as_ref()) {
                 Err(error) if error.kind() == ErrorKind::NotFound && folder.is_dir() => return Ok(None),
                 other => other.doing("read", &path)?,
             };
@@ -184,7 +188,7 @@ fn with_sizes(dir: &Path, names: Vec<String>) -> Result<Vec<Listed>> {
 /// listing across which the mark stood still has that record.
 fn list_records(root: &Path, mut list: impl FnMut() -> Result<Vec<String>>) -> Result<Vec<String>> {
     let path = root.join(DELETION_MARK);
-    let read_mark = || match read(&path, 0..u64::MAX) {
+    let read_mark = || match read(&path, 0..u64::MAX, None) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         other => other.doing("read", &path),
     };
@@ -202,20 +206,29 @@ fn list_records(root: &Path, mut list: impl FnMut() -> Result<Vec<String>>) -> R
 fn mark_deletion(root: &Path) -> Result<()> {
     let path = root.join(DELETION_MARK);
     let mark = format!("{:016x}\n", files::random());
-    publish(&path, &[mark.into()], |draft| fs::rename(draft, &path)).doing("write", &path)
+    publish(&path, |file| write_synced(file, mark.as_bytes()), |draft| fs::rename(draft, &path)).doing("write", &path)
 }
 
 /// Writes and syncs a draft beside `path`, and has `give_name` link or rename it.
-fn publish(path: &Path, parts: &[Bytes], give_name: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+fn publish(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+    give_name: impl FnOnce(&Path) -> io::Result<()>,
+) -> io::Result<()> {
     let draft = path.with_file_name(format!("{DRAFT_PREFIX}{:016x}", files::random()));
     let mut file = File::create_new(&draft)?;
-    let written = parts.iter().try_for_each(|part| file.write_all(part)).and_then(|()| file.sync_data());
+    let written = write(&mut file);
     // NFS would keep an open file under another name.
     drop(file);
     let named = written.and_then(|()| give_name(&draft));
     // If it stays, a later listing deletes it.
     let _ = fs::remove_file(&draft);
     named
+}
+
+fn write_synced(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all(bytes)?;
+    file.sync_data()
 }
 
 fn delete_old_drafts(dir: &Path, names: &[String]) {
@@ -232,13 +245,13 @@ fn delete_old_drafts(dir: &Path, names: &[String]) {
 }
 
 /// As much of `range` as the file has.
-fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
+fn read(path: &Path, range: Range<u64>, progress: Option<&Progress>) -> io::Result<Vec<u8>> {
     let mut file = files::open(File::options().read(true), path)?;
     let len = file.metadata()?.len().min(range.end).saturating_sub(range.start);
     let mut bytes = Vec::new();
     bytes.try_reserve_exact(len as usize)?;
     file.seek(SeekFrom::Start(range.start))?;
-    file.take(len).read_to_end(&mut bytes)?;
+    chunks::read(file.take(len), &mut bytes, progress)?;
     Ok(bytes)
 }
 

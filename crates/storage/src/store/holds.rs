@@ -2,10 +2,11 @@
 //! listing of a small folder tells the leader of all.
 
 use instep_protocol::piece::ExportHold;
+use instep_protocol::transfer::Kind;
 use instep_protocol::{JobId, Step};
 
+use super::Store;
 use super::backend::Answer;
-use super::{READ_DEADLINE, Store, within};
 use crate::Result;
 
 const HOLDS: &str = "holds";
@@ -13,27 +14,27 @@ const HOLDS: &str = "holds";
 impl Store {
     /// Puts a hold in the store, and then takes away the one that it renews.
     pub async fn put_hold(&self, hold: ExportHold, renewed: Option<ExportHold>) -> Result<()> {
-        let put = async {
+        let put = || async {
             self.0.backend.add_folder(HOLDS).await?;
             self.0.backend.put(&format!("{HOLDS}/{}", name_of(&hold)), Vec::new()).await
         };
-        within(READ_DEADLINE, put).await.map_err(|error| self.unavailable(error))?;
+        self.send(Kind::Upkeep, put).await.map_err(|error| self.unavailable(error))?;
         self.remove_holds(renewed.as_slice()).await;
         Ok(())
     }
 
     /// If this fails, the leader deletes them once they have expired.
     pub async fn remove_holds(&self, holds: &[ExportHold]) {
-        let _ = within(READ_DEADLINE, self.delete_holds(holds)).await;
+        let _ = self.delete_holds(holds).await;
     }
 
     pub(super) async fn list_holds(&self) -> Answer<Vec<ExportHold>> {
-        let names = self.0.backend.list(HOLDS).await?.unwrap_or_default();
+        let names = self.send(Kind::Listing, || self.0.backend.list(HOLDS)).await?.unwrap_or_default();
         Ok(names.iter().filter_map(|listed| parse(&listed.name)).collect())
     }
 
     pub(super) async fn delete_holds(&self, holds: &[ExportHold]) -> Answer<()> {
-        self.0.backend.delete(HOLDS, holds.iter().map(name_of).collect()).await
+        self.send(Kind::Upkeep, || self.0.backend.delete(HOLDS, holds.iter().map(name_of).collect())).await
     }
 }
 

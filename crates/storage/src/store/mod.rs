@@ -3,55 +3,47 @@
 
 mod backend;
 mod bucket;
+mod chunks;
 mod copy;
 mod directory;
 mod holds;
+mod http;
 mod name;
 mod object;
+mod progress;
 mod records;
+mod requests;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use backend::{Answer, AnyError, Backend, classify};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
-use futures_util::future::{Either, select};
 use instep_protocol::commit::store_name;
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
-use instep_protocol::transfer::{Failure, FailureKind};
+use instep_protocol::transfer::Kind;
+use progress::Meter;
 pub use records::NewestRecord;
+use requests::Requests;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
 use url::Url;
 
-use crate::latency::Latency;
 use crate::record;
 use crate::{Error, Result, unblock};
 
-/// A put gets this long, and more for its size at `SLOWEST_BYTES_PER_S`.
-const PUT_DEADLINE: Duration = Duration::from_secs(10);
-const SLOWEST_BYTES_PER_S: f64 = 2e6;
-/// Enough for the biggest slice on a slow link, or a listing of many pages.
-const READ_DEADLINE: Duration = Duration::from_secs(60);
-/// Sooner than this, a second copy would mostly add load to a disk that is busy with the first.
-const MIN_HEDGE: Duration = Duration::from_millis(25);
-const FIRST_GUESS: Duration = Duration::from_millis(200);
-/// Puts are timed in classes by size, each four times the last, from 64 KiB up.
-const SIZE_CLASSES: usize = 7;
 /// Hashing more than this on a thread of the runtime would delay its other tasks by over 0.1 ms.
 const INLINE_HASH: usize = 1 << 20;
 /// `instep recover` asks for every object at once, and each is held in memory while it is checked.
 const PARALLEL_WHOLE_READS: usize = 8;
 
 #[derive(Clone)]
-pub struct Store(Arc<Inner>);
+pub struct Store(Arc<Inner>, Option<Meter>);
 
 struct Inner {
     url: String,
     backend: Backend,
-    latency: [Latency; SIZE_CLASSES],
+    requests: Requests,
     whole_reads: Semaphore,
 }
 
@@ -75,13 +67,13 @@ impl Store {
             "s3" => Backend::Bucket(Bucket::open(&parsed).map_err(|error| wrong(error.to_string()))?),
             _ => return Err(expected()),
         };
-        let latency = std::array::from_fn(|_| Latency::new(MIN_HEDGE, FIRST_GUESS, PUT_DEADLINE));
-        Ok(Self(Arc::new(Inner {
+        let inner = Inner {
             url: store_name(url),
             backend,
-            latency,
+            requests: Requests::new(),
             whole_reads: Semaphore::new(PARALLEL_WHOLE_READS),
-        })))
+        };
+        Ok(Self(Arc::new(inner), None))
     }
 
     /// Returns once the object is durable. After an error it is there whole or not at all, and the call may be repeated.
@@ -89,30 +81,30 @@ impl Store {
         let len = pieces.iter().map(|(_, body)| body.len()).sum();
         let parts = compute(len, move || object::assemble(pieces)).await?;
         let path = object_path(&object);
-        self.hedged_put(len, || self.0.backend.put(&path, parts.clone())).await.map_err(|error| self.unavailable(error))
+        let put = self.send(Kind::put(len as u64), || self.0.backend.put(&path, parts.clone()));
+        self.0.requests.throttled(put).await.map_err(|failure| self.unavailable(failure.into()))
     }
 
     /// Reads one piece by its range. `None` means that the store answered, and doesn't hold the object.
     pub async fn get(&self, location: &Location) -> Result<Option<Bytes>> {
         let Location { key, len, offset, .. } = *location;
         let range = offset..offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(len);
-        let found = within(READ_DEADLINE, self.0.backend.get(&object_path(&location.object), Some(range))).await;
-        let Some(bytes) = found.map_err(|error| self.unavailable(error))? else { return Ok(None) };
+        let path = object_path(&location.object);
+        let get = self.send(Kind::get(len), || self.0.backend.get(&path, Some(range.clone())));
+        let found = self.0.requests.throttled(get).await;
+        let Some(bytes) = found.map_err(|failure| self.unavailable(failure.into()))? else { return Ok(None) };
         let body = compute(bytes.len(), move || record::verify(bytes, key, offset)).await?;
         body.map(Some).ok_or_else(|| Error::Corrupt { key, place: self.0.url.clone() })
     }
 
-    /// An unusually slow put of `len` bytes is sent a second time, and the first to finish counts.
-    async fn hedged_put<T, F: Future<Output = Answer<T>>>(&self, len: usize, put: impl Fn() -> F) -> Answer<T> {
-        let latency = &self.0.latency[size_class(len)];
-        let timed = async || {
-            let start = Instant::now();
-            let answer = put().await?;
-            latency.record(start.elapsed());
-            Ok(answer)
-        };
-        let deadline = PUT_DEADLINE + Duration::from_secs_f64(len as f64 / SLOWEST_BYTES_PER_S);
-        within(deadline, hedged(latency.patience(), timed)).await
+    /// The same store, with `meter` told of the bytes of its requests as they move.
+    pub fn metered(&self, meter: impl Fn(u64) + Send + Sync + 'static) -> Self {
+        Self(self.0.clone(), Some(Arc::new(meter)))
+    }
+
+    /// Every call to the backend goes through here. `copy` may be called several times at once.
+    async fn send<T, F: Future<Output = Answer<T>>>(&self, kind: Kind, copy: impl Fn() -> F) -> Answer<T> {
+        self.0.requests.send(kind, self.1.clone(), copy).await
     }
 
     fn unavailable(&self, cause: AnyError) -> Error {
@@ -124,28 +116,7 @@ fn object_path(object: &ObjectName) -> String {
     format!("{}/{}", name::DATA, name::of_object(object))
 }
 
-async fn within<T>(deadline: Duration, request: impl Future<Output = Answer<T>>) -> Answer<T> {
-    let stalled = |_| Failure::new(FailureKind::Stalled, format!("no answer in {} s", deadline.as_secs()));
-    timeout(deadline, request).await.map_err(stalled)?
-}
-
-fn size_class(len: usize) -> usize {
-    (len >> 16).checked_ilog(4).map_or(0, |class| class as usize + 1).min(SIZE_CLASSES - 1)
-}
-
 /// Runs work that reads `len` bytes, on another thread if that is many.
 async fn compute<T: Send + 'static>(len: usize, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
     if len <= INLINE_HASH { Ok(work()) } else { unblock(move || Ok(work())).await }
-}
-
-/// Runs `send`, and once more beside it if it takes longer than `patience`.
-async fn hedged<T, F: Future<Output = Answer<T>>>(patience: Duration, send: impl Fn() -> F) -> Answer<T> {
-    let mut first = std::pin::pin!(send());
-    if let Ok(answer) = timeout(patience, &mut first).await {
-        return answer;
-    }
-    match select(first, std::pin::pin!(send())).await {
-        Either::Left((Ok(answer), _)) | Either::Right((Ok(answer), _)) => Ok(answer),
-        Either::Left((Err(_), other)) | Either::Right((Err(_), other)) => other.await,
-    }
 }

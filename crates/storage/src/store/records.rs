@@ -7,10 +7,11 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::piece::ObjectName;
+use instep_protocol::transfer::{Failure, FailureKind, Kind};
 
 use super::backend::{Answer, Created, Unsuitable, classify};
 use super::name::{self, CONDITIONAL_PUT_CHECK, DATA, RECORDS};
-use super::{READ_DEADLINE, Store, compute, object, object_path, within};
+use super::{Store, compute, object, object_path};
 use crate::envelope::{self, Contents};
 use crate::{Error, Result, unblock};
 
@@ -24,7 +25,7 @@ impl Store {
     pub async fn answer(&self, request: StoreRequest) -> StoreAnswer {
         let is_prepare = request == StoreRequest::Prepare;
         let answer = match request {
-            StoreRequest::Prepare => within(READ_DEADLINE, self.prepare()).await,
+            StoreRequest::Prepare => self.send(Kind::Upkeep, || self.prepare()).await,
             StoreRequest::ListRecords => {
                 self.list_records().await.map(|found| found.map_or(StoreAnswer::Absent, StoreAnswer::Records))
             }
@@ -35,17 +36,17 @@ impl Store {
             StoreRequest::FindObjects(objects) => self.find_objects(objects).await,
             StoreRequest::ReadObject(object) => self.read_object(object).await,
             StoreRequest::CopyObject { from, object } => match Self::open(&from) {
-                Ok(source) => self.copy_object(&source, object).await.map(StoreAnswer::Pieces),
+                Ok(source) => self.copy_object(&Self(source.0, self.1.clone()), object).await.map(StoreAnswer::Pieces),
                 Err(error) => Err(error.into()),
             },
-            StoreRequest::ListHolds => within(READ_DEADLINE, self.list_holds()).await.map(StoreAnswer::Holds),
-            StoreRequest::DeleteHolds(holds) => {
-                within(READ_DEADLINE, self.delete_holds(&holds)).await.map(|()| StoreAnswer::Done)
-            }
+            StoreRequest::ListHolds => self.list_holds().await.map(StoreAnswer::Holds),
+            StoreRequest::DeleteHolds(holds) => self.delete_holds(&holds).await.map(|()| StoreAnswer::Done),
             StoreRequest::FreeBytes => {
-                within(READ_DEADLINE, self.0.backend.free_bytes()).await.map(StoreAnswer::FreeBytes)
+                self.send(Kind::Upkeep, || self.0.backend.free_bytes()).await.map(StoreAnswer::FreeBytes)
             }
-            StoreRequest::Delete { records, objects } => within(READ_DEADLINE, self.delete(records, objects)).await,
+            StoreRequest::Delete { records, objects } => {
+                self.send(Kind::Upkeep, || self.delete(records.clone(), objects.clone())).await
+            }
         };
         answer.unwrap_or_else(|error| {
             if is_prepare && error.is::<Unsuitable>() {
@@ -101,7 +102,7 @@ impl Store {
     }
 
     async fn list_records(&self) -> Answer<Option<Vec<u64>>> {
-        let Some(names) = within(READ_DEADLINE, self.0.backend.list(RECORDS)).await? else { return Ok(None) };
+        let Some(names) = self.send(Kind::Listing, || self.0.backend.list(RECORDS)).await? else { return Ok(None) };
         let mut sequences: Vec<u64> = names.iter().filter_map(|file| name::parse_record(&file.name)).collect();
         sequences.sort_unstable();
         sequences.dedup();
@@ -110,7 +111,7 @@ impl Store {
 
     async fn get_record(&self, sequence: u64) -> Answer<StoreAnswer> {
         let path = record_path(sequence);
-        let Some(bytes) = within(READ_DEADLINE, self.0.backend.get(&path, None)).await? else {
+        let Some(bytes) = self.send(Kind::get(0), || self.0.backend.get(&path, None)).await? else {
             return Ok(StoreAnswer::Absent);
         };
         match compute(bytes.len(), move || envelope::decode(&bytes)).await? {
@@ -135,25 +136,26 @@ impl Store {
                 None => Err(format!("{path} was refused, but is not there").into()),
             }
         };
-        self.hedged_put(bytes.len(), create).await
+        self.send(Kind::put(bytes.len() as u64), create).await
     }
 
     async fn repair_record(&self, record: Arc<CommitRecord>) -> Answer<StoreAnswer> {
         let path = record_path(record.id.sequence);
         let bytes = encode(record.id.sequence, record).await?;
-        self.hedged_put(bytes.len(), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
+        self.send(Kind::put(bytes.len() as u64), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
         Ok(StoreAnswer::Done)
     }
 
     async fn list_objects(&self) -> Answer<StoreAnswer> {
-        let names = within(READ_DEADLINE, self.0.backend.list(DATA)).await?.ok_or_else(|| missing(DATA))?;
+        let names = self.send(Kind::Listing, || self.0.backend.list(DATA)).await?.ok_or_else(|| missing(DATA))?;
         let objects = names.iter().filter_map(|file| Some((name::parse_object(&file.name)?, file.bytes)));
         Ok(StoreAnswer::Objects(objects.collect()))
     }
 
     async fn find_objects(&self, objects: Vec<ObjectName>) -> Answer<StoreAnswer> {
         let find = async |object: ObjectName| {
-            let size = within(READ_DEADLINE, self.0.backend.size(&object_path(&object))).await?;
+            let path = object_path(&object);
+            let size = self.send(Kind::get(0), || self.0.backend.size(&path)).await?;
             Answer::Ok(size.map(|size| (object, size)))
         };
         let found: Vec<_> = stream::iter(objects).map(find).buffer_unordered(PARALLEL_FINDS).try_collect().await?;
@@ -162,7 +164,8 @@ impl Store {
 
     async fn read_object(&self, object: ObjectName) -> Answer<StoreAnswer> {
         let _reading = self.0.whole_reads.acquire().await?;
-        let bytes = within(READ_DEADLINE, self.0.backend.get(&object_path(&object), None)).await?.unwrap_or_default();
+        let path = object_path(&object);
+        let bytes = self.send(Kind::LargeGet, || self.0.backend.get(&path, None)).await?.unwrap_or_default();
         Ok(StoreAnswer::Pieces(compute(bytes.len(), move || object::scan(&bytes)).await?))
     }
 
@@ -190,6 +193,6 @@ async fn encode(sequence: u64, record: Arc<CommitRecord>) -> Result<Bytes> {
     unblock(move || Ok(envelope::encode(sequence, &record).into())).await
 }
 
-fn missing(folder: &str) -> String {
-    format!("its folder `{folder}` doesn't exist")
+fn missing(folder: &str) -> Failure {
+    Failure::new(FailureKind::NoStore, format!("its folder `{folder}` doesn't exist"))
 }

@@ -36,7 +36,8 @@ use self::snapshot_copies::SnapshotCopies;
 pub use self::snapshots::Snapshots;
 use self::store_change::PendingChange;
 use self::window::Window;
-use super::explain::{some_of, store_trouble, why_unprotected};
+use super::explain::{some_of, why_unprotected};
+use super::moving;
 use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
 use super::{Context, Restart, StoreRequest};
@@ -369,8 +370,8 @@ impl Durability {
         };
         let reason = if let Some(room) = retention::holdup(cx) {
             room
-        } else if let Some(trouble) = cx.own_store_trouble() {
-            store_trouble(&trouble)
+        } else if let Some(reason) = moving::own_store_holdup(cx) {
+            reason
         } else if let Some(set) = &self.records.missing {
             format!(
                 "one of the last {} hosts that committed a step, with a disk that works. If they are gone for good, run \
@@ -380,12 +381,12 @@ impl Durability {
         } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
             cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
         } else if self.is_held_back {
-            why_unprotected(cx).into()
+            format!("{}{}", why_unprotected(cx), moving::writes(cx))
         } else if let Some(step) = self.segments.first_unsaved() {
             let error = self.segments.last_error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
             match (named(&mut self.segments.awaited().into_iter()), cx.sink()) {
-                (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}"),
-                (Some(hosts), Sink::Disk) => format!("the disk of {hosts}{error}"),
+                (Some(hosts), Sink::Store) => format!("the store, from {hosts}{error}{}", moving::writes(cx)),
+                (Some(hosts), Sink::Disk) => format!("the disk of {hosts}{error}{}", moving::writes(cx)),
                 (None, Sink::Store) if let Some(trouble) = cx.store_access_trouble() => trouble,
                 (None, Sink::Store) => format!("a host that has step {step} and can write to the store{error}"),
                 (None, Sink::Disk) => format!("a host that has step {step} and a disk that works{error}"),

@@ -17,7 +17,7 @@ use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
 use crate::piece::{PieceKind, Replicas};
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
-use crate::transfer::Failure;
+use crate::transfer::{Failure, Flow, PutWatch, Puts};
 use crate::{HostId, Step, Time};
 
 /// Smaller parts would cost more requests than their parallel writing gains, and larger ones take too long to repeat.
@@ -70,6 +70,7 @@ pub struct SegmentWriter {
     /// A worker waits for the commit of the steps up to this one.
     pub awaited_step: Step,
     pub last_error: Option<String>,
+    put_watch: PutWatch,
 }
 
 impl SegmentWriter {
@@ -228,7 +229,7 @@ impl SegmentWriter {
                 return;
             }
             let is_saved = match cx.sink() {
-                Sink::Store => writing.assign_puts(cx, is_new),
+                Sink::Store => writing.assign_puts(cx, is_new, &mut self.put_watch),
                 Sink::Disk => writing.assign_copies(cx),
             };
             if !is_saved {
@@ -238,6 +239,7 @@ impl SegmentWriter {
             self.lookup.push(puts.map(|(part, host)| (writing.segment.object(part), host)));
             self.saved.extend(self.writing.take().map(|writing| Arc::new(writing.segment)));
             self.last_error = None;
+            self.put_watch.handle_saved();
         }
     }
 
@@ -338,7 +340,7 @@ impl Writing {
     }
 
     /// Orders the puts that are missing, and returns whether the segment is saved.
-    fn assign_puts(&mut self, cx: &mut Context, is_new: bool) -> bool {
+    fn assign_puts(&mut self, cx: &mut Context, is_new: bool, watch: &mut PutWatch) -> bool {
         let sink = Sink::Store;
         let mut orders: BTreeMap<HostId, Vec<(u32, Sink)>> = BTreeMap::new();
         if is_new {
@@ -349,9 +351,10 @@ impl Writing {
                 self.segment.replicas[part as usize] = replicas;
             }
         }
+        let puts = self.observe_puts(cx);
         let (mut parts, mut ring) = (std::mem::take(&mut self.parts), None);
         for (&part, writes) in &mut parts {
-            let wanted = self.review_puts(cx, writes);
+            let wanted = self.review_puts(cx, writes, puts, watch);
             if writes.len() < wanted {
                 let ring = ring.get_or_insert_with(|| self.ring(cx, |peer| peer.can_write(sink)));
                 for host in ring.place_beside(writes.iter().map(|write| write.host).collect(), wanted) {
@@ -369,20 +372,38 @@ impl Writing {
         self.parts.values().all(|writes| !writes.is_empty() && writes.iter().all(is_finished))
     }
 
-    /// One put of a part is enough. Another host is added whenever all so far are late. Returns how many are wanted.
-    fn review_puts(&self, cx: &mut Context, writes: &mut Vec<PartWrite>) -> usize {
+    /// How the puts of this segment are getting on.
+    fn observe_puts(&self, cx: &Context) -> Puts {
+        let began = self.parts.values().flatten().map(|write| write.since).min().unwrap_or(cx.now);
+        let part_bytes = self.segment.bytes() / self.parts.len().max(1) as u64;
+        let mut puts = Puts { part_bytes, last_moved: began, ..Puts::default() };
+        for write in self.parts.values().flatten() {
+            if let Some(at) = write.finished {
+                (puts.last_moved, puts.has_finished_part) = (puts.last_moved.max(at), true);
+            } else if let Some(Peer { activity, .. }) = cx.fleet.get(write.host) {
+                puts.last_moved = puts.last_moved.max(activity.last_moved(Flow::Store));
+                puts.is_throttled |= activity.last_moved(Flow::SlowDowns) > write.since;
+            }
+        }
+        puts
+    }
+
+    /// One put of a part is enough. [`PutWatch`] says when another host is added. Returns how many are wanted.
+    fn review_puts(&self, cx: &mut Context, writes: &mut Vec<PartWrite>, puts: Puts, watch: &mut PutWatch) -> usize {
         if let Some(winner) = writes.iter().find(|write| write.finished.is_some()).copied() {
             // Only a later put that finishes first shows that it was the host, and not the store.
             let is_overtaken = |write: &&PartWrite| write.finished.is_none() && write.since < winner.since;
             let was_quick = winner.finished.is_some_and(|at| at.saturating_sub(winner.since) < self.late_after / 2);
             writes.iter().filter(is_overtaken).filter(|_| was_quick).for_each(|write| shun(cx, write.host));
+            if writes.iter().any(|write| is_overtaken(&write)) {
+                watch.handle_overtaken();
+            }
             *writes = vec![winner];
             return 1;
         }
         writes.retain(|write| cx.fleet.is_heard(cx.now, write.host));
-        // Each further host waits longer, so that a store which is slow from load is not given ever more.
-        let patience = self.late_after * writes.len() as u32;
-        writes.len() + usize::from(writes.iter().all(|write| cx.since(write.since) >= patience))
+        let Some(since) = writes.iter().map(|write| write.since).max() else { return 1 };
+        writes.len() + usize::from(watch.wants_another_writer(cx.now, puts, writes.len() as u32, since))
     }
 }
 

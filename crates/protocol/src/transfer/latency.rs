@@ -1,34 +1,31 @@
 //! How long to wait for an answer before asking again, learnt from earlier answers as TCP learns its timeout.
 
-use std::sync::Mutex;
 use std::time::Duration;
 
-use crate::lock;
-
+/// A smoothed latency and its deviation, as in RFC 6298.
+#[derive(Clone, Debug)]
 pub struct Latency {
     floor: Duration,
     ceiling: Duration,
-    /// The smoothed latency and its smoothed deviation.
-    estimate: Mutex<(Duration, Duration)>,
+    mean: Duration,
+    deviation: Duration,
 }
 
 impl Latency {
     pub fn new(floor: Duration, first_guess: Duration, ceiling: Duration) -> Self {
-        Self { floor, ceiling, estimate: Mutex::new((first_guess, Duration::ZERO)) }
+        Self { floor, ceiling, mean: first_guess, deviation: Duration::ZERO }
     }
 
     /// The time after which an answer is unusually late.
     pub fn patience(&self) -> Duration {
-        let (mean, deviation) = *lock(&self.estimate);
-        (mean + (deviation * 4).max(mean / 2)).clamp(self.floor, self.ceiling)
+        (self.mean + (self.deviation * 4).max(self.mean / 2)).clamp(self.floor, self.ceiling)
     }
 
-    pub fn record(&self, took: Duration) {
+    pub fn record(&mut self, took: Duration) {
         // One outage must not make us slow to notice the next; lasting slowness still raises the limit in a few calls.
         let took = took.min(self.patience() * 2);
-        let (mean, deviation) = &mut *lock(&self.estimate);
-        *deviation = (*deviation * 3 + mean.abs_diff(took)) / 4;
-        *mean = (*mean * 7 + took) / 8;
+        self.deviation = (self.deviation * 3 + self.mean.abs_diff(took)) / 4;
+        self.mean = (self.mean * 7 + took) / 8;
     }
 }
 
@@ -40,7 +37,7 @@ mod tests {
 
     #[test]
     fn one_outage_is_shrugged_off_and_lasting_slowness_is_learnt() {
-        let latency = Latency::new(50 * MS, MS, 2000 * MS);
+        let mut latency = Latency::new(50 * MS, MS, 2000 * MS);
         latency.record(5000 * MS);
         assert!(latency.patience() < 150 * MS);
         (0..8).for_each(|_| latency.record(600 * MS));
