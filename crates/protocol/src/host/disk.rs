@@ -107,12 +107,26 @@ mod tests {
         let (mut disk, slice) = (DiskHealth::default(), |index| WriteId::Slice { snapshot: 1, index });
         (0..100).for_each(|index| disk.write_started(Time::ZERO, slice(index), 10_000_000));
         disk.write_ended(ms(20_000), slice(0), true);
-        assert!(!disk.is_hung(ms(29_000)) && disk.is_hung(ms(29_001)));
+        assert!(!disk.is_hung(ms(25_000)) && disk.is_hung(ms(25_001)));
         disk.write_ended(ms(30_000), slice(1), true);
         assert!(!disk.is_hung(ms(30_000)));
 
         disk.record_started(ms(30_000));
         disk.write_ended(ms(37_000), slice(2), true);
         assert!(!disk.is_hung(ms(38_000)) && disk.is_hung(ms(38_001)));
+    }
+
+    #[test]
+    fn a_write_may_take_any_time_while_its_own_lane_moves() {
+        let (mut disk, mut activity, mut moved) = (DiskHealth::default(), Activity::default(), Default::default());
+        disk.write_started(Time::ZERO, WriteId::Part { segment: 1, part: 0 }, 1);
+        for now in (1..100).map(|turn| HUNG * turn) {
+            assert!(!disk.is_hung(now));
+            crate::transfer::Moved::add(&mut moved, Flow::Disk, 1);
+            activity.observe(now, moved);
+            disk.handle_activity(&activity);
+        }
+        disk.write_started(HUNG * 97, WriteId::Slice { snapshot: 1, index: 0 }, 1);
+        assert!(disk.is_hung(HUNG * 99));
     }
 }
