@@ -9,5 +9,6 @@ mod retention;
 mod store_change;
 mod store_damage;
 mod takeovers;
+mod transfers;
 mod users_loop;
 mod witnesses;
