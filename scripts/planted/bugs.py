@@ -4,6 +4,7 @@ from .edits import Bug, Edit, never, scripted
 from .retention import RETENTION
 from .scripted import SCRIPTED
 from .store_change import STORE_CHANGE
+from .transfers import TRANSFERS
 
 SUM = "reduce/src/sum.rs"
 EXCHANGE = "reduce/src/exchange/mod.rs"
@@ -194,6 +195,7 @@ BUGS = [
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
     Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),
     *SCRIPTED,
+    *TRANSFERS,
     *STORE_CHANGE,
     *RETENTION,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),

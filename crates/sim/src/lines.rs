@@ -8,10 +8,15 @@ use std::time::Duration;
 use instep_protocol::Time;
 use instep_protocol::piece::ObjectName;
 
+use crate::Violation;
+use crate::cluster::Cluster;
+use crate::oracle::demand;
 use crate::world::{Pid, ms};
 
 /// An agent that has not been ticked for this long is paused or dead, and takes no share.
 const IDLE: Duration = ms(100);
+/// The time in which a leader must have learnt that bytes are moving.
+const NEWS: Duration = ms(1_500);
 
 /// Which line a transfer takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +49,8 @@ pub struct Lines {
     pub lines: [Line; 2],
     /// What each agent moved at its last tick, and when that was.
     users: BTreeMap<Pid, (Time, Vec<Use>)>,
+    /// Since when the leader has spoken of a loss while an agent that it hears has moved bytes.
+    false_alarm_since: Option<Time>,
 }
 
 impl Lines {
@@ -70,5 +77,29 @@ impl Lines {
         let transfers = self.uses(now).filter(|(_, it)| it.route == route).count().max(1);
         self.thin(route, now)
             .map_or(f64::INFINITY, |line| line.bytes_per_second * time.as_secs_f64() / transfers as f64)
+    }
+}
+
+impl Cluster {
+    /// While a download moves, `status` doesn't say that data is lost. While anything moves, it doesn't advise accepting
+    /// a loss.
+    pub fn check_advice(&mut self) -> Result<(), Violation> {
+        let (now, since) = (self.world.now, self.world.lines.false_alarm_since.take());
+        let Some(leader) = self.leader().filter(|_| self.world.lines.uses(now).next().is_some()) else { return Ok(()) };
+        let status = leader.machine.status();
+        let reason = status.waiting_for.unwrap_or_default();
+        let is_heard = |agent: Pid| {
+            self.agents[agent].as_ref().is_some_and(|agent| {
+                agent.host.record().commit.ballot() == leader.machine.record().commit.ballot()
+                    && status.hosts.iter().any(|host| host.id == agent.id.to_string() && host.silent_ms < 200)
+            })
+        };
+        let is_false = |it: &Use| reason.contains("--accept-data-loss") || (status.data_lost && it.put.is_none());
+        let is_awake = self.world.seats[leader.seat].paused_until < now;
+        if is_awake && self.world.lines.uses(now).any(|(agent, it)| is_false(it) && is_heard(agent)) {
+            let since = *self.world.lines.false_alarm_since.insert(since.unwrap_or(now));
+            demand!(now < since + NEWS, Contract, "bytes are moving, and the status says that it waits for {reason}");
+        }
+        Ok(())
     }
 }

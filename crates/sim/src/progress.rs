@@ -72,7 +72,7 @@ impl Cluster {
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_new_copies());
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());
-        let judged = judged.and_then(|()| self.check_recovery());
+        let judged = judged.and_then(|()| self.check_recovery()).and_then(|()| self.check_advice());
         self.world.check(judged);
         self.world.after(ms(100), Event::Inspect);
     }
