@@ -114,6 +114,13 @@ then on, because the gradient had already been sent. The guide listed that as a 
 
 AdamW's step took 309 ms in that run. `overlap=False` needs no checksum.
 
+**Borrowed weights.** A loop may copy averaged weights into the model, evaluate, and copy the real ones back. The hash of each step's
+result was taken in the background, so at the top of a step it could be of the borrowed weights. Members then seemed to drift, and a lone
+member saved a hash that no replay could match. Proving snapshots doesn't help with that. The adapter now declares `borrows_state`, and its
+hashes are taken before the step is offered. That adds one pass over a member's share to each step, at about 8 GB/s: by arithmetic 15 ms
+for 15.8 GB among 512 workers, and for a lone worker a quarter of AdamW's own step. The plain API keeps the background hash unless asked, since
+there the pass may be as long as the whole step.
+
 ## The loader
 A `DataLoader` can't un-order a batch. Restarting it at each resize forks its processes again, so the sampler instead
 remembers what it ordered, and drains the batches that turn out wrong.

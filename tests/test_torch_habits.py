@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -215,3 +216,37 @@ def test_a_gradient_that_is_edited_through_data_counts_as_edited(edit):
             change(model.weight.grad.data)
             step.advance()
     assert model.weight.tolist() == [expected]
+
+
+def evaluate_borrowed_weights_at_the_top_of_each_step(until):
+    torch.manual_seed(0)
+    model = torch.nn.Linear(2048, 2048)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+        for step in job.steps(until):
+            model.weight.data.neg_()
+            time.sleep(0.05)
+            model.weight.data.neg_()
+            log("begins", step=step.number, weights=model.weight.sum().item())
+            if step.number == 6 and until is None:
+                job.flush()
+                os.killpg(0, signal.SIGKILL)
+            model(torch.ones(2048)).sum().backward()
+            step.advance()
+
+
+def test_weights_that_are_borrowed_within_a_step_spoil_no_hash(cluster):
+    first = cluster.host(evaluate_borrowed_weights_at_the_top_of_each_step, args={"until": None})
+    first.wait()
+    cluster.finish(cluster.host(evaluate_borrowed_weights_at_the_top_of_each_step, args={"until": 6}, dir=first.dir))
+    before, after = cluster.events("begins", step=6)
+    assert before.weights == after.weights
+
+
+def test_a_flush_with_borrowed_weights_is_an_error():
+    run = Run()
+    with pytest.raises(instep.UsageError, match="weight was changed"), run.join() as job:
+        for step in job.steps(until=1):
+            step.advance()
+            run.model.weight.data.neg_()
+            job.flush()
+            run.model.weight.data.neg_()

@@ -146,6 +146,7 @@ def join(
     timeout: float = 600,
     on_commit: Callable[[Receipt], object] | None = None,
     on_resize: Callable[[Receipt], object] | None = None,
+    borrows_state: bool = False,
 ) -> Job:
     """Joins the job of the surrounding `instep run`, or else starts a job of one worker.
 
@@ -162,6 +163,9 @@ def join(
             them. It may read `job.worker`, `job.applied`, `job.committed` and the state, which is that after step
             `job.applied` and may be ahead of the receipt.
         on_resize: Gets this worker's first receipt of each epoch, as one of those calls returns. It ties no step.
+        borrows_state: The loop changes the state for a while, as to evaluate averaged weights, and puts the same bits
+            back before `advance`, `commit`, `flush`, `aside` or the next step. The state is then hashed before each
+            step is offered, and not while it is computed.
     """
     if (batch is None) == (global_batch is None):
         raise UsageError("give exactly one of batch= and global_batch=")
@@ -169,7 +173,7 @@ def join(
     limit = None if samples is None else whole_number("samples", samples)
     if not isinstance(timeout, numbers.Real) or not timeout > 0:
         raise UsageError(f"timeout must be a positive number of seconds, not {timeout!r}")
-    replica = Replica(state, apply)
+    replica = Replica(state, apply, borrows_state=borrows_state)
     callbacks = Callbacks(replica, on_commit, on_resize)
     on_receipt = callbacks.handle_receipt if callbacks.wants_receipts else None
     native = _native.Job(replica, size, batch is None, limit, min(float(timeout), _FOREVER_S), _program(), on_receipt)

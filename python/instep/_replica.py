@@ -33,7 +33,9 @@ class Replica:
     new_update = Update
     portable = staticmethod(_state.portable)
 
-    def __init__(self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]) -> None:
+    def __init__(
+        self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object], *, borrows_state: bool
+    ) -> None:
         if not isinstance(state, dict) and not (hasattr(state, "state_dict") and hasattr(state, "load_state_dict")):
             raise UnsupportedType(
                 f"state is a {type(state).__name__}; it must be a dict, or have `state_dict` and `load_state_dict`"
@@ -43,6 +45,7 @@ class Replica:
         self._state = state
         self._apply = apply
         self._context = ApplyContext()
+        self.borrows_state = borrows_state
         self.applied = 0
 
     def current(self) -> Any:

@@ -175,7 +175,7 @@ impl Job {
         options.interrupt = Some(Box::new(|| Ok(Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(()))?)));
         let committed = Arc::new(AtomicU64::new(0));
         options.on_commit = on_commit.map(|callback| receipt::on_commit(callback, committed.clone()));
-        let replica = PythonReplica::new(replica.unbind());
+        let replica = PythonReplica::new(replica)?;
         let worker = py.detach(|| Worker::join(replica, options)).map_err(|error| exception(py, error))?;
         committed.store(worker.committed().0, Ordering::Relaxed);
         let session = Session {

@@ -14,6 +14,7 @@ use crate::results::Results;
 pub struct PythonReplica {
     /// An `instep._replica.Replica`.
     object: Py<PyAny>,
+    borrows_state: bool,
     meta: String,
     sharing: String,
     leaves: Vec<Leaf>,
@@ -22,8 +23,15 @@ pub struct PythonReplica {
 }
 
 impl PythonReplica {
-    pub fn new(object: Py<PyAny>) -> Self {
-        Self { object, meta: String::new(), sharing: String::new(), leaves: Vec::new(), kept: Vec::new() }
+    pub fn new(object: Bound<'_, PyAny>) -> PyResult<Self> {
+        Ok(Self {
+            borrows_state: object.getattr("borrows_state")?.is_truthy()?,
+            object: object.unbind(),
+            meta: String::new(),
+            sharing: String::new(),
+            leaves: Vec::new(),
+            kept: Vec::new(),
+        })
     }
 
     fn flatten(&mut self, py: Python<'_>) -> PyResult<()> {
@@ -60,6 +68,10 @@ impl Replica for PythonReplica {
             data: array.bytes(),
         });
         Image { meta: &self.meta, sharing: &self.sharing, arrays: arrays.collect() }
+    }
+
+    fn is_borrowed_by_loop(&self) -> bool {
+        self.borrows_state
     }
 
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError> {

@@ -22,6 +22,12 @@ pub trait Replica: 'static {
     /// The state as bytes. Another thread reads them while the worker computes, until the next change.
     fn view(&self) -> Image<'_>;
 
+    /// Whether the loop may change those bytes within a step, and put the same ones back before it ends the step. They
+    /// are then hashed before the step is offered, and not while it is computed.
+    fn is_borrowed_by_loop(&self) -> bool {
+        false
+    }
+
     /// Takes on another worker's state, which may have grown more arrays than this one has.
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError>;
 

@@ -89,6 +89,10 @@ impl<R: Replica> Process for RealProcess<R> {
         self.notice.is_given()
     }
 
+    fn borrows_state(&self) -> bool {
+        self.state.get().is_borrowed_by_loop()
+    }
+
     fn note_holdup(&mut self, holdup: Holdup) {
         self.holdup = Some((holdup, Instant::now()));
     }

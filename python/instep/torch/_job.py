@@ -104,8 +104,6 @@ class Job:
         self._gradients = gradients
         self._in_loop = False
         self.worker = job.worker
-        self.flush = job.flush
-        self.aside = job.aside
         self.upcoming = job.upcoming
 
     @property
@@ -154,6 +152,23 @@ class Job:
         self._in_loop = False
         self._training.buffers.reset()
         self._gradients.discard()
+
+    def flush(self) -> bool:
+        """Waits until every step that this worker has applied is committed, as `instep.Job.flush` does."""
+        self._check_model()
+        return self._job.flush()
+
+    @contextlib.contextmanager
+    def aside(self) -> Iterator[None]:
+        """For long work between steps: the job goes on without this worker, which catches up at its next step."""
+        self._check_model()
+        with self._job.aside():
+            yield
+
+    def _check_model(self) -> None:
+        """A flush may save a snapshot, so the loop must have put back any weights that it borrowed."""
+        if self._in_loop:
+            self._training.guard.check()
 
     def close(self) -> None:
         """Leaves the job cleanly, as the end of `with` does."""
@@ -254,5 +269,6 @@ def join(
         timeout=timeout,
         on_commit=_guarded(on_commit, training) if callable(on_commit) else on_commit,
         on_resize=on_resize,
+        borrows_state=True,
     )
     return Job(job, training, Gradients(training.parameters, training.usage, wire_dtype, overlap))

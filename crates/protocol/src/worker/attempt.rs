@@ -173,7 +173,10 @@ impl<B> Worker<B> {
         let aborted = std::mem::replace(&mut attempt.start, next);
         attempt.members = self.members.clone();
         attempt.phase = Phase::Computing;
-        self.replica.audit(process, attempt.start.duty)?;
+        // The state may be borrowed at this moment. It is then hashed for the new attempt when the loop ends the step.
+        if !process.borrows_state() {
+            self.replica.audit(process, attempt.start.duty)?;
+        }
         process.carry_attempt(aborted.attempt, attempt);
         Ok(())
     }
@@ -262,8 +265,10 @@ impl<B> Worker<B> {
         if !attempt.is_closed() {
             let last = process.has_notice() || until.is_some_and(|until| until <= attempt.start.step);
             attempt.phase = Phase::Closed { last, finish };
+            let AttemptStart { attempt, duty, .. } = attempt.start;
+            self.replica.audit(process, duty)?;
             let hashes = process.finish_audit();
-            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last, finish })?;
+            process.send(ToAgent::Close { attempt, hashes, last, finish })?;
         }
         self.report_notice(process)?;
         Ok(Poll::Pending)

@@ -55,6 +55,12 @@ pub trait Process {
     /// Whether the process has been told to leave, as by SIGTERM.
     fn has_notice(&self) -> bool;
 
+    /// Whether the user's loop may change the state within a step, and put the same bits back before it ends the step.
+    /// The state is then never hashed while the loop runs.
+    fn borrows_state(&self) -> bool {
+        false
+    }
+
     /// The agent has said why the job is not moving.
     fn note_holdup(&mut self, holdup: Holdup);
 

@@ -164,8 +164,8 @@ impl Replica {
             let result_of = if let Origin::Committed { attempt, .. } = self.origin { Some(attempt) } else { None };
             process.start_audit(AuditTask { step: self.applied.next(), duty, result_of })?;
             self.audited = Some(duty);
-            // It is compared with the snapshot's hash, and a loop that borrows the weights must not look like a drift.
-            if self.origin == Origin::Loaded {
+            // A loop that borrows the weights must not look like a drift, even undeclared where a snapshot's hash decides.
+            if self.origin == Origin::Loaded || process.borrows_state() {
                 process.finish_audit();
             }
         }

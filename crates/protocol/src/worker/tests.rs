@@ -24,6 +24,7 @@ const SHARE: Duty = Duty::Share { member: 0, members: 2 };
 /// A process that writes down what is done to it. A buffer is the key of the one tensor in it.
 #[derive(Default)]
 struct Recorder {
+    borrows_state: bool,
     effects: Vec<String>,
     results: Vec<Key>,
     notice: bool,
@@ -55,6 +56,10 @@ impl Process for Recorder {
 
     fn has_notice(&self) -> bool {
         self.notice
+    }
+
+    fn borrows_state(&self) -> bool {
+        self.borrows_state
     }
 
     fn note_holdup(&mut self, _: Holdup) {}
@@ -242,6 +247,22 @@ fn submissions_are_carried_into_the_next_attempt_which_is_closed_and_audited_ane
     assert_eq!(script.hear([ToWorker::Open(next)]).commit(), Ok(Poll::Pending));
     assert_eq!(script.hear([apply(2, 5, SOUND)]).commit(), Ok(Poll::Ready(Some(2))));
     script.expect(&["send close #1", "audit Whole", "carry #1 into #2", "send close #2", "apply 5"]);
+}
+
+#[test]
+fn a_state_that_the_loop_borrows_is_hashed_only_while_the_loop_stands_between_steps_or_ends_one() {
+    let mut script = Script::computing();
+    (script.process.borrows_state, script.process.shows_hashing) = (true, true);
+    let next = AttemptStart { duty: Duty::Whole, ..start(2, 5) };
+    script.hear([ToWorker::Open(next)]);
+    assert!(script.worker.prepare_submission(&mut script.process, "w", Op::Mean).is_ok());
+    script.expect(&["carry #1 into #2"]);
+    assert_eq!(script.commit(), Ok(Poll::Pending));
+    script.expect(&["audit Whole", "finish audit", "finish audit", "send close #2"]);
+    let agreed = apply_with(2, 5, SavedHash::Before(SOUND), false);
+    assert_eq!(script.hear([agreed]).commit(), Ok(Poll::Ready(Some(2))));
+    assert_eq!(script.hear([ToWorker::Open(start(3, 6))]).next_step(None), Ok(Next::Step));
+    script.expect(&["apply 5", "audit result of Some(2)", "finish audit", "begin #3"]);
 }
 
 #[test]
