@@ -12,6 +12,7 @@ mod forks;
 mod receipts;
 mod records;
 mod saved;
+mod snapshots;
 mod sums;
 mod survivors;
 mod takeovers;

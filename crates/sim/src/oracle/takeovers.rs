@@ -82,6 +82,8 @@ impl World {
         if self.oracle.other_jobs.contains(&record.job) {
             return self.note_record_of_other_job(authority, control, record);
         }
+        let judged = self.oracle.names_snapshot(record, self.scenario.word_bytes);
+        self.check(judged);
         let fence = self.oracle.lands(authority, ledger, record);
         // A leader puts its fence back if the store loses it.
         if is_fence(record) && !self.oracle.records.has_begun(record.ballot()) {
