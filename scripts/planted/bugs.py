@@ -178,6 +178,24 @@ TIE_CHARGES_BOTH = [
 ]
 
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
+SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
+TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
+# Whatever was copied counts.
+UNPROVED_SNAPSHOT = [
+    Edit("protocol/src/coordinator/durability/proof.rs", "if hash == result =>", "if hash == result || true =>"),
+    never(SNAPSHOTS, "next.is_some_and(|next| next.state_hash != manifest.state_hash)"),
+]
+LOOP_NEVER_HELD = [Edit(SNAPSHOTS, "let hold = self.holds_loop ||", "let hold = false ||")]
+SLICE_UNSEEN = [Edit(TAKING, "let is_found = found.get(object)", "let is_found = true || found.get(object)")]
+LOST_WRITER_AWAITED = [Edit(TAKING, "self.slices.assign(lost,", "self.slices.assign(&Lost::new(),")]
+ORDER_NOT_REPEATED = [Edit(TAKING, "self.unsent.insert(host);", "self.unsent.remove(&host);")]
+SNAPSHOT_DEADLINE = [Edit(TAKING, "_ if is_writing ||", "_ if false ||")]
+FINISH_UNSAVED = [Edit("protocol/src/coordinator/leader.rs", "!(has_notice &&", "!((has_notice || true) &&")]
+RERUN_SAVES_NOTHING = [Edit(WORKERS, "has_ended && is_unsaved &&", "false && has_ended && is_unsaved &&")]
+LAST_STEP_IN_SHARES = [
+    Edit(SNAPSHOTS, "Sources::choose(cx, Comparison::Whole)", "Sources::choose(cx, Comparison::Shares)")
+]
+
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
     Bug("contribution-twice", TWICE, "churn"),
@@ -218,6 +236,26 @@ BUGS = [
         "every-pair-ties", EVERY_PAIR_TIES, "a_veteran_keeps_its_state_when_its_only_partner_joins_with_a_wrong_one"
     ),
     scripted("tie-charges-both", TIE_CHARGES_BOTH, "of_two_members_only_the_one_that_drifts_is_given_up"),
+    Bug("unproved-snapshot", UNPROVED_SNAPSHOT, "churn", ("simulator",)),
+    scripted(
+        "drifted-snapshot", UNPROVED_SNAPSHOT, "a_drifted_worker_that_alone_can_write_to_the_store_gives_no_snapshot"
+    ),
+    scripted(
+        "loop-never-held", LOOP_NEVER_HELD, "a_snapshot_of_borrowed_weights_is_taken_again_while_the_loop_is_held"
+    ),
+    scripted("slice-unseen", SLICE_UNSEEN, "a_slice_that_the_leader_does_not_find_is_put_again"),
+    scripted("lost-writer-awaited", LOST_WRITER_AWAITED, "a_lost_writer_costs_only_its_slices"),
+    scripted("order-not-repeated", ORDER_NOT_REPEATED, "a_writer_that_connects_again_repeats_its_reports"),
+    scripted("snapshot-deadline", SNAPSHOT_DEADLINE, "a_snapshot_has_no_deadline_while_its_puts_go_on"),
+    scripted("finish-unsaved", FINISH_UNSAVED, "a_job_does_not_finish_until_its_last_snapshot_is_saved"),
+    scripted(
+        "rerun-saves-nothing", RERUN_SAVES_NOTHING, "a_job_that_lost_its_last_snapshot_makes_one_when_it_is_run_again"
+    ),
+    scripted(
+        "last-step-in-shares",
+        LAST_STEP_IN_SHARES,
+        "a_worker_that_drifts_in_the_last_step_loads_the_state_again_before_it_finishes",
+    ),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

@@ -61,6 +61,8 @@ pub struct Scenario {
     pub takeover_wait: Duration,
     /// Some workers' `apply` gets one word wrong when it replays a step.
     pub faulty_replays: bool,
+    /// After each step the loop changes the state for a while, as to evaluate averaged weights, and then puts it back.
+    pub borrows: bool,
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
@@ -121,6 +123,7 @@ impl Scenario {
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
             faulty_replays: !marathon && steps.is_multiple_of(2),
+            borrows: !marathon && steps % 7 < 2,
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit },

@@ -49,6 +49,8 @@ pub struct Setup {
     pub samples: Option<u64>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<u64>,
+    /// After each step the loop changes the state for a while, and then puts it back.
+    pub borrows: bool,
     /// What a step's computation usually takes.
     pub compute: Duration,
     /// What a request to the store usually takes, on top of the network's millisecond.
@@ -82,6 +84,7 @@ impl Default for Setup {
             last_step: None,
             samples: None,
             first_loop: None,
+            borrows: false,
             compute: ms(100),
             store_delay: Duration::ZERO,
             disk_delay: Duration::ZERO,
@@ -144,6 +147,7 @@ impl Setup {
             store: self.store,
             takeover_wait: self.takeover_wait,
             faulty_replays: false,
+            borrows: self.borrows,
             copies: self.copies,
             limits: Limits {
                 min_workers: self.min_workers,

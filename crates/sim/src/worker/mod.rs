@@ -113,6 +113,8 @@ pub struct User {
     next_place: u64,
     /// Copies that have been started in the background, and have yet to read the state.
     copies: Vec<Chore>,
+    /// The true state, while the loop has put another in its place.
+    set_aside: Option<State>,
 }
 
 impl User {
@@ -205,6 +207,7 @@ impl Worker {
             hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
             copies: Vec::new(),
+            set_aside: None,
         };
         let in_loop = if world.scenario.first_loop.is_some() { Loop::First } else { Loop::Last };
         Self { machine: worker::Worker::default(), id, user, in_loop, flush: None, resting: false, exit: None }
@@ -237,7 +240,12 @@ impl Worker {
                 }
                 self.machine.receive(message);
             }
-            Input::Wake => self.user.busy = false,
+            Input::Wake => {
+                self.user.busy = false;
+                if let Some(state) = self.user.set_aside.take() {
+                    self.user.state = state;
+                }
+            }
             Input::Poke => {}
             Input::Copy => Simulated::new(self.id, &mut self.user, world).finish_copies(),
             Input::RestedEnough(after) if after == self.in_loop && self.resting => {
@@ -406,6 +414,9 @@ impl Worker {
         if polled.is_pending() {
             process.user.step.script.push_front(next);
         } else if machine.attempt().is_none() {
+            if process.world.scenario.borrows {
+                process.borrow_state();
+            }
             let then = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_) | Whim::Leave));
             if then.is_some() || world.finishing.flushes_now() {
                 self.flush = Some(Flush { since: world.now, then });

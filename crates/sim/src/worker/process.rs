@@ -61,6 +61,14 @@ impl<'a> Simulated<'a> {
         self.world.after(delay, Event::Agent(self.id.host.boot as Pid, agent::Input::Said(self.id.serial, message)));
     }
 
+    /// The loop evaluates other weights for a while. It puts the true ones back before it calls the library again.
+    pub fn borrow_state(&mut self) {
+        let other = State(self.user.state.0.iter().map(|word| !word).collect());
+        self.user.set_aside = Some(std::mem::replace(&mut self.user.state, other));
+        self.world.count("states borrowed");
+        self.work(ms(6).max(self.world.scenario.compute / 4));
+    }
+
     /// The threads that copy in the background read the state as it is now.
     pub fn finish_copies(&mut self) {
         for chore in std::mem::take(&mut self.user.copies) {

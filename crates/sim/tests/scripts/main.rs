@@ -6,6 +6,7 @@ mod failover;
 mod membership;
 mod recover;
 mod retention;
+mod snapshots;
 mod store_change;
 mod store_damage;
 mod takeovers;

@@ -1,0 +1,168 @@
+//! Snapshots: their proof, their writers' failures, and the one of a job's last step.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
+use instep_protocol::message::{ToHost, ToLeader};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+/// With a state this small, a snapshot is due every four seconds.
+const SMALL: u64 = 64;
+
+fn is_order(request: Request) -> bool {
+    matches!(request, Request::ToHost { message: ToHost::Order(_), .. })
+}
+
+/// The first slice of a snapshot has the number of the first part of a segment.
+fn is_later_slice(request: Request) -> bool {
+    matches!(request, Request::Put { name, .. } if name.index > 0)
+}
+
+fn has_given_up(job: &Script) -> bool {
+    job.has_logged("gave up the snapshot")
+}
+
+#[test]
+fn a_snapshot_of_borrowed_weights_is_taken_again_while_the_loop_is_held() {
+    for hosts in [1, 3] {
+        Setup { hosts, borrows: true, state_bytes: SMALL, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+            job.run_until("a later snapshot is saved", |job| job.snapshot() > Some(0));
+            assert!(job.has_logged("From now on the loop waits"));
+            job.run_steps(1);
+            let first = job.snapshot();
+            job.expect_throughout(secs(10), "no other is given up", |job| job.status().failed_snapshots == 0);
+            assert!(job.snapshot() > first && !job.has_logged("has drifted"));
+            job.black_out();
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_drifted_worker_that_alone_can_write_to_the_store_gives_no_snapshot() {
+    let setup = Setup { store: true, state_bytes: SMALL, ..Setup::default() };
+    setup.play(|job| {
+        for host in [0, 1] {
+            job.set_store_shared(host, false);
+            job.kill_host(host);
+            job.start_host(host);
+        }
+        job.run_steps(20);
+        job.run_until_members(3);
+        let order =
+            job.intercept("the writer's order", |it| is_order(it) && matches!(it, Request::ToHost { host: 2, .. }));
+        job.make_drift(2, 0);
+        job.release(order);
+        job.run_until("it is refuted", has_given_up);
+        job.black_out();
+        job.settle();
+    });
+}
+
+#[test]
+fn a_lost_writer_costs_only_its_slices() {
+    Setup { hosts: 4, store: true, ..Setup::default() }.play(|job| {
+        let puts = job.hold(is_later_slice);
+        job.expect_within(secs(70), "a snapshot is being put", |job| job.is_holding(puts));
+        job.run_steps(2);
+        let step = job.status().agreed.0;
+        job.kill_host(0);
+        job.run_steps(3);
+        job.kill_host(1);
+        job.run_steps(3);
+        job.release(puts);
+        job.expect_within(secs(1), "it is saved", |job| job.snapshot() > Some(0));
+        assert!(job.snapshot() < Some(step) && !has_given_up(job));
+        job.black_out();
+        (0..4).for_each(|host| job.lose_disk(host));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_writer_that_connects_again_repeats_its_reports() {
+    for store in [false, true] {
+        Setup { store, state_bytes: SMALL, ..Setup::default() }.play(|job| {
+            let is_report = |it: Request| matches!(it, Request::ToCoordinator { message: ToLeader::Snapshot(..), .. });
+            let reports = job.hold(is_report);
+            job.run_until("a report is on its way", |job| job.is_holding(reports));
+            job.run_for(ms(50));
+            (0..3).for_each(|host| job.reset_links(host));
+            job.discard(reports);
+            job.expect_within(secs(3), "it is saved", |job| job.snapshot() > Some(0));
+            assert!(!has_given_up(job));
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_snapshot_has_no_deadline_while_its_puts_go_on() {
+    Setup { store: true, timings: 1, ..Setup::default() }.play(|job| {
+        let puts = job.hold(is_later_slice);
+        job.expect_within(secs(70), "a snapshot is being put", |job| job.is_holding(puts));
+        job.expect_throughout(secs(100), "it is not given up", |job| !has_given_up(job));
+        job.release(puts);
+        job.expect_within(secs(1), "it is saved", |job| job.snapshot() > Some(0));
+    });
+}
+
+#[test]
+fn a_slice_that_the_leader_does_not_find_is_put_again() {
+    Setup { store: true, timings: 2, ..Setup::default() }.play(|job| {
+        let is_lookup = |it: Request| match it {
+            Request::Store { request: StoreRequest::FindObjects(names), .. } => names.iter().any(|it| it.index > 0),
+            _ => false,
+        };
+        let lookups = job.hold(is_lookup);
+        job.expect_within(secs(70), "the leader looks for slices", |job| job.is_holding(lookups));
+        job.run_for(secs(1));
+        assert_eq!(job.snapshot(), Some(0));
+        job.damage_store(|store| store.objects.retain(|name, _| name.step.0 == 0 || name.index == 0));
+        job.release(lookups);
+        job.expect_within(secs(2), "it is saved", |job| job.snapshot() > Some(0));
+        let commit = job.ledger().commit.clone();
+        assert!(commit.needed().all(|piece| job.store().objects.contains_key(&piece.object)) && !has_given_up(job));
+    });
+}
+
+#[test]
+fn a_job_does_not_finish_until_its_last_snapshot_is_saved() {
+    Setup { store: true, last_step: Some(20), ..Setup::default() }.play(|job| {
+        let puts = job.hold(|it| matches!(it, Request::Put { name, .. } if name.step.0 == 20 && name.index > 0));
+        job.run_until_committed(20);
+        let outage = job.stop_store();
+        job.release(puts);
+        job.expect_throughout(secs(15), "it has not finished", |job| !job.status().finished);
+        job.end(outage);
+        job.run_until("it has finished", |job| job.status().finished);
+        assert_eq!(job.snapshot(), Some(20));
+    });
+}
+
+#[test]
+fn a_job_that_lost_its_last_snapshot_makes_one_when_it_is_run_again() {
+    for store in [false, true] {
+        Setup { store, last_step: Some(20), ..Setup::default() }.play(|job| {
+            job.run_until_committed(20);
+            job.black_out();
+            assert_eq!(job.snapshot(), Some(0));
+            job.start_all();
+            job.run_until("the last step has a snapshot", |job| job.leader().is_some() && job.snapshot() == Some(20));
+            assert!(job.has_logged("going on after step 20") && job.count("steps replayed") >= 20);
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_drifts_in_the_last_step_loads_the_state_again_before_it_finishes() {
+    // Of six members, each hashes only a third of the state before an ordinary step.
+    for hosts in [3, 6] {
+        Setup { hosts, last_step: Some(20), ..Setup::default() }.play(|job| {
+            job.run_until("step 19 is applied", |job| job.applied_on(0).iter().all(|step| step.0 == 19));
+            job.make_drift(0, 0);
+            job.run_until("every host has gone", |job| (0..hosts).all(|host| !job.is_running(host)));
+            assert_eq!((job.count("drifts healed"), job.snapshot()), (1, Some(20)));
+            assert_eq!(job.count("loops stopped without the job's state"), 0);
+        });
+    }
+}
