@@ -82,7 +82,13 @@ class Job:
             if offer is None:
                 return
             step = Step(self._native, *offer, self._callbacks)
-            yield step
+            try:
+                yield step
+            except GeneratorExit:
+                # The job may be closed already, and whatever else is wrong will show when it is.
+                with contextlib.suppress(Exception):
+                    self._native.note_break()
+                raise
             step._collect_refusal()
 
     def flush(self) -> bool:

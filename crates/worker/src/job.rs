@@ -7,7 +7,7 @@ use std::time::Duration;
 use instep_protocol::cursor::Pace;
 use instep_protocol::local::Introduction;
 use instep_protocol::message::Rest;
-use instep_protocol::worker::{Next, Worker};
+use instep_protocol::worker::{Next, Process, Worker};
 use instep_protocol::{Step, WorkerId};
 
 use crate::chores::Guarded;
@@ -25,6 +25,8 @@ pub struct Job<R> {
     options: Options,
     pace: Pace,
     pub(crate) member_names: MemberNames,
+    /// The hash of the state when the user walked out of a loop, until another begins.
+    hash_at_break: Option<u64>,
     _embedded: Option<Embedded>,
 }
 
@@ -69,6 +71,7 @@ impl<R: Replica> Job<R> {
             options,
             pace,
             member_names: MemberNames::default(),
+            hash_at_break: None,
             _embedded: embedded,
         };
         job.wait_until("the job's state", Worker::poll_join)?;
@@ -110,6 +113,7 @@ impl<R: Replica> Job<R> {
     /// has ended, or this worker is to leave.
     pub fn next_step(&mut self, until: Option<Step>) -> Result<Option<Offer>, Error> {
         self.check_is_open()?;
+        self.hash_at_break = None;
         self.abandon()?;
         let mut wait = Wait::new("its next step");
         loop {
@@ -152,6 +156,17 @@ impl<R: Replica> Job<R> {
         self.machine.rest(&mut self.process, Rest::Aside)
     }
 
+    /// The user has walked out of the loop. The code that follows may well change the state, as by loading the best
+    /// weights, and nobody has hashed the last step's result yet. So [`Self::leave`] compares the state with this one.
+    pub fn note_break(&mut self) -> Result<(), Error> {
+        self.check_is_open()?;
+        // A step whose wait was interrupted may yet be applied.
+        if self.machine.attempt().is_none_or(|attempt| !attempt.is_closed()) {
+            self.hash_at_break = Some(self.process.hash_state()?);
+        }
+        Ok(())
+    }
+
     /// Leaves for good. The last to leave stay until a snapshot of the last step is saved.
     pub fn leave(&mut self) -> Result<(), Error> {
         let left = if self.process.link.is_closed() || self.machine.has_ended() {
@@ -174,6 +189,17 @@ impl<R: Replica> Job<R> {
     fn end_loop(&mut self) -> Result<(), Error> {
         self.abandon()?;
         self.flush()?;
+        if let Some(hash) = self.hash_at_break
+            && self.process.hash_state()? != hash
+        {
+            tell_user(&format!(
+                "warning: the state of worker {} was changed after the loop, so it saves no snapshot of step {}; every \
+                 step is in the log\nhint: change the state only after the job is closed",
+                self.process.name,
+                self.applied()
+            ));
+            return Ok(());
+        }
         self.machine.leave(&mut self.process)?;
         self.await_release()
     }
