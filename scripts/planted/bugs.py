@@ -195,6 +195,16 @@ RERUN_SAVES_NOTHING = [Edit(WORKERS, "has_ended && is_unsaved &&", "false && has
 LAST_STEP_IN_SHARES = [
     Edit(SNAPSHOTS, "Sources::choose(cx, Comparison::Whole)", "Sources::choose(cx, Comparison::Shares)")
 ]
+SECOND_FOUNDER = [Edit(SNAPSHOTS, "<= recorded {", "<= recorded && self.saved().is_some() {")]
+FIRST_REPLAY_BELIEVED = [Edit(SNAPSHOTS, "cx.since(since) >= GATHERING", "cx.since(since) >= GATHERING * 0")]
+STRANGER_REMOVED = [
+    Edit(
+        "protocol/src/coordinator/leader.rs",
+        "retain(|worker| cx.record.membership",
+        "retain(|worker| true || cx.record.membership",
+    )
+]
+OUTSIDE_THE_MEMBERSHIP = "a_worker_that_a_snapshot_finds_wrong_outside_the_membership_can_still_join"
 
 BUGS = [
     Bug("contribution-dropped", DROPPED, "churn"),
@@ -256,6 +266,11 @@ BUGS = [
         LAST_STEP_IN_SHARES,
         "a_worker_that_drifts_in_the_last_step_loads_the_state_again_before_it_finishes",
     ),
+    scripted(
+        "second-founder", SECOND_FOUNDER, "a_second_founder_is_not_blamed_when_the_first_ones_record_lands_after_all"
+    ),
+    scripted("first-replay-believed", FIRST_REPLAY_BELIEVED, OUTSIDE_THE_MEMBERSHIP),
+    scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

@@ -328,17 +328,15 @@ impl Leader {
         if let Some(mismatch) = self.inquest.mismatch.take() {
             return Some(self.pronounce(cx, mismatch));
         }
-        match self.snapshots.finding.take() {
-            Some(Finding::Drifted(workers)) => return Some(heal(cx, &workers)),
-            Some(Finding::Tied(hashes)) => return Some(reload_all(cx, &hashes)),
-            Some(Finding::Agreed(_) | Finding::Disputed) | None => {}
+        if let Some(body) = self.snapshots.finding.take().and_then(|finding| heal_after_snapshot(cx, &finding)) {
+            return Some(body);
         }
         let negotiation = self.negotiation.as_mut()?;
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
-            Some(Finding::Drifted(workers)) => return Some(heal(cx, workers)),
-            Some(Finding::Tied(hashes)) => return Some(reload_all(cx, hashes)),
+            Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
+            Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
             _ if !negotiation.is_voted() => return None,
             _ => {}
         }
@@ -527,7 +525,7 @@ impl Leader {
     }
 }
 
-fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Body {
+fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
     let step = cx.record.agreed;
     let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
     proposal.because(format!("one of the states after step {step} has drifted, and a replay must show which"));
@@ -535,7 +533,7 @@ fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Body {
         proposal.leave.insert(worker);
         cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
     }
-    Body::Propose(proposal)
+    proposal
 }
 
 /// Whether a worker has reached the end of its loop outside the membership, and stays for a snapshot of its state.
@@ -546,12 +544,23 @@ fn awaits_last_snapshot(cx: &Context) -> bool {
     })
 }
 
-fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Body {
+/// A snapshot also compares workers outside the membership. They load the state again, and no epoch removes them.
+fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
+    let mut proposal = match finding {
+        Finding::Drifted(workers) => heal(cx, workers),
+        Finding::Tied(hashes) => reload_all(cx, hashes),
+        Finding::Agreed(_) | Finding::Disputed => return None,
+    };
+    proposal.leave.retain(|worker| cx.record.membership.contains(*worker));
+    (!proposal.is_empty()).then_some(Body::Propose(proposal))
+}
+
+fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Proposal {
     let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
     for &worker in drifted {
         proposal.leave.insert(worker);
         proposal.because(format!("the state of {worker} ({}) has drifted", cx.record.membership.whereabouts(worker)));
         cx.send(worker.host, ToHost::Heal(vec![worker.serial]));
     }
-    Body::Propose(proposal)
+    proposal
 }

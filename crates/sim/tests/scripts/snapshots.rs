@@ -2,7 +2,8 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{ToHost, ToLeader};
+use instep_protocol::message::{DecisionKind, ToHost, ToLeader};
+use instep_protocol::record::{Body, Entry, Item};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// With a state this small, a snapshot is due every four seconds.
@@ -142,13 +143,17 @@ fn a_job_does_not_finish_until_its_last_snapshot_is_saved() {
 #[test]
 fn a_job_that_lost_its_last_snapshot_makes_one_when_it_is_run_again() {
     for store in [false, true] {
-        Setup { store, last_step: Some(20), ..Setup::default() }.play(|job| {
-            job.run_until_committed(20);
+        // With no samples left, nobody is admitted again.
+        Setup { store, samples: Some(100), ..Setup::default() }.play(|job| {
+            job.run_until("the last step is committed", |job| {
+                job.ledger().is_over() && job.committed() == job.ledger().agreed.0
+            });
+            let last = job.committed();
             job.black_out();
             assert_eq!(job.snapshot(), Some(0));
             job.start_all();
-            job.run_until("the last step has a snapshot", |job| job.leader().is_some() && job.snapshot() == Some(20));
-            assert!(job.has_logged("going on after step 20") && job.count("steps replayed") >= 20);
+            job.run_until("the last step has a snapshot", |job| job.leader().is_some() && job.snapshot() == Some(last));
+            assert!(job.count("steps replayed") >= last);
         });
     }
 }
@@ -165,4 +170,45 @@ fn a_worker_that_drifts_in_the_last_step_loads_the_state_again_before_it_finishe
             assert_eq!(job.count("loops stopped without the job's state"), 0);
         });
     }
+}
+
+#[test]
+fn a_worker_that_a_snapshot_finds_wrong_outside_the_membership_can_still_join() {
+    Setup { first_loop: Some(20), ..Setup::default() }.play(|job| {
+        job.run_until_committed(20);
+        job.black_out();
+        job.start_all();
+        // No hash of the last step's result was saved, so only the other workers can show that this replay is wrong.
+        job.run_until("step 19 is replayed", |job| job.applied_on(0).iter().any(|step| step.0 == 19));
+        job.make_drift(0, 0);
+        job.run_until("a snapshot finds it", |job| job.has_logged("not every worker has that step's result"));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_second_founder_is_not_blamed_when_the_first_ones_record_lands_after_all() {
+    Setup { hosts: 2, copies: 1, cold: true, ..Setup::default() }.play(|job| {
+        job.start_host(0);
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        let record = job.intercept("the record of snapshot 0", |request| match request {
+            Request::Append { item: Item::Entry(Entry { body: Body::Commit(update), .. }), .. } => {
+                update.snapshot.is_some()
+            }
+            _ => false,
+        });
+        job.kill_host(0);
+        job.run_until("it is given up", has_given_up);
+        let slices = job.hold(|request| matches!(request, Request::WritePieces { host: 1 }));
+        job.start_host(1);
+        job.run_until("another is taken", |job| job.status().snapshotting);
+        job.start_host(0);
+        job.run_for(ms(200));
+        job.release(record);
+        job.run_for(ms(200));
+        job.release(slices);
+        job.settle();
+        assert!(!job.has_logged("not every worker"));
+    });
 }

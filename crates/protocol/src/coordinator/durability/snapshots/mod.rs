@@ -31,6 +31,8 @@ const GREATEST_AGE: Duration = ms(60_000);
 const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
+/// The longest that the last snapshot waits for workers that are still replaying, so that they can be compared.
+const GATHERING: Duration = ms(3_000);
 /// How often a snapshot is looked at while nothing is reported of it.
 const REVIEW_EVERY: Duration = ms(50);
 /// Snapshots count as failing after this many were given up in a row, or once writes have failed for this long.
@@ -50,6 +52,8 @@ pub struct Snapshots {
     /// A snapshot of this term has failed its proof. The user's loop may borrow the state between any two steps, so
     /// from then on it waits until the slices are copied.
     holds_loop: bool,
+    /// Since when the last snapshot has waited for more workers to replay its step.
+    gathering: Option<Time>,
     pub state_bytes: u64,
     /// Workers that a snapshot has shown to have drifted, until the leader has dealt with them.
     pub finding: Option<Finding>,
@@ -127,7 +131,8 @@ impl Snapshots {
 
     /// Orders a snapshot of the newest step while no further step is coming, if the job has none.
     pub fn order_final(&mut self, cx: &mut Context) {
-        if lacks_newest(cx) {
+        self.gathering = sources::awaits_replays(cx).then(|| self.gathering.unwrap_or(cx.now));
+        if lacks_newest(cx) && self.gathering.is_none_or(|since| cx.since(since) >= GATHERING) {
             self.order(cx, Comparison::Whole);
         }
     }
@@ -265,12 +270,12 @@ impl Snapshots {
 
     /// The ledger's newest commit record names a new snapshot.
     pub fn handle_recorded(&mut self, cx: &mut Context) {
-        let recorded = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.id);
-        // The last step's snapshot may have been ordered while the record of an earlier one was on its way.
-        if self.taking.as_ref().map(|taking| taking.manifest.id) == recorded {
+        let recorded = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
+        // Another may have been ordered while the record was on its way. It is of use only if its step is later.
+        if self.taking.as_ref().map(|taking| taking.manifest.step) <= recorded {
             self.cancel(cx);
         }
         (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
-        (self.last_failure, self.missing) = (None, None);
+        (self.last_failure, self.missing, self.gathering) = (None, None, None);
     }
 }

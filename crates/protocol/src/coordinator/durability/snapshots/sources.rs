@@ -31,7 +31,8 @@ impl Sources {
         if copiers.is_empty() {
             return Self::of_waiting_workers(cx);
         }
-        Some(Self { step: cx.record.agreed, copiers, hashers: duties_of_members(cx, comparison), comparison })
+        let step = cx.record.agreed;
+        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison })
     }
 
     /// Initial states differ, so snapshot 0 is one worker's. Also returns the size of its state.
@@ -57,21 +58,27 @@ impl Sources {
         let steps = able().flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
         let step = steps.filter(|step| *step <= record.agreed).filter(is_wanted).max()?;
 
-        let mut sources = Self { step, copiers: Vec::new(), hashers: BTreeMap::new(), comparison: Comparison::Whole };
-        if step == record.agreed {
-            sources.hashers = duties_of_members(cx, Comparison::Whole);
-        }
-        for (peer, roster) in cx.fleet.awake(cx.now) {
-            let waiting = roster.flushing.iter().filter(|(_, waits_at)| *waits_at == step);
-            let serials = Vec::from_iter(waiting.map(|(serial, _)| *serial));
-            let host = peer.info().id;
-            sources.hashers.extend(serials.iter().map(|&serial| (WorkerId { host, serial }, Duty::Whole)));
-            if !serials.is_empty() && peer.can_write(cx.sink()) {
-                sources.copiers.push((peer.info().clone(), serials));
-            }
-        }
-        Some(sources)
+        let copiers = waiting_at(cx, step).filter(|(peer, _)| peer.can_write(cx.sink()));
+        let copiers = copiers.map(|(peer, serials)| (peer.info().clone(), serials)).collect();
+        Some(Self { step, copiers, hashers: hashers(cx, step, Comparison::Whole), comparison: Comparison::Whole })
     }
+}
+
+/// The workers outside the membership that wait with the state after `step`, by host.
+fn waiting_at(cx: &Context, step: Step) -> impl Iterator<Item = (&Peer, Vec<Serial>)> {
+    let hosts = cx.fleet.awake(cx.now).map(move |(peer, roster)| {
+        let waiting = roster.flushing.iter().filter(|(_, waits_at)| *waits_at == step);
+        (peer, Vec::from_iter(waiting.map(|(serial, _)| *serial)))
+    });
+    hosts.filter(|(_, serials)| !serials.is_empty())
+}
+
+/// Whether the newest step's result is known only from replays, and further workers are about to have replayed it.
+/// The first to get there would otherwise be believed by itself.
+pub fn awaits_replays(cx: &Context) -> bool {
+    let record = &cx.record;
+    let is_vouched_for = record.hash_after(record.agreed).is_some() || record.membership.len() > record.newcomers.len();
+    !is_vouched_for && cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0 || !roster.candidates.is_empty())
 }
 
 /// Whether the job has a snapshot, but none of its newest step.
@@ -79,9 +86,16 @@ pub fn lacks_newest(cx: &Context) -> bool {
     cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
 }
 
-fn duties_of_members(cx: &Context, comparison: Comparison) -> BTreeMap<WorkerId, Duty> {
-    let duties = Duty::of_all(&cx.record).map(|duty| if comparison == Comparison::Whole { Duty::Whole } else { duty });
-    cx.record.membership.workers().zip(duties).collect()
+fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerId, Duty> {
+    let members = cx.record.membership.workers().filter(|_| step == cx.record.agreed);
+    if comparison == Comparison::Shares {
+        return members.zip(Duty::of_all(&cx.record)).collect();
+    }
+    let mut hashers = BTreeMap::from_iter(members.map(|worker| (worker, Duty::Whole)));
+    for (peer, serials) in waiting_at(cx, step) {
+        hashers.extend(serials.into_iter().map(|serial| (WorkerId { host: peer.info().id, serial }, Duty::Whole)));
+    }
+    hashers
 }
 
 /// The members that a snapshot is copied from: veterans on hosts that can save, or else the next best.
