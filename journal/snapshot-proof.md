@@ -1,0 +1,86 @@
+# Proving a snapshot, and saving one while hosts are lost
+
+## What was wrong
+An independent review found five faults, each with real processes.
+
+| what happened | why |
+| --- | --- |
+| A loop swapped averaged weights in to evaluate them, and put the true ones back. The job resumed from the average. | Slices were copied in the background, and compared with no hash of the step's result. |
+| The only host that could write to the store had a worker that drifted. The worker was removed, and its snapshot was kept. | Copies of a slice were compared only with each other, and there was one. |
+| One host's share was remounted from a copy. The last whole snapshot was deleted in favour of one that the leader's store lacked. | A host's word that a slice was saved was enough. |
+| With a host lost every 2.5 s and snapshots that took 2.7 s, none was ever saved. | The loss of any writer gave the whole snapshot up. |
+| Two seconds of SlowDown after the last step left a finished job that exported its untrained state, however often it was run again. | The last snapshot was given up after three failures, and only members could save one. |
+
+A bit that flipped in the last step was charged to nobody either, and its worker ended as finished.
+
+## The proof
+Slices are cut on the audit's blocks of 256 KiB. The hash of a state is the sum of its blocks' hashes, so the slices' sums add up
+to it. They are taken from the copied bytes. The rule is one table, in `durability/proof.rs`.
+
+The question was what to compare that sum with.
+
+| option | verdict |
+| --- | --- |
+| a second copy of each slice, as before | Both are wrong alike when every worker borrows the weights, and there may be only one writer. |
+| only the hash that the next step saves | It is right, and free. But the last step has no next one, and a step that waits for a repair can't be agreed before it. |
+| hash after every `apply`, with the loop held | One pass over a lone worker's state in every step: 130 ms for each GiB, by [the earlier measurement](state-hash.md). |
+| hash with the loop held, in the snapshot's step alone | Chosen. The next step's hash is used when it comes first. |
+
+Every member hashes, also those whose hosts can't write. The share is the one that it would hash for the next step, which then uses
+the same result, so nothing is hashed twice. It is only no longer hidden behind the computation. By arithmetic, at 8 GB/s a core
+and 15.8 GB of state, a member of 256 reads 185 MB with its window, which takes 23 ms once a minute. A lone worker would wait 2 s.
+
+The copy stays in the background, since most loops borrow nothing. After a snapshot has failed its proof, the loop waits for the
+copy too, for the rest of the leader's term. A loop that borrows in every step would otherwise waste every other snapshot.
+
+The manifest keeps the proved hash. Members that start from a snapshot are now compared with it, where the audit used to make an
+exception for that step. That removed the exception, the second worker that hashed each slice of a lone host, and the audit that
+two differing copies set off. Two copies are still compared, since each of them may later be read.
+
+With a store, the leader looks each object up, with its size, before a record names it. It reads the first byte and not the
+bucket's listing, so that a slow listing doesn't hold snapshots up. The answer to a HEAD can't tell a missing object from a missing bucket.
+
+## When a writer is lost
+The state moves on, so only a host that copied a slice in time can save it.
+
+| option | verdict |
+| --- | --- |
+| another host reads the slice from a replica's disk | With a store the disk is a cache, and is skipped beyond 2 GiB of backlog. That is just when the state is large. |
+| every holder keeps its slices in memory until the snapshot ends | Chosen. Among 64 hosts with three holders, that is 740 MB each, which they needed anyway until their disks had it. |
+
+A put that is given to another holder writes a new object, and the manifest lists those. With one name, a put that was given up
+could land later over the good one, and by then the worker may have reused the memory that it reads from.
+
+There is no deadline while a write is under way at a host that is heard, since the host fails a write that stops moving. A
+snapshot is given up when a slice has no holder left, or when nothing is being written and nothing has moved for 10 s.
+
+At 15.8 GB and 1 GB/s, a snapshot takes 16 s, in which one or two hosts are lost. It takes the loss of all three holders of a slice
+to cost the snapshot. At 100 MB/s, 16 of 64 hosts are lost meanwhile, and slices are placed on at most 64 sets of neighbours.
+All three of some set are then lost in about half of the snapshots, and that matters only if they had slices left to put.
+
+## The last step
+Its snapshot is ordered when the step is agreed, in place of any that is under way. Every member hashes its whole state and copies
+its slices right after `apply`. Shares would not do: among six members, each looks at a third of the state. A member that differs
+is told so before it is released, and its loop goes on to load the state again.
+
+The job finishes only once that snapshot is committed. Workers that have had their notice don't stay for one that keeps failing,
+and the others leave with a warning after `timeout`. When the job is run again, nobody may ever become a member. So a worker whose
+loop ends at the newest step stays until that step has a snapshot.
+
+After a `break`, nothing says that the step was the last until the user's code has run on, and that often loads other weights.
+So the state is hashed at the `break`, and a worker whose state has changed by the time that it leaves saves no snapshot.
+
+## What went wrong on the way
+- We refuted a snapshot as soon as two copies of a slice differed. In the last step that came before the hashes that name the
+  drifted worker, so the snapshot was taken again for ever. The sweeps passed, and the run with real processes did not.
+- Comparing members with snapshot 0 turned a loop that changed a weight during step 1 into three drifts, in place of the
+  adapter's clear error. The first hash after a load is now taken before the loop runs.
+- In a second run, the first worker to finish its replay was believed by itself when the last step had no saved hash. We found
+  that while writing a script for something else. The last snapshot now waits up to 3 s for the other replays.
+- We removed a drifted worker by an epoch even if it was no member. The leader then ignored its host's candidates for ever.
+  A long sweep found it.
+
+## Whether the tests can fail
+The oracle compares every snapshot that a record names with the true state of its step, and in two runs of seven the loop borrows
+the state after every step. With the proof switched off, 101 of 1,000 seeds fail with a wrong answer. Each script in
+`crates/sim/tests/scripts/snapshots.rs` has a planted bug that it catches.
