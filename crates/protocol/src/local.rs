@@ -182,6 +182,10 @@ pub enum ToWorker<B> {
     Drifted,
     /// The job can't use it, for this reason.
     Incompatible(String),
+    /// It has given up this many attempts in a row, and has failed.
+    KeptGivingUp {
+        times: u32,
+    },
 }
 
 /// Where a job has finished.
@@ -246,6 +250,7 @@ impl<B> ToWorker<B> {
             Self::MissedEnd(end) => ToWorker::MissedEnd(end),
             Self::Committed(step) => ToWorker::Committed(step),
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
+            Self::KeptGivingUp { times } => ToWorker::KeptGivingUp { times },
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
             Self::Incompatible(why) => ToWorker::Incompatible(why),

@@ -202,10 +202,10 @@ pub struct Closing {
 pub enum Trouble {
     /// Chunks to or from this host may have been lost.
     Peer(HostId),
-    /// A member went on with its loop without calling `commit`.
-    Abandoned,
-    /// A member called `abort`.
-    Aborted,
+    /// This member went on with its loop without calling `commit`.
+    Abandoned(Serial),
+    /// This member called `abort`.
+    Aborted(Serial),
 }
 
 /// What a host's attempt is waiting for.

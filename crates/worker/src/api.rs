@@ -161,6 +161,7 @@ impl From<worker::Error> for Error {
             worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
             worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
             worker::Error::NoAttempt
+            | worker::Error::KeptGivingUp { .. }
             | worker::Error::AbortedAfterCommit
             | worker::Error::CommitAfterAdvance
             | worker::Error::SubmittedAfterCommit(_)

@@ -317,7 +317,7 @@ impl Leader {
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
             return Some(Body::Propose(proposal));
         }
-        let body = self.troubles.decide(cx).or_else(|| self.wind_down(cx));
+        let body = self.troubles.decide(cx, &mut self.liveness).or_else(|| self.wind_down(cx));
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
         let mut proposal =
             || self.admission.between_commits(cx, &self.liveness).or_else(|| self.admission.release(cx, saving));
@@ -384,8 +384,7 @@ impl Leader {
         for worker in remove {
             proposal.leave.insert(worker);
             proposal.because(format!("{} was wrong twice running", cx.record.membership.whereabouts(worker)));
-            // It is likely to be wrong again, so it waits even before its first return.
-            (0..3).for_each(|_| self.liveness.strike(cx.now, worker));
+            self.liveness.keep_out(cx.now, worker);
         }
         Body::Retry { cause: Cause::Mismatch(Box::new(mismatch)), proposal: (!proposal.is_empty()).then_some(proposal) }
     }

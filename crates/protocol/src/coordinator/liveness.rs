@@ -135,6 +135,11 @@ impl Liveness {
         (reputation.strikes, reputation.last) = (reputation.strikes + 1, now);
     }
 
+    /// A worker that is likely to fail in the same way again waits even before its first return: 1 s, then 8 s, then 64 s.
+    pub fn keep_out(&mut self, now: Time, worker: WorkerId) {
+        (0..3).for_each(|_| self.strike(now, worker));
+    }
+
     pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
         let barred = |id| self.reputations.get(&id).is_some_and(|reputation| now < reputation.barred_until());
         barred(worker) || barred(whole(worker.host))

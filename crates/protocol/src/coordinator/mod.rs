@@ -3,6 +3,7 @@
 //! Events go in by `handle_*`, actions come out of [`Coordinator::poll`], and [`Coordinator::handle_tick`] is called
 //! every [`TICK`]. At most one append is in flight, and nobody is told of it until the ledger has taken it.
 
+mod aborts;
 mod action;
 mod admission;
 mod context;

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Context;
+use super::aborts::Aborts;
+use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::membership::Proposal;
 use crate::message::{ToHost, Trouble};
 use crate::record::{Body, Cause};
-use crate::{AttemptId, HostId, Time};
+use crate::{AttemptId, HostId, Time, WorkerId};
 
 /// Complaints are gathered for this long. If their cause is a death, the loss is known by then and explains them.
 const GATHERING: Duration = ms(100);
@@ -35,6 +37,7 @@ pub struct Troubles {
     broken: Option<(String, Time)>,
     /// A member has called `abort` in the open attempt.
     aborted: bool,
+    aborts: Aborts,
     complaints: Vec<Complaint>,
 }
 
@@ -52,8 +55,12 @@ impl Troubles {
     pub fn handle(&mut self, cx: &mut Context, host: HostId, trouble: Trouble) {
         let name = cx.fleet.name(host);
         let why = match trouble {
-            Trouble::Abandoned => format!("a worker on {name} went on without calling commit"),
-            Trouble::Aborted => {
+            Trouble::Abandoned(serial) => {
+                self.aborts.handle_abort(&cx.record, WorkerId { host, serial });
+                format!("a worker on {name} went on without calling commit")
+            }
+            Trouble::Aborted(serial) => {
+                self.aborts.handle_abort(&cx.record, WorkerId { host, serial });
                 self.aborted = true;
                 format!("a worker on {name} called abort")
             }
@@ -72,7 +79,7 @@ impl Troubles {
         self.broken.as_ref().map(|(why, _)| why.as_str())
     }
 
-    pub fn decide(&mut self, cx: &mut Context) -> Option<Body> {
+    pub fn decide(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Option<Body> {
         let (why, _) = self.broken.clone().filter(|(_, since)| cx.since(*since) >= GATHERING)?;
         // Another attempt would fare no better while a host is silent.
         let members = || cx.record.membership.crews.iter().map(|crew| cx.fleet.get(crew.host.id));
@@ -81,11 +88,17 @@ impl Troubles {
             return None;
         }
         let cause = if self.aborted { Cause::Abort(why) } else { Cause::Trouble(why) };
-        Some(Body::Retry { cause, proposal: self.separate(cx) })
+        let mut proposal = self.separate(cx);
+        for worker in self.aborts.take_failed(&cx.record, liveness.ready_learners(cx).count()) {
+            proposal.leave.insert(worker);
+            proposal.because(format!("{} kept giving its step up", cx.record.membership.whereabouts(worker)));
+            liveness.keep_out(cx.now, worker);
+        }
+        Some(Body::Retry { cause, proposal: (!proposal.is_empty()).then_some(proposal) })
     }
 
     /// Removes one end of every link that has failed twice, the host with the most such links first.
-    fn separate(&mut self, cx: &mut Context) -> Option<Proposal> {
+    fn separate(&mut self, cx: &mut Context) -> Proposal {
         let record = &cx.record;
         let (fresh, old): (Vec<_>, Vec<_>) = self.complaints.iter().partition(|c| c.attempt == record.attempt);
         let relapsed = fresh.iter().filter(|c: &&&Complaint| old.iter().any(|earlier| earlier.link() == c.link()));
@@ -104,6 +117,6 @@ impl Troubles {
             }
         }
         orders.into_iter().for_each(|(host, peer)| cx.send(host, ToHost::MustReach(peer)));
-        (!proposal.is_empty()).then_some(proposal)
+        proposal
     }
 }

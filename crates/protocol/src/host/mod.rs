@@ -4,6 +4,7 @@
 //! Events go in by `handle_*`, and actions come out of [`Host::poll`], to be carried out in order. Bytes never pass
 //! through here: buffers have names, and the shell sums, saves and fetches them when told to.
 
+mod aborts;
 mod action;
 mod attempt;
 mod catch_up;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::aborts::Aborts;
 use super::attempt::{Attempt, Scribble};
 use super::catch_up::CatchUp;
 use super::missed_end::MissedEnd;
@@ -40,6 +41,7 @@ pub struct Worker {
     healing: bool,
     checks: StateChecks,
     catch_up: CatchUp,
+    aborts: Aborts,
     candidate: bool,
     /// The attempt that it was offered and has had no verdict on.
     opened: Option<AttemptId>,
@@ -162,6 +164,7 @@ impl Worker {
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         if took_part {
             self.reached = step;
+            self.aborts = Aborts::default();
             self.tenure = Some(Tenure { first: self.tenure.map_or(epoch, |tenure| tenure.first), last: epoch });
         }
     }
@@ -242,7 +245,10 @@ impl Host {
             ToAgent::Abandon(id) | ToAgent::Abort(id) => {
                 let trouble = if message == ToAgent::Abort(id) { Trouble::Aborted } else { Trouble::Abandoned };
                 if let (Some(_), Some(attempt)) = (seated(id), attempt) {
-                    attempt.complain(cx, trouble);
+                    attempt.complain(cx, trouble(serial));
+                }
+                if let Some(times) = worker.aborts.handle_abort(cx.now) {
+                    cx.tell(serial, ToWorker::KeptGivingUp { times });
                 }
             }
             ToAgent::Copied { snapshot, place, copied } => {
@@ -284,6 +290,7 @@ impl Host {
                 worker.ended = false;
             }
             ToAgent::Rest(rest) => {
+                worker.aborts = Aborts::default();
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
             }
         }

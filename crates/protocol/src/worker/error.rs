@@ -36,6 +36,8 @@ pub enum Error {
     OutcomeUnknown(Step),
     /// The job can't use this worker, for the given reason.
     Incompatible(String),
+    /// The worker has given up this many attempts in a row.
+    KeptGivingUp { times: u32 },
     /// The call needs an attempt, and the worker is in none.
     NoAttempt,
     /// The tensor of this name came too late.
@@ -57,6 +59,11 @@ impl fmt::Display for Error {
                 write!(f, "this worker was away so long that the verdict on step {step} is unknown")
             }
             Self::Incompatible(why) => f.write_str(why),
+            Self::KeptGivingUp { times } => write!(
+                f,
+                "this worker has given its step up {times} times in a row, by `abort` or by going on without `advance` or \
+                 `commit`\nhint: a step that is given up comes again with the same samples. To skip those, submit zeros"
+            ),
             Self::NoAttempt => {
                 f.write_str("no step is open: `advance` or `commit` has ended it, or the loop has moved on")
             }

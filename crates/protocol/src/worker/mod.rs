@@ -392,6 +392,7 @@ impl<B> Worker<B> {
                 process.note_missed_end(end.last, self.applied());
             }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
+            ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}
         }
