@@ -54,8 +54,9 @@ class Job:
     def outcome(self) -> Outcome | None:
         """Why `steps` has ended, or `None` if it has not.
 
-        It is "finished" after step `until` or the last sample, "stopped" after `instep stop`, and "preempted" if
-        this worker was told to leave.
+        It is "finished" only if this worker has the job's state after step `until` or the last sample. It is "stopped"
+        after `instep stop`, or if the job finished while this worker was away and that state can't be had. It is
+        "preempted" if this worker was told to leave.
         """
         return self._outcome
 
@@ -163,7 +164,8 @@ def join(
         batch: Samples for each worker in each step.
         global_batch: Instead of `batch`, samples in each step whatever the membership.
         samples: Ends the job once this many are consumed.
-        timeout: Seconds without progress after which a wait raises `Unreachable`.
+        timeout: Seconds of waiting in this library, added up since the last step or byte of progress, after which a
+            call raises `Unreachable`. Time in `apply`, `on_commit` and the loop's body doesn't count.
         on_commit: Gets the receipt of each committed step that this worker took part in: in order, and at most once.
             It runs inside `advance`, `commit`, `flush`, `steps`, `aside` and `close`, and what it raises comes out of
             them. It may read `job.worker`, `job.applied`, `job.committed` and the state, which is that after step

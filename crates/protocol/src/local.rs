@@ -172,6 +172,8 @@ pub enum ToWorker<B> {
     Forgotten(AttemptId),
     Chore(Chore),
     Holdup(Holdup),
+    /// Bytes that the worker waits for have moved, so its `timeout` starts again.
+    Progress,
     /// End the loop.
     End(Ending),
     /// The job has finished, and its state can't be fetched. Answered with [`ToAgent::Resume`] by a loop that goes further.
@@ -251,6 +253,7 @@ impl<B> ToWorker<B> {
             Self::Committed(step) => ToWorker::Committed(step),
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::KeptGivingUp { times } => ToWorker::KeptGivingUp { times },
+            Self::Progress => ToWorker::Progress,
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
             Self::Incompatible(why) => ToWorker::Incompatible(why),

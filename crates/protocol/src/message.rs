@@ -229,6 +229,7 @@ pub struct Heartbeat {
     /// The oldest state that a learner is catching up from, while it is downloading or applying.
     pub lease: Option<Step>,
     pub disk_failing: bool,
+    pub advancing: Advancing,
     /// It was told to copy pieces, and has probed these sources and members in vain.
     pub unreached: Vec<HostId>,
     /// The host has the results of this step, and of all uncommitted ones before it.
@@ -239,6 +240,14 @@ pub struct Heartbeat {
     pub saving: Option<TransferProgress>,
     /// How far it has got with a snapshot that it is downloading.
     pub downloading: Option<TransferProgress>,
+}
+
+/// Which of a host's transfers have moved in the last moment, other than those that only keep failing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Advancing {
+    pub downloads: bool,
+    /// Those that count: to the store, or without one to the disk.
+    pub writes: bool,
 }
 
 /// Why a worker takes no part in steps.
@@ -528,6 +537,8 @@ pub enum ToHost {
     /// Answered with [`ToLeader::Pieces`].
     ListPieces,
     Holdup(Holdup),
+    /// Bytes that the whole job waits for have moved.
+    Progress,
     Dismissed,
     /// This host can never take part.
     TurnedAway(String),

@@ -79,7 +79,7 @@ pub struct Options {
     pub batch: Batch,
     /// The job ends once this many are consumed.
     pub samples: Option<u64>,
-    /// The longest wait without progress.
+    /// The longest time that calls may wait, added up, without a step or a byte of progress. The user's code doesn't count.
     pub timeout: Duration,
     /// The `instep` command, which runs the embedded job of a worker that has no agent.
     pub program: PathBuf,

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use instep_protocol::cursor::Pace;
 use instep_protocol::local::Introduction;
 use instep_protocol::message::Rest;
-use instep_protocol::worker::{Next, Process, Worker};
+use instep_protocol::worker::{Next, Process, TimeWaited, Worker};
 use instep_protocol::{Step, WorkerId};
 
 use crate::chores::Guarded;
@@ -23,6 +23,7 @@ pub struct Job<R> {
     pub(crate) machine: Worker<Pinned>,
     pub(crate) process: RealProcess<R>,
     options: Options,
+    waited: TimeWaited,
     pace: Pace,
     pub(crate) member_names: MemberNames,
     /// The hash of the state when the user walked out of a loop, until another begins.
@@ -69,6 +70,7 @@ impl<R: Replica> Job<R> {
             machine: Worker::default(),
             process: RealProcess::new(state, link, notice),
             options,
+            waited: TimeWaited::default(),
             pace,
             member_names: MemberNames::default(),
             hash_at_break: None,
@@ -207,6 +209,7 @@ impl<R: Replica> Job<R> {
     fn await_release(&mut self) -> Result<(), Error> {
         // Every step is in the log already, so the last snapshot is worth a wait but not an error.
         let mut wait = Wait::new("the last snapshot");
+        self.waited = TimeWaited::default();
         while self.machine.poll_released(&mut self.process)?.is_pending() {
             match self.block(&mut wait) {
                 Err(Error::Unreachable(why) | Error::DataLost(why)) => {
@@ -219,6 +222,7 @@ impl<R: Replica> Job<R> {
                 other => other?,
             }
         }
+        self.waited = TimeWaited::default();
         Ok(())
     }
 
@@ -284,11 +288,26 @@ impl<R: Replica> Job<R> {
 
     /// Waits a moment for messages.
     fn block(&mut self, wait: &mut Wait) -> Result<(), Error> {
-        if self.process.link.receive(&mut self.machine, POLL)? && wait.since.elapsed() < POLL {
+        let began = Instant::now();
+        let has_news = self.process.link.receive(&mut self.machine, POLL)?;
+        let blocked = began.elapsed();
+        wait.blocked += blocked;
+        self.waited.add(blocked, self.machine.progress());
+        let waited = self.waited.total();
+        if has_news && waited < POLL.min(self.options.timeout) && wait.blocked < POLL {
             return Ok(());
         }
+        if waited >= self.options.timeout {
+            // The user may catch the error, and call again.
+            self.waited = TimeWaited::default();
+        }
         let holdup = self.process.holdup.as_ref().filter(|(_, heard)| heard.elapsed() < SPEAK);
-        wait.check(&mut self.options, &format!("worker {}", self.process.name), holdup.map(|(holdup, _)| holdup))
+        wait.check(
+            &mut self.options,
+            &format!("worker {}", self.process.name),
+            waited,
+            holdup.map(|(holdup, _)| holdup),
+        )
     }
 }
 
@@ -309,6 +328,7 @@ fn connect(options: &mut Options) -> Result<(Link, Option<Embedded>), Error> {
             }
             None => std::thread::sleep(POLL / 20),
         }
-        wait.check(options, "a new worker", None)?;
+        wait.blocked = wait.since.elapsed();
+        wait.check(options, "a new worker", wait.blocked, None)?;
     }
 }

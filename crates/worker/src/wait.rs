@@ -12,27 +12,36 @@ pub const SPEAK: Duration = Duration::from_secs(5);
 
 pub struct Wait {
     pub since: Instant,
-    spoken: Instant,
+    /// The part of the time since then that was not spent in the user's code.
+    pub blocked: Duration,
+    spoken: Duration,
     pub what: &'static str,
 }
 
 impl Wait {
     pub fn new(what: &'static str) -> Self {
-        let now = Instant::now();
-        Self { since: now, spoken: now, what }
+        Self { since: Instant::now(), blocked: Duration::ZERO, spoken: Duration::ZERO, what }
     }
 
-    pub fn check(&mut self, options: &mut Options, who: &str, holdup: Option<&Holdup>) -> Result<(), Error> {
+    /// `waited` is the time that counts towards the timeout.
+    pub fn check(
+        &mut self,
+        options: &mut Options,
+        who: &str,
+        waited: Duration,
+        holdup: Option<&Holdup>,
+    ) -> Result<(), Error> {
         options.interrupt.as_mut().map_or(Ok(()), |interrupt| interrupt()).map_err(Error::User)?;
-        let waited = self.since.elapsed();
-        if waited < options.timeout && self.spoken.elapsed() < SPEAK {
+        if waited < options.timeout && self.blocked < self.spoken + SPEAK {
             return Ok(());
         }
+        // A wait for bytes that keep moving may be far longer, and so may a series of short waits.
+        let shown = waited.max(self.blocked);
         let why = holdup.map(|holdup| format!("; the job is waiting for {}", holdup.reason)).unwrap_or_default();
-        let text = format!("{who} has been waiting {:.0} s for {}{why}", waited.as_secs_f64(), self.what);
+        let text = format!("{who} has been waiting {:.0} s for {}{why}", shown.as_secs_f64(), self.what);
         match holdup {
             _ if waited < options.timeout => {
-                self.spoken = Instant::now();
+                self.spoken = self.blocked;
                 tell_user(&text);
                 Ok(())
             }

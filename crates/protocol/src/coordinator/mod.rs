@@ -6,6 +6,7 @@
 mod aborts;
 mod action;
 mod admission;
+mod advancing;
 mod context;
 mod culprits;
 mod decisions;
@@ -255,6 +256,10 @@ impl Coordinator {
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
             let holdup = self.holdup().filter(|_| self.is_leader());
             let ping = ToHost::Ping { leading: matches!(self.role, Role::Leading(_)) };
+            let is_advancing = |leader: &Leader| advancing::is_job_advancing(&self.cx, leader.snapshots.is_taking());
+            if holdup.is_some() && matches!(&self.role, Role::Leading(leader) if is_advancing(leader)) {
+                self.cx.send_to_all(ToHost::Progress);
+            }
             self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
         }
         self.cx.store_calls.retry(self.cx.now, &mut self.cx.out);

@@ -6,6 +6,7 @@
 
 mod aborts;
 mod action;
+mod advancing;
 mod attempt;
 mod catch_up;
 mod context;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::action::{Action, DiskContents, Keep, Link, Round, Source, Team, Wanted, Write, WriteId};
+use self::advancing::WriteFailures;
 pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
@@ -74,6 +76,7 @@ pub struct Host {
     supply: Supply,
     saving: Option<Saving>,
     copying: Copying,
+    write_failures: WriteFailures,
     witness: Witness,
     /// The disk had pieces when the agent started.
     had_pieces: bool,
@@ -108,6 +111,7 @@ impl Host {
             supply: Supply::default(),
             saving: None,
             copying: Copying::default(),
+            write_failures: WriteFailures::default(),
             had_pieces: disk.has_pieces,
             witness: Witness::new(disk),
             inquiry: None,
@@ -165,7 +169,7 @@ impl Host {
             // A stray coordinator's troubles are not the job's.
             ToHost::Holdup(holdup) if leads || !self.has_live_leader() => {
                 self.last_holdup = self.cx.now;
-                self.pass_on(holdup);
+                self.pass_on(&ToWorker::Holdup(holdup), |_| true);
             }
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
@@ -225,6 +229,7 @@ impl Host {
                 let known = keys.iter().filter_map(|key| self.catalogue.get(*key));
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
+            ToHost::Progress => self.pass_on(&ToWorker::Progress, |_| true),
             ToHost::Order(order) => {
                 self.saving = Some(Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order));
             }
@@ -389,6 +394,9 @@ impl Host {
         if sink == Sink::Disk {
             self.cx.disk.write_ended(self.cx.now, id, outcome.is_ok());
         }
+        if outcome.is_err() {
+            self.write_failures.handle_failed(&self.cx, sink);
+        }
         match id {
             WriteId::Part { segment, part } => {
                 segments::handle_written(&mut self.cx, segment, part, sink, outcome.err())
@@ -480,10 +488,12 @@ impl Host {
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));
         if alone > LINGER_ALONE / 2 {
-            self.pass_on(Holdup {
-                reason: "a leader, since no coordinator answers this host as one".into(),
-                data_lost: false,
-            });
+            let reason = "a leader, since no coordinator answers this host as one".into();
+            self.pass_on(&ToWorker::Holdup(Holdup { reason, data_lost: false }), |_| true);
+        }
+        if self.write_failures.advancing(&self.cx).downloads {
+            let released = self.cx.released();
+            self.pass_on(&ToWorker::Progress, |worker| worker.applied() < Some(released));
         }
         if self.departing {
             self.cx.send(ToLeader::Goodbye);
@@ -505,6 +515,7 @@ impl Host {
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),
             downloading: self.supply.image_progress(&self.cx),
+            advancing: self.write_failures.advancing(&self.cx),
             ..Heartbeat::default()
         };
         if let Some(attempt) = &self.attempt {

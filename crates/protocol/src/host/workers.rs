@@ -15,7 +15,7 @@ use crate::clock::ms;
 use crate::lineage::Shared;
 use crate::local::{Crews, Ending, Introduction, JobEnd, ToAgent, ToWorker};
 use crate::membership::Member;
-use crate::message::{Holdup, Rest, Roster, ToLeader, Trouble};
+use crate::message::{Rest, Roster, ToLeader, Trouble};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::record::{Cause, Verdict};
@@ -301,16 +301,17 @@ impl Host {
         serials.iter().for_each(|serial| self.workers.get_mut(serial).into_iter().for_each(&change));
     }
 
-    /// Silent and resting workers are left out, or their sockets would fill.
-    pub(super) fn pass_on(&mut self, holdup: Holdup) {
+    /// Tells the workers that wait, if it `concerns` them. Silent and resting ones are left out, or their sockets would fill.
+    pub(super) fn pass_on(&mut self, news: &ToWorker<Buffer>, concerns: impl Fn(&Worker) -> bool) {
         let busy = self.attempt.as_ref().map(Attempt::busy).unwrap_or_default();
         for (serial, worker) in &self.workers {
-            if worker.silence(self.cx.now).is_none()
+            if concerns(worker)
+                && worker.silence(self.cx.now).is_none()
                 && worker.rest != Some(Rest::Aside)
                 && !worker.released
                 && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing)
             {
-                self.cx.tell(*serial, ToWorker::Holdup(holdup.clone()));
+                self.cx.tell(*serial, news.clone());
             }
         }
     }

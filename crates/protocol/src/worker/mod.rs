@@ -14,6 +14,7 @@ mod receipts;
 mod replica;
 #[cfg(test)]
 mod tests;
+mod timeout;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ pub use self::process::{AuditTask, Process, Snapshot, StepResults};
 pub use self::receipts::Receipt;
 use self::receipts::Receipts;
 use self::replica::Replica;
+pub use self::timeout::{ProgressMark, TimeWaited};
 use crate::local::{AttemptStart, Ending, JobEnd, ToAgent, ToWorker};
 use crate::message::Rest;
 use crate::{Step, WorkerId};
@@ -92,6 +94,8 @@ pub struct Worker<B> {
     missed_end: Option<JobEnd>,
     /// The agent has been told since then that the loop goes further than the job did.
     resume_reported: bool,
+    /// How often the agent has said that bytes which the worker waits for have moved.
+    transfer_reports: u64,
 }
 
 impl<B> Default for Worker<B> {
@@ -111,6 +115,7 @@ impl<B> Default for Worker<B> {
             notice_reported: false,
             missed_end: None,
             resume_reported: false,
+            transfer_reports: 0,
         }
     }
 }
@@ -122,6 +127,7 @@ impl<B> Worker<B> {
         match message {
             ToWorker::Committed(step) => self.receipts.handle_committed(step),
             ToWorker::GivenUp(kept) => self.give_up_after(kept),
+            ToWorker::Progress => self.transfer_reports += 1,
             message => self.inbox.push_back(message),
         }
     }
@@ -187,6 +193,11 @@ impl<B> Worker<B> {
     /// The last step in the worker's state.
     pub fn applied(&self) -> Step {
         self.replica.applied()
+    }
+
+    /// How far the worker has seen the job get, for [`TimeWaited`].
+    pub fn progress(&self) -> ProgressMark {
+        ProgressMark { applied: self.applied(), committed: self.committed(), transfer_reports: self.transfer_reports }
     }
 
     /// The first buffer of the messages that are not handled yet. Between attempts, no earlier one is in use.

@@ -1,0 +1,62 @@
+//! Which of a host's bytes are progress for a worker's `timeout`. `coordinator/advancing.rs` says who waits for them.
+
+use std::time::Duration;
+
+use super::Context;
+use crate::Time;
+use crate::clock::ms;
+use crate::message::{Advancing, Sink};
+use crate::transfer::{Flow, STALL};
+
+/// Longer than the time between two reports to the workers, so that no byte is missed.
+const RECENT: Duration = ms(700);
+/// A write that fails is sent again from its start, and could be for ever. This outlasts a pause and a try that stalls.
+const DISTRUST: Duration = STALL.saturating_mul(3);
+
+/// When a write that counts last failed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteFailures(Option<Time>);
+
+impl WriteFailures {
+    pub fn handle_failed(&mut self, cx: &Context, sink: Sink) {
+        if sink == required_sink(cx) {
+            self.0 = Some(cx.now);
+        }
+    }
+
+    pub fn advancing(self, cx: &Context) -> Advancing {
+        let has_moved = |flow| cx.activity.moved()[flow] > 0 && cx.since(cx.activity.last_moved(flow)) < RECENT;
+        let writes = if required_sink(cx) == Sink::Store { Flow::Store } else { Flow::Disk };
+        let is_failing = self.0.is_some_and(|at| cx.since(at) < DISTRUST);
+        Advancing { downloads: has_moved(Flow::Fetch), writes: has_moved(writes) && !is_failing }
+    }
+}
+
+fn required_sink(cx: &Context) -> Sink {
+    if cx.record.commit.store.is_some() { Sink::Store } else { Sink::Disk }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transfer::Moved;
+
+    #[test]
+    fn only_recent_bytes_count_and_no_writes_that_keep_failing() {
+        let (mut cx, mut failures, mut moved) = (Context::default(), WriteFailures::default(), Moved::default());
+        let mut at = |second: u64, flow, failed: Option<Sink>| {
+            cx.now = ms(second * 1_000);
+            moved.add(flow, 1);
+            cx.activity.observe(cx.now, moved);
+            failed.into_iter().for_each(|sink| failures.handle_failed(&cx, sink));
+            let Advancing { downloads, writes } = failures.advancing(&cx);
+            (downloads, writes)
+        };
+        assert_eq!(at(0, Flow::Fetch, None), (true, false));
+        assert_eq!(at(1, Flow::Store, None), (false, false));
+        assert_eq!(at(2, Flow::Disk, Some(Sink::Store)), (false, true));
+        assert_eq!(at(3, Flow::Disk, Some(Sink::Disk)), (false, false));
+        assert_eq!(at(32, Flow::Disk, None), (false, false));
+        assert_eq!(at(33, Flow::Disk, None), (false, true));
+    }
+}
