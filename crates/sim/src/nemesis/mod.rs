@@ -374,7 +374,7 @@ impl Cluster {
             Fault::Mistake => Whim::Err(pick(rng, &Mistake::ALL), pick(rng, &[1, 1, 2, 3])),
             Fault::Dawdle => Whim::Dawdle(time.min(ms(3_000))),
             Fault::Aside => Whim::Aside(time),
-            _ => Whim::Abandon,
+            _ => Whim::Abandon(if pid % 8 < 3 { u32::MAX } else { 1 }),
         });
         Some(format!("{} ({:?})", worker::name(&worker.id), worker.user.whim?))
     }

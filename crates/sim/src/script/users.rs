@@ -7,6 +7,12 @@ use crate::nemesis::Reach;
 use crate::worker::{Mistake, Whim};
 
 impl Script {
+    /// One worker gives up its next so many attempts, by `abort` or by going on with its loop.
+    pub fn make_give_up(&mut self, host: usize, worker: usize, times: u32) {
+        self.note(&format!("worker {worker} of m{host} will give up {times} attempts"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Abandon(times));
+    }
+
     /// One worker spends this long in `job.aside()` after its next step.
     pub fn make_step_aside(&mut self, host: usize, worker: usize, time: Duration) {
         self.note(&format!("worker {worker} of m{host} will step aside"), Reach::Workers);

@@ -48,7 +48,8 @@ pub enum Whim {
     /// This many times running.
     Err(Mistake, u32),
     Dawdle(Duration),
-    Abandon,
+    /// This many times running.
+    Abandon(u32),
     Aside(Duration),
     /// Leave after the step, by `break` or `sys.exit(0)`.
     Leave,
@@ -99,6 +100,8 @@ pub struct User {
     unanswered_reports: u32,
     /// The epochs of the first and the last step that it has computed and applied.
     epochs: Option<RangeInclusive<Epoch>>,
+    /// The attempts that it has set out to give up since it last took part in a step.
+    given_up: u32,
     pub noticed: bool,
     pub whim: Option<Whim>,
     /// The next piece of the user's code doesn't return before this time. The process lives, and keeps its heartbeat.
@@ -198,6 +201,7 @@ impl Worker {
             misreplayed: false,
             unanswered_reports: 0,
             epochs: None,
+            given_up: 0,
             noticed: false,
             whim: None,
             hangs_until: Time::ZERO,

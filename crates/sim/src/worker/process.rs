@@ -193,6 +193,7 @@ impl Process for Simulated<'_> {
         user.state.apply(update);
         user.drifted_as_learner &= replayed;
         if !replayed {
+            user.given_up = 0;
             // The verdict follows the step that saves the hash.
             user.was_wrong_in_tie &= user.epochs.as_ref().is_none_or(|epochs| *epochs.end() != epoch);
             user.epochs = Some(user.epochs.as_ref().map_or(epoch, |epochs| *epochs.start())..=epoch);
@@ -271,7 +272,9 @@ impl Process for Simulated<'_> {
         let mut script = script::write(world, attempt.start().step, mistake);
         match whim {
             Some(Whim::Dawdle(time)) => script.push_front(Move::Compute(time)),
-            Some(Whim::Abandon) => {
+            Some(Whim::Abandon(times)) => {
+                user.whim = (times > 1).then(|| Whim::Abandon(times - 1));
+                user.given_up += 1;
                 // The script goes on after an abort, and ends with `commit` as usual.
                 let way = if user.pid.is_multiple_of(2) { Move::Abandon } else { Move::Abort };
                 script.insert(world.rng.usize(..script.len()), way);
