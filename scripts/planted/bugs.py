@@ -177,6 +177,8 @@ TIE_CHARGES_BOTH = [
     Edit("protocol/src/host/state_checks.rs", "if saved != tie.hash {", "if saved != tie.hash || true {")
 ]
 
+FIRST_ABORT_FAILS = [Edit("protocol/src/host/aborts.rs", "self.count >= MOST_IN_A_ROW && lasted >= LEAST_TIME", "true")]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
@@ -271,6 +273,7 @@ BUGS = [
     ),
     scripted("first-replay-believed", FIRST_REPLAY_BELIEVED, OUTSIDE_THE_MEMBERSHIP),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),
+    Bug("first-abort-fails", FIRST_ABORT_FAILS, "churn", ("simulator",)),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]
