@@ -179,6 +179,10 @@ TIE_CHARGES_BOTH = [
 
 FIRST_ABORT_FAILS = [Edit("protocol/src/host/aborts.rs", "self.count >= MOST_IN_A_ROW && lasted >= LEAST_TIME", "true")]
 
+ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/aborts.rs", ".or_default() += 1;", ".or_default() += 0;")]
+NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/aborts.rs", "self.count += 1;", "")]
+NO_MISSED_END = [never("protocol/src/host/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
@@ -274,6 +278,13 @@ BUGS = [
     scripted("first-replay-believed", FIRST_REPLAY_BELIEVED, OUTSIDE_THE_MEMBERSHIP),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),
     Bug("first-abort-fails", FIRST_ABORT_FAILS, "churn", ("simulator",)),
+    scripted("aborts-uncounted", ABORTS_UNCOUNTED, "the_others_go_on_without_a_worker_that_keeps_giving_its_step_up"),
+    scripted(
+        "no-error-for-aborts",
+        NO_ERROR_FOR_ABORTS,
+        "a_lone_worker_gets_an_error_if_it_keeps_giving_its_step_up_but_not_for_a_while",
+    ),
+    scripted("no-missed-end", NO_MISSED_END, "a_host_that_was_away_at_the_end_stops_and_no_data_is_called_lost"),
     Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

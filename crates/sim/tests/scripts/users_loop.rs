@@ -100,3 +100,34 @@ fn a_veteran_keeps_its_state_when_its_only_partner_joins_with_a_wrong_one() {
         job.run_until_members(2);
     });
 }
+
+#[test]
+fn the_others_go_on_without_a_worker_that_keeps_giving_its_step_up() {
+    for (setup, host) in [(Setup::default(), 0), (Setup::default(), 1), (Setup { samples: None, ..with_a_spare() }, 0)]
+    {
+        setup.play(|job| {
+            job.run_steps(10);
+            job.make_give_up(host, 0, u32::MAX);
+            let goal = job.committed() + 50;
+            job.expect_within(secs(19), "the job has gone on", |job| job.committed() >= goal);
+            // If a spare has taken its place, it is offered no further step.
+            if setup.spares == 0 {
+                job.run_until("the worker has failed", |job| job.count("workers that kept giving up") == 1);
+            }
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_lone_worker_gets_an_error_if_it_keeps_giving_its_step_up_but_not_for_a_while() {
+    Setup { hosts: 1, ..Setup::default() }.play(|job| {
+        for _ in 0..3 {
+            job.make_give_up(0, 0, 50);
+            job.run_steps(5);
+        }
+        assert_eq!(job.count("workers that kept giving up"), 0);
+        job.make_give_up(0, 0, u32::MAX);
+        job.expect_within(secs(25), "it has failed", |job| job.count("workers that kept giving up") == 1);
+    });
+}
