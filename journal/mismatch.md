@@ -41,6 +41,32 @@ veterans remain, and the job has enough members without the culprits. Such a ser
 that can step until it commits. The count starts again after the error for all, so that workers that are restarted with a
 corrected script don't all fail on the next stale one.
 
+A second review found the count still too quick. At a job's start there are no veterans, and three stale workers that arrived 0.7 s apart were each named
+in a mismatch of their own. The third was raised on all, again after every restart. A count only suggests that removal doesn't help, so the
+error for all now needs evidence too (`coordinator/culprits.rs`):
+
+| evidence | as when |
+| --- | --- |
+| a culprit had sided with most members on the same tensor, earlier in this step | there is always another rank 0 |
+| without the culprits, and with the spares of other hosts, too few workers are left | `--min-workers` needs the stale host |
+
+We considered not counting mismatches whose culprits are all on one host. That fails for two stale hosts, and ranks 0, 1 and 2 usually share a host.
+
+### What if the stale host has had the job to itself?
+The same review started a stale host while nine healthy workers were all in `job.aside()`. It took a step alone, became the only veteran, and
+outvoted the nine until their hosts had used up their restarts.
+
+| option | verdict |
+| --- | --- |
+| No step while all veterans are aside | `aside` promises that the job goes on, and the others may as well be paused. |
+| Whoever has ever taken a step is a veteran | The nine come back one by one, and the first ties with the stale one. |
+| The worker with the longest service decides | After an upgrade of the script, one old worker that wakes would end the whole fleet. |
+| Remember the tensors that most hosts ever agreed on | Tensors may rightly change from step to step. |
+| Workers that took steps before the veterans did outrank them, if those are all on one host | Chosen. One host has only agreed with itself, and one host is all that it can cost. |
+
+Each host remembers the first and last epoch in which each of its workers took a step, and reports them with the submissions, so a takeover loses nothing
+(`mismatch/seniority.rs`). The steps that the stale host took alone stay committed.
+
 ### What about a culprit that is restarted for ever?
 Each of its returns costs the job one attempt and two epochs, and each process has a new identity, so holding anything
 against the worker is useless. A mismatch that names only newcomers is now held against their host, like a removal: from the
@@ -67,5 +93,5 @@ these broken on purpose, 2,000 seeds were run:
 | the second in a row is raised on all | 74 |
 
 ## What is left
-The count of three and `last_mismatch` are in the leader's memory, so a takeover clears them. A worker that calls `abort`
-in every attempt keeps the job from committing, as one that never calls `commit` does; the coordinator logs each time.
+The count of three and `last_mismatch` are in the leader's memory, so a takeover clears them. Two cases in which nothing shows who is
+stale are in [promises.md](../docs/promises.md#who-is-blamed).

@@ -39,6 +39,13 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## Transfers
 
 ## The user's loop
+- A `break` ends only that worker's part. If all members stop early that way, a spare goes on, or waits for `--min-workers` until its `timeout`, and a worker that was
+  away waits for a state that has left with the others. There is no call by which a program ends the job.
+- If every member reaches the end of a first loop and is then lost before it takes a step of the second, `status` calls the job finished until a worker returns.
+- A worker that was away learns of the job's end only from a leader. One that is restarted after the last hosts have left, without a store, waits for their quorum, and names `instep recover`.
+- A sample that makes every worker give its step up is dealt again after each removal. A large job then limps on without it, and no worker may ever give up ten times in a row.
+- On a line that breaks a write at least every 30 s, no write counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.
+- `crates/check` still weighs a mismatch by the last step's members alone. It would report a false violation if the culprit were the only worker to return to a job that one host had run by itself.
 
 ## PyTorch
 - The adapter can't see a `GradScaler` that the loop uses and `join` was not given. The optimizer then gets scaled gradients, as it

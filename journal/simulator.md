@@ -178,7 +178,7 @@ through an error of its own: it noted the term of a step that was sent again bef
 | A disk brings back the job that this one replaced | The wait is right. But any status that contains `instep ` is accepted, even advice to accept a loss | Demand the message for each case: "Stop the others" if hosts have two jobs |
 | A coordinator may have taken the new store for its own | Right, but the excuse starts when the closing record is sent, even if the append fails | Start it when that record is in the ledger |
 | Coordinators that take turns may name different stores | Right: each wait must still be necessary, and named by status | |
-| A learner that reported a drift may load again | Right for one more load, but any number is allowed until its next attempt | Allow one more load for each report |
+| A learner that reported a drift may load again | Right for one more load, but any number is allowed until its next attempt | Allow one more load for each report. **Built;** it catches `endless-reloads` in 149 of 1,000 seeds |
 | A flush may fail for a step that was flushed before | Right: the step must have been dropped, which needs an accepted loss | |
 | A term's own records tell it nothing about other terms' epochs | Right: all that it read or heard of other terms still counts | |
 | In a store, only named objects count, and only if they were there at the operator's decision | Right: the scrub may delete other copies, and a leader can't read the future | |
@@ -188,7 +188,7 @@ through an error of its own: it noted the term of a step that was sent again bef
 | A straggler must cost 900 ms without its worst step, in place of 1 s with it | Not a weaker test: no assertion changed. The worst step is at least 100 ms, so nobody is removed sooner than before | |
 | Seed 7020211: a learner's drift may go unnoticed between two of its hashes | Right: the window is promised for members, and the extra steps end when the worker takes part in one. But a learner also gets them when no member has the state, and must then hash at once | Allow them only while it follows members that have the state |
 | Seed 7041055: a worker that has reported three wrong states may be given up | Right: it is the rule of `docs/promises.md`. A report counts only if the state was wrong, and three calls of `apply` must still have gone wrong | |
-| Seed 6213553: a sound worker may reload after a tie of two | The old check was wrong, but the excuse is **too wide.** It also holds when a saved hash decides, or when the drifted member is a newcomer, and the sound worker must then be kept. It never expires | Excuse one load, and only if no hash was saved and both or neither were newcomers. Say in `docs/promises.md` that a tie reloads both, and counts as a drift for both |
+| Seed 6213553: a sound worker may reload after a tie of two | The old check was wrong, but the excuse is **too wide.** It also holds when a saved hash decides, or when the drifted member is a newcomer, and the sound worker must then be kept. It never expires | Excuse one load, and only if no hash was saved and both or neither were newcomers. Say in `docs/promises.md` that a tie reloads both, and counts as a drift for both. **Built;** it catches `every-pair-ties`. A tie now counts only against the one that was wrong |
 | Seed 8000203: a worker with no step may fail a flush if the initial state was given up | The old check was wrong, but the excuse is **too wide.** It counts from the first load, so it outlasts a reload. The bug that was fixed with it would pass in a worker that has applied no step since | Excuse it only while the worker holds the initial state that was given up |
 | Seeds 17241 and 10076847: a former member that replayed its own step may start over | Right: `docs/api.md` allows it to any worker that is catching up. As before, any term that ever began at that step excuses it | Demand a term that the worker had not heard of when it replayed the step |
 | The first excuse above is withdrawn, and the second is bounded | Both are stricter, and seed 4035707 is listed as open. But the 3.5 s are measured to the leader's claim, so an early claim excuses a fence however late | Measure them to the fence |
@@ -397,6 +397,5 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
   | 4035707, before `advance` | The store loses a record, and a stray run goes on from the one before, whose pieces are deleted. The job reports lost data, although the first ledger names a whole snapshot of the same step. Recovery should try every record of that step before it gives anything up. |
   | 10082856 of `2c36824` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
   | 10070006 of `2c36824` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
-- By reading, a tie between two members counts as a drift for both. So a partner that drifts three times could end a sound worker.
-- Not modelled: detours between hosts, workers that run a second loop, a joiner with another model, several
+- Not modelled: detours between hosts, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.

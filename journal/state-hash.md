@@ -90,6 +90,19 @@ program catches the error. The host counts, and not the worker, so that the laun
 We considered ending the whole job from the leader. Then one machine with bad memory could end it. As it is, a minority that
 drifts hurts only its own hosts, and without a majority all workers are reloaded together and so fail together.
 
+### A tie
+Two members that differ, with no saved hash, are both loaded anew. Both used to be charged with a drift, so a host with bad memory ended its
+healthy partner at the third flip. An independent review showed it with real processes.
+
+| option | verdict |
+| --- | --- |
+| charge nobody for a tie | two workers that always drift would reload in every step, for ever |
+| each compares its replay with its own old hash | the replay may start from a later snapshot, and never pass that step |
+| the host keeps the old hash, and compares it with the one that is next saved for that step | chosen. It needs no further hashing |
+
+If the replays tie again, no hash is ever saved. A worker whose two results of that step differ from each other is then charged. Workers that each repeat their
+own result can't be told apart, and are all given up at the sixth tie.
+
 ## Whether the tests can fail
 In the simulator's second series, some workers get one word wrong in one replayed step. With the comparison taken out, 539
 of 2,000 seeds fail. It does not catch the loss of the comparison at the end of a loop; a scripted test and one with real
