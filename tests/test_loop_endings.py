@@ -6,7 +6,7 @@ import time
 import pytest
 
 import instep
-from harness import await_flag, first_to, log
+from harness import await_flag, first_to, host_name, log
 
 
 def count(loops, samples=None, exit_at=None, waits_between=False, timeout=600):
@@ -24,7 +24,7 @@ def count(loops, samples=None, exit_at=None, waits_between=False, timeout=600):
                 time.sleep(0.01)
             log("ended", outcome=job.outcome, count=state["count"])
             if waits_between:
-                await_flag("go on")
+                await_flag(host_name())
 
 
 def test_a_spare_outlasts_the_first_loop_and_the_exit_of_the_only_member(cluster):
@@ -40,12 +40,17 @@ def test_a_worker_that_is_away_when_the_others_finish_and_take_their_disks_away(
     cluster.coordinator()
     loops = [5, 90 if has_steps_left else 80]
     late = cluster.host(count, 1, {"loops": loops, "waits_between": True, "timeout": 16})
-    cluster.wait_events("ended")
-    cluster.finish(cluster.host(count, 1, {"loops": [80]}))
-    cluster.flag("go on")
+    other = cluster.host(count, 1, {"loops": [5, 80], "waits_between": True})
+    cluster.wait_events("ended", 2)
+    # A host that is awake would be given a copy of the last snapshot.
+    late.pause()
+    cluster.flag(other.name)
+    cluster.finish(other)
+    late.resume()
+    cluster.flag(late.name)
     if has_steps_left:
         assert "instep recover" in cluster.wait_status(lambda status: status["data_lost"], "the loss")["waiting_for"]
-        cluster.hosts[1].start()
+        other.start()
         cluster.finish(late)
     else:
         while late.running:
