@@ -274,7 +274,7 @@ impl Leader {
         }
         let protection = Protection::of(cx);
         let idle = cx.record.finished || cx.record.membership.is_empty();
-        let fetching = cx.fleet.awake(cx.now).any(|(peer, _)| peer.beat.lease.is_some());
+        let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| peer.beat.lease.is_some() || roster.is_resuming);
         let spare =
             protection.stored || if idle { !fetching } else { protection.copies > 0 && !protection.lacks_copies };
         let is_committing = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
