@@ -7,7 +7,7 @@
 //! - A newcomer hashes everything by itself.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -238,7 +238,9 @@ impl Audit {
 
 /// The hash that most veterans have, or among equals most members. On a tie nobody is believed.
 fn heaviest(groups: &BTreeMap<u64, Vec<WorkerId>>, record: &Record) -> Option<u64> {
-    let weight = |group: &[WorkerId]| (group.iter().filter(|w| !record.newcomers.contains(w)).count(), group.len());
+    // A snapshot may be taken from workers outside the membership, whose states have never been compared.
+    let veterans: BTreeSet<WorkerId> = veterans(record).collect();
+    let weight = |group: &[WorkerId]| (group.iter().filter(|worker| veterans.contains(worker)).count(), group.len());
     let mut weighed: Vec<_> = groups.iter().map(|(hash, group)| (Reverse(weight(group)), *hash)).collect();
     weighed.sort_unstable();
     match weighed[..] {

@@ -156,3 +156,9 @@ fn in_a_large_job_with_a_small_state_a_member_hashes_two_blocks() {
     let blocks = (12 << 20) / BLOCK_BYTES;
     assert!(Duty::of_all(&job(512, 0)).all(|duty| Plan::new(Step(9), duty, blocks).blocks() == 2));
 }
+
+#[test]
+fn a_worker_outside_the_membership_is_no_veteran() {
+    let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
+    assert_eq!(audit(&job(3, 3), &[a.clone(), a, b]).judge(&job(2, 2)), Finding::Drifted(vec![worker(2)]));
+}
