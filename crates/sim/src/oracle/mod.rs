@@ -111,7 +111,7 @@ pub struct Oracle {
     manifests: Vec<Arc<Manifest>>,
     /// Every object that one has named.
     named_objects: FxHashSet<ObjectName>,
-    /// The newest of them was committed while the job had no store.
+    /// The newest snapshot was committed while the job had no store.
     is_snapshot_on_disks: bool,
 }
 
