@@ -55,6 +55,14 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## Recovery
 
 ## Changing the store
+- Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store`
+  takes it back. The old move found it out before.
+- Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
+  S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
+- A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
+- A host whose disk is full deletes what lies before the snapshot, even if that snapshot was only in a store that the job has left.
+- A host that gets an agreed step just after it has answered a starting leader doesn't count as holding it. If the only other
+  holder dies then, the step is given up and a learner reloads needlessly.
 
 ## Tests
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's

@@ -383,7 +383,7 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
   | --- | --- |
   | 20153076 | **A refused attempt is committed.** A paused leader's last record is lost from the store, its successor's fence takes that number, and the ledger is restored. The first leader wakes, and its next put succeeds. A leader that was out of touch should read its last record back first. |
   | 20051077 | Step 2 is committed again, after the store has lost its newest record and the ledger is lost, by a stray run that hears no witness. That is a listed limit, which the oracle doesn't see. |
-  | 20025655 | Pieces are let go that the last step needs, after a move into a store that is emptied and then given up. |
+  | 20025655 | Pieces are let go that the last step needs, after a move into a store that is emptied and then given up. Fixed since: see [store-change.md](store-change.md#the-three-seeds). |
   | 20077594 | `instep recover --accept-data-loss` reports no loss each time, and the job still reports lost data. |
   | 20081845, 20233801 | After two ledgers and a partition, status gives a reason that no command ends. |
   | 20093412, 20104260 | An agreed step is given up although a host holds it. |
