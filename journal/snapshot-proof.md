@@ -79,6 +79,9 @@ So the state is hashed at the `break`, and a worker whose state has changed by t
   that while writing a script for something else. The last snapshot now waits up to 3 s for the other replays.
 - We removed a drifted worker by an epoch even if it was no member. The leader then ignored its host's candidates for ever.
   A long sweep found it.
+- The audit took every worker that was no newcomer for a veteran, which gave one outside the membership more weight than two members.
+- Below `--min-workers` no step waits for anybody, so a member that had died in silence was never removed, and a repair waited for
+  its hash. A snapshot now counts as somebody waiting.
 
 ## Whether the tests can fail
 The oracle compares every snapshot that a record names with the true state of its step, and in two runs of seven the loop borrows

@@ -276,6 +276,11 @@ BUGS = [
         "second-founder", SECOND_FOUNDER, "a_second_founder_is_not_blamed_when_the_first_ones_record_lands_after_all"
     ),
     scripted("first-replay-believed", FIRST_REPLAY_BELIEVED, OUTSIDE_THE_MEMBERSHIP),
+    scripted(
+        "silent-hasher-kept",
+        [Edit("protocol/src/coordinator/leader.rs", "self.snapshots.is_taking() && Self::has_state(cx)", "false")],
+        "a_repair_below_the_minimum_does_not_wait_for_the_hash_of_a_member_that_died_in_silence",
+    ),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),
     Bug("first-abort-fails", FIRST_ABORT_FAILS, "churn", ("simulator",)),
     scripted("aborts-uncounted", ABORTS_UNCOUNTED, "the_others_go_on_without_a_worker_that_keeps_giving_its_step_up"),

@@ -212,3 +212,15 @@ fn a_second_founder_is_not_blamed_when_the_first_ones_record_lands_after_all() {
         assert!(!job.has_logged("not every worker"));
     });
 }
+
+#[test]
+fn a_repair_below_the_minimum_does_not_wait_for_the_hash_of_a_member_that_died_in_silence() {
+    Setup { store: true, min_workers: 3, ..Setup::default() }.play(|job| {
+        job.kill_host(0);
+        job.run_until("it is removed", |job| job.status().members.len() == 2);
+        job.run_for(secs(20));
+        job.power_off_host(1);
+        job.damage_store(|store| store.objects.retain(|name, _| name.step.0 > 0));
+        job.expect_within(secs(9), "the store is repaired", |job| job.snapshot() > Some(0));
+    });
+}
