@@ -63,6 +63,18 @@ impl World {
         }
     }
 
+    /// `instep recover` gives nothing up for errors alone, and says what to do with an object that will never be read.
+    pub fn delete_unreadable_objects_if_told_to(&mut self) {
+        if !matches!(&self.operator.answer, Some(Answer::Refused(why)) if why.contains("delete it from the store")) {
+            return;
+        }
+        self.count("operators who deleted unreadable objects");
+        for store in &mut self.storage.stores {
+            let unreadable = std::mem::take(&mut store.contents.unreadable);
+            store.contents.objects.retain(|name, _| !unreadable.contains(name));
+        }
+    }
+
     /// One answer in eight is lost, so that the command is repeated after it is done.
     pub fn hear_answer(&mut self, id: u64, answer: Answer) {
         if self.operator.running().is_some_and(|it| it.id == id) && !matches!(answer, Answer::NotLeader(_)) {

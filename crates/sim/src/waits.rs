@@ -269,6 +269,7 @@ impl Cluster {
         trace!(self.world, Story, "the job rightly waits: {wait:?}");
         self.world.count(wait.name());
         self.nemesis.troubled_until = self.world.now;
+        self.world.delete_unreadable_objects_if_told_to();
         match wait {
             Wait::NoJob => {
                 self.clear_hosts(|disk| !disk.is_empty());

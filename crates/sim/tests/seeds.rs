@@ -20,6 +20,7 @@ fn the_promises_hold_under_every_kind_of_fault() {
         "commit records that were fenced",
         "commit records whose copies were counted",
         "parts copied from other hosts",
+        "reads of unreadable objects",
         "parts that could not be copied",
         "compactions that were meant for another history",
         "drifts healed",

@@ -116,6 +116,15 @@ impl Cluster {
         Some(Victim::shared(format!("store{}: {what} {}", store.0, if is_lost { "lost" } else { "damaged" })))
     }
 
+    pub(super) fn spoil_object(&mut self) -> Option<Victim> {
+        let store = self.job_store()?;
+        let mut rest = self.world.storage.store(store).contents.clone();
+        let name = self.world.rng.choice(Vec::from_iter(rest.objects.keys().copied()))?;
+        rest.make_unreadable(name);
+        self.replace_store(store, rest)?;
+        Some(Victim::shared(format!("store{}: {name:?}", store.0)))
+    }
+
     /// The store comes back old or empty. The ledger may have been on the same disk.
     pub(super) fn rewind_store(&mut self, longest: Duration) -> Option<Victim> {
         let store = self.job_store()?;

@@ -75,6 +75,8 @@ faults! {
     ThinLine,
     /// It loses or damages objects or commit records.
     StoreDamage,
+    /// Every read of one object ends in an error, for ever.
+    UnreadableObject,
     /// It comes back old or empty.
     StoreBack,
     /// It has little or no room left.
@@ -95,6 +97,8 @@ faults! {
     SecondLedger,
     WrongStore,
     UnsharedStore,
+    /// The same happens under a running host.
+    RemountedStore,
     SwapDisk,
     ChangeStore,
     AcceptLoss,
@@ -118,7 +122,7 @@ impl Fault {
     fn is_momentary(self) -> bool {
         use Fault::*;
         let of_workers = matches!(self, KillWorker | NoticeWorker | Mistake | Abandon | Drift | Resize | Evict);
-        of_workers || matches!(self, ResetLink | ResetPeers | StoreDamage | DisksLate)
+        of_workers || matches!(self, ResetLink | ResetPeers | StoreDamage | UnreadableObject | DisksLate)
     }
 
     /// It matters only if it outlasts a takeover.
@@ -287,6 +291,7 @@ impl Cluster {
             Fault::LedgerBack => Some(self.rewind_ledger(time)),
             Fault::PausedRestore => self.pause_across_restore(until),
             Fault::StoreDamage => self.damage_store(),
+            Fault::UnreadableObject => self.spoil_object(),
             Fault::StoreBack => self.rewind_store(time),
             Fault::DiskLoss => self.lose_disk(until),
             Fault::NewFleet => self.lose_fleet(time),
@@ -294,6 +299,13 @@ impl Cluster {
             Fault::SecondLedger => self.start_rival(until),
             Fault::WrongStore => self.give_wrong_store(until),
             Fault::UnsharedStore => self.unshare_store(until),
+            Fault::RemountedStore => {
+                self.job_store().filter(|_| !self.world.scenario.embedded)?;
+                let machine = self.any_machine();
+                self.remount_store(machine);
+                self.world.at(until, Event::Sequel(Sequel::CorrectHost(machine)));
+                Some(Victim::machine(machine, ""))
+            }
             Fault::SwapDisk => self.swap_disk(until),
             Fault::ChangeStore => self.change_store(until),
             Fault::AcceptLoss => self.accept_loss_early(until),
