@@ -118,3 +118,21 @@ fn a_snapshot_whose_only_copy_cannot_be_read_is_taken_again() {
         job.settle();
     });
 }
+
+#[test]
+fn a_lost_copy_is_replaced_although_a_member_that_nobody_can_replace_dies_while_it_writes() {
+    Setup { hosts: 4, min_workers: 4, copies: 2, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let old = job.snapshot();
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
+        job.lose_disk(0);
+        job.run_until("a new snapshot is being taken", |job| job.status().snapshotting);
+        job.run_for(ms(500));
+        // Below `--min-workers`, silent members are not removed.
+        job.power_off_host(1);
+        job.power_off_host(2);
+        job.release(writes);
+        job.expect_within(secs(8), "the last member has saved a snapshot", |job| job.snapshot() > old);
+        job.settle();
+    });
+}

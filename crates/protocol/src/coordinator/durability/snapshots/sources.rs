@@ -1,7 +1,9 @@
 //! Which workers a snapshot is copied from, and which ones hash the state to prove it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use super::super::MEMBER_SILENT;
 use super::super::proof::Comparison;
 use crate::audit::Duty;
 use crate::clock::ms;
@@ -9,7 +11,11 @@ use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::Sink;
-use crate::{Serial, Step, WorkerId};
+use crate::{HostId, Serial, Step, WorkerId};
+
+/// A host that is no member counts as lost after this much silence. A member is usually removed well before
+/// [`MEMBER_SILENT`], but not while nobody could take its place. Those who could may be waiting for this snapshot.
+const SILENT: Duration = ms(300);
 
 /// Workers by host.
 pub type Copiers = Vec<(HostInfo, Vec<Serial>)>;
@@ -81,6 +87,15 @@ pub fn awaits_replays(cx: &Context) -> bool {
     !is_vouched_for && cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0 || !roster.candidates.is_empty())
 }
 
+/// Whether a snapshot expects nothing more from this host.
+pub fn is_gone(cx: &Context, host: HostId) -> bool {
+    let silence = cx.fleet.get(host).map(|peer| cx.since(peer.heard));
+    match cx.record.membership.crew(host) {
+        Some(_) => silence.is_some_and(|silence| silence > MEMBER_SILENT),
+        None => silence.is_none_or(|silence| silence > SILENT),
+    }
+}
+
 /// Whether the job has a snapshot, but none of its newest step.
 pub fn lacks_newest(cx: &Context) -> bool {
     cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
@@ -102,7 +117,9 @@ fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerI
 pub fn members(cx: &Context) -> Copiers {
     let record = &cx.record;
     let choose = |veterans_only: bool, even_shunned: bool| -> Vec<_> {
-        let is_able = |peer: &Peer| peer.can_write(cx.sink()) && (even_shunned || cx.now >= peer.shunned_until);
+        let is_able = |peer: &Peer| {
+            peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id) && (even_shunned || cx.now >= peer.shunned_until)
+        };
         let trusted = |worker: &WorkerId| !veterans_only || !record.newcomers.contains(worker);
         let able = record.membership.crews.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
         able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))

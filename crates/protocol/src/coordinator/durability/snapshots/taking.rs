@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::super::placement::Ring;
 use super::super::proof::{Comparison, Copied, Proof, Verdict};
 use super::slices::{Lost, Saved, Slices};
-use super::sources::Sources;
+use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::fleet::StoreAccess;
@@ -23,8 +23,6 @@ use crate::{HostId, Time, WorkerId};
 const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
 /// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
 const MOST_SLICES: u64 = 4096;
-/// A host that is no member counts as lost after this much silence. Members are the failure detector's to judge.
-const SILENT: Duration = ms(300);
 /// The pause after a put has failed, before any slice is given to another writer.
 const RETRY_AFTER: Duration = ms(200);
 /// Once every slice is saved, further copies are waited for only until none has come for this long.
@@ -238,12 +236,7 @@ impl Taking {
     }
 
     fn silent_hosts(&self, cx: &Context) -> Lost {
-        let is_silent = |host: &HostId| cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) > SILENT);
-        self.orders
-            .keys()
-            .copied()
-            .filter(|host| is_silent(host) && cx.record.membership.crew(*host).is_none())
-            .collect()
+        self.orders.keys().copied().filter(|host| is_gone(cx, *host)).collect()
     }
 
     /// The hash of the copied state, once that is proved to be the step's result.
