@@ -4,6 +4,7 @@ from .edits import Bug, Edit, never, scripted
 from .retention import RETENTION
 from .scripted import SCRIPTED
 from .store_change import STORE_CHANGE
+from .store_damage import STORE_DAMAGE
 from .transfers import TRANSFERS
 
 SUM = "reduce/src/sum.rs"
@@ -229,6 +230,7 @@ BUGS = [
     Bug("no-fencing", NO_FENCING, "takeovers", ("simulator",)),
     Bug("no-fencing-bare", NO_FENCING + HOSTS_OBEY_ANYONE, "takeovers"),
     *SCRIPTED,
+    *STORE_DAMAGE,
     *TRANSFERS,
     *STORE_CHANGE,
     *RETENTION,
