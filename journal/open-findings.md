@@ -19,6 +19,14 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
 
 ## Copies
+- A lost copy is replaced only by a new snapshot from members. A job that has finished, or has no members, replaces none.
+- A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
+  `survives` says so, and a snapshot follows when it returns.
+- A late witness is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
+- A spare that answers probes, and yet can never fetch the log, holds commits up. `status` names it and its error.
+- A commit record that only gives errors is not replaced. If it is the fence, new hosts fail their check of the store until the next term.
+- The leader looks for a segment's objects by name only. A truncated one is left to the scrub's reading.
+- With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
 ## Holding and deleting data
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
