@@ -8,7 +8,8 @@ DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
 RETENTION = [
-    Bug(
+    # The sweep finds it too, but only in about one seed of 600.
+    scripted(
         "hold-never-expires",
         [
             Edit(
@@ -17,8 +18,7 @@ RETENTION = [
                 "cx.since(since) > 1000 * self.time_allowed(cx)",
             )
         ],
-        caught_by=("simulator",),
-        script="a_hung_worker_holds_nothing_on_the_disks",
+        "a_hung_worker_holds_nothing_on_the_disks",
     ),
     Bug(
         "unfinished-segment-deleted",
