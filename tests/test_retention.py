@@ -49,41 +49,41 @@ def test_a_hung_worker_is_shown_as_stalled_holds_nothing_and_comes_back(cluster)
     stop_and_check(cluster)
 
 
-class DataValve(Valve):
-    """In front of an S3 server. It holds back only the requests that read data, and they wait for `flowing`."""
+class ThinLine(Valve):
+    """Passes only 16 kB a second on each connection until `flowing` is set."""
 
     def _pump(self, source: socket.socket, sink: socket.socket) -> None:
         with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                if data.startswith(b"GET /bucket/job/data/"):
-                    self.flowing.wait()
+            while data := source.recv(4096):
                 sink.sendall(data)
+                self.flowing.wait(len(data) / 16_000)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
 
 
 def test_an_export_from_the_store_alone_keeps_its_snapshot_while_the_job_replaces_it(cluster):
-    url = cluster.s3()
-    start(cluster, 1, 1, {"ballast": BALLAST, "compute_s": 0}, store=url)
-    address, holds = cluster.free_address(), cluster.dir / "s3/bucket/job/holds"
-    cluster.wait_status(lambda status: status["snapshot"], "a snapshot of a later step than 0")
+    url, job = cluster.s3(), cluster.dir / "s3/bucket/job"
+    start(cluster, 1, 1, LARGE_STEPS | {"ballast": BALLAST}, store=url)
+    address = cluster.free_address()
+
+    def objects_of(step: int) -> list:
+        return list((job / "data").glob(f"*-s{step}-*"))
+
     with (
         ThreadPoolExecutor() as pool,
-        contextlib.closing(DataValve(address, cluster.env["AWS_ENDPOINT"].removeprefix("http://"))) as valve,
+        contextlib.closing(ThinLine(address, cluster.env["AWS_ENDPOINT"].removeprefix("http://"))) as line,
     ):
-        valve.flowing.clear()
+        line.flowing.clear()
         exporting = pool.submit(export, cluster, "--store", f"{url}?aws_endpoint=http://{address}")
-        hold = wait_until(lambda: files_in(holds), "the export's hold")
-        step = int(next(iter(hold)).name.split("-")[2][1:])
-        data = cluster.dir / "s3/bucket/job/data"
-        wait_until(
-            lambda: not list(data.glob(f"*-s{step + 100}-*")) and cluster.status()["snapshot"] > step + 200,
-            "a newer snapshot",
-        )
-        valve.flowing.set()
+        hold = wait_until(lambda: list(job.glob("holds/*-s*")), "the export's hold")[0]
+        step = int(hold.name.split("-")[2][1:])
+        later = cluster.wait_status(lambda status: status["snapshot"] > step, "a newer snapshot")["snapshot"]
+        wait_until(lambda: not objects_of(later), "the newer snapshot, which nobody holds, to be deleted")
+        assert objects_of(step) and not exporting.done()
+        line.flowing.set()
         exported, _, said = exporting.result()
     assert exported == step and "no sound copy" not in said
-    assert not files_in(holds)
+    assert not files_in(job / "holds")
     stop_and_check(cluster)
 
 
