@@ -3,6 +3,8 @@
 from .edits import Edit, never, scripted
 
 RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
+FENCE = "protocol/src/coordinator/recovery/fence.rs"
+JOB = "protocol/src/coordinator/recovery/job.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
 QUORUM = "protocol/src/coordinator/recovery/quorum.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
@@ -64,12 +66,12 @@ SCRIPTED = [
     ),
     scripted(
         "init-forgets-hosts",
-        [Edit(PLAN, "jobs.extend(self.sightings.any_job());", "")],
+        [Edit(JOB, "jobs.extend(self.sightings.any_job());", "")],
         "init_is_refused_after_the_hosts_have_answered_and_left",
     ),
     scripted(
         "other-job-adopted",
-        [Edit(PLAN, "jobs.extend(cx.fleet.iter().filter_map(|peer| peer.hello.job));", "")],
+        [Edit(JOB, "jobs.extend(cx.fleet.iter().filter_map(|peer| peer.hello.job));", "")],
         "another_job_is_not_adopted_while_a_host_of_ours_is_connected",
     ),
     scripted(
@@ -94,7 +96,7 @@ SCRIPTED = [
     ),
     scripted(
         "epoch-reused-after-loss",
-        [Edit(PLAN, "|| (is_new_generation && commit.id", "|| (false && commit.id")],
+        [Edit(FENCE, "|| (is_new_generation && commit.id", "|| (false && commit.id")],
         "epochs_that_only_lost_records_reserved_are_not_used_again",
     ),
     scripted(
@@ -109,7 +111,7 @@ SCRIPTED = [
     ),
     scripted(
         "step-carried-into-empty-store",
-        [Edit(PLAN, "known.filter(|_| keeps_store)", "known")],
+        [Edit(FENCE, "known.filter(|_| keeps_store)", "known")],
         "a_new_store_commits_no_agreed_step_before_it_has_a_snapshot",
     ),
     scripted(

@@ -5,7 +5,11 @@
 //! ledger, in a checkpoint that begins the term.
 
 mod accept;
+mod agreed;
+mod checks;
+mod fence;
 mod history;
+mod job;
 mod plan;
 pub mod quorum;
 mod resume;
@@ -15,9 +19,9 @@ mod search;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use self::agreed::REDIAL;
 use self::history::Sightings;
 use self::plan::Plan;
-pub use self::plan::REDIAL;
 use self::search::Search;
 use super::store_calls::Answered;
 use super::store_scan::StoreScan;

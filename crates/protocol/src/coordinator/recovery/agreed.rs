@@ -1,0 +1,91 @@
+//! How long a starting leader waits for hosts that may hold steps which are agreed and not committed.
+//!
+//! These are the only waits of recovery that a timer ends, and they can cost only steps that were never committed.
+
+use std::time::Duration;
+
+use super::plan::wait;
+use super::{Recovery, resume};
+use crate::clock::ms;
+use crate::commit::CommitRecord;
+use crate::coordinator::Context;
+use crate::message::Holdup;
+use crate::record::Record;
+use crate::{AttemptId, HostId};
+
+/// How long a coordinator that has just started gives running hosts to connect. They redial several times a second.
+pub const ARRIVAL: Duration = ms(700);
+/// Hosts ping a starting leader twice a second, so one that was heard within this time is alive.
+pub const ALIVE: Duration = ms(600);
+/// How long a connected host that is alive gets to answer.
+const ANSWER: Duration = ms(250);
+/// How long hosts get to answer before agreed steps that none of the others holds are given up.
+const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
+/// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
+pub const REDIAL: Duration = ms(3_500);
+
+impl Recovery {
+    /// Whether a host that is alive has been asked only a moment ago, and has yet to answer.
+    pub(super) fn is_any_answer_due(&self, cx: &Context) -> bool {
+        let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot);
+        let mut alive = cx.fleet.iter().filter(|peer| cx.since(peer.heard) < ALIVE);
+        cx.since(self.asked) < ANSWER && alive.any(|peer| !has_answered(peer.info().id))
+    }
+
+    pub(super) fn known_state<'a>(&'a self, cx: &'a Context, commit: &CommitRecord) -> Option<&'a Record> {
+        // The ledger's comes last, and so wins a tie.
+        resume::newest_state(self.states.values().chain([&cx.record]), commit)
+    }
+
+    pub(super) fn holders(&self, attempt: AttemptId) -> Vec<HostId> {
+        self.answers.iter().filter(|(_, answer)| answer.held.contains(&attempt)).map(|(host, _)| *host).collect()
+    }
+
+    /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but
+    /// would make the workers that have applied them reload.
+    pub(super) fn check_hosts_had_time(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+        let known = self.known_state(cx, commit);
+        let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
+        let crews = known.map_or(&[][..], |known| &known.membership.crews);
+        let are_all_back = !crews.is_empty() && crews.iter().all(|crew| is_back(crew.host.id.disk));
+        let is_early = if cx.config.embedded { self.answers.is_empty() } else { cx.now < ARRIVAL && !are_all_back };
+        if is_early || self.is_any_answer_due(cx) {
+            return wait("the hosts, to say what they hold");
+        }
+        // Hosts that are no longer members, or not yet, may hold steps too.
+        let are_all_back = are_all_back && commit.quorums.witnesses.iter().all(|disk| is_back(*disk));
+        let is_held = |attempt| !self.holders(attempt).is_empty();
+        let unheld = known.filter(|known| {
+            let kept = resume::savable_steps(known, commit, is_held).len() as u64;
+            commit.step.0 + kept < known.agreed.0 && !self.is_trusted && !are_all_back
+        });
+        let may_be_redialling = !cx.config.embedded && cx.now < REDIAL && !are_all_back;
+        if may_be_redialling && self.may_miss_agreed_steps(known, commit) {
+            return wait("the last members' hosts, to say which steps they hold");
+        }
+        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
+        match unheld.filter(|_| is_patient) {
+            Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether workers may have applied steps that the ledger has lost, and that no host has told of yet.
+    ///
+    /// | the newest known state | yes, if the last known step was advanced and |
+    /// | --- | --- |
+    /// | is of a finished job | never |
+    /// | has members | none of their hosts, which vote on every step, has answered |
+    /// | has none, or is older than `commit` | one of the witnesses has not answered |
+    fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
+        let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
+        let is_unheard = match known {
+            Some(Record { finished: true, .. }) => false,
+            Some(Record { membership, .. }) if !membership.is_empty() => {
+                membership.crews.iter().all(|crew| !self.answers.contains_key(&crew.host.id))
+            }
+            _ => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
+        };
+        is_unheard && last.is_none_or(|step| step.finishes.advance)
+    }
+}

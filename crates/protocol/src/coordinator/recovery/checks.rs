@@ -1,0 +1,154 @@
+//! The checks that no other leader is committing steps, and that none has committed any beyond the chosen record.
+
+use std::time::Duration;
+
+use super::Recovery;
+use super::agreed::ALIVE;
+use super::plan::{IF_GONE, wait};
+use super::quorum::{self, Heard};
+use crate::clock::ms;
+use crate::commit::CommitRecord;
+use crate::coordinator::Context;
+use crate::coordinator::store_scan::Listing;
+use crate::message::{Holdup, Inventory, Promise};
+use crate::{HostId, JobId, Term};
+
+/// A host that has been silent for this long is no longer described as being here.
+const GONE: Duration = ms(3_000);
+
+impl Recovery {
+    /// A leader that our ledger knows is deposed already. Any other may be alive, and a stray run must not end its job.
+    pub(super) fn check_last_leader(
+        &self,
+        cx: &Context,
+        commit: &CommitRecord,
+        listing: &Listing,
+    ) -> Result<(), Holdup> {
+        // Records that can't be read may have a live leader too, and the newest that is known is the best guess at it.
+        let stored = listing.record.as_deref().or(listing.highest.map(|_| commit));
+        let Some(stored) = stored.filter(|stored| stored.id.generation >= commit.id.generation) else {
+            return Ok(());
+        };
+        let nonce = stored.ballot().nonce;
+        let fenced = cx.record.commit.lineage.fences().map(|fence| fence.ballot.nonce);
+        let is_known = cx.record.claims.iter().copied().chain(fenced).any(|known| known == nonce);
+        // A leader puts no further record until its ledger has the last. So ours is a copy if it lacks more than one.
+        let is_fence = stored.id.sequence == stored.lineage.current().sequence;
+        let is_in_step = is_fence || stored.id.sequence <= cx.record.commit.id.sequence.saturating_add(1);
+        let is_deposed = (is_known && is_in_step) || cx.last_fence == Some(nonce);
+        if is_deposed || listing.unchanged_for >= cx.config.takeover_wait {
+            return Ok(());
+        }
+        wait(format!(
+            "another leader to stop: the store is in use by a run with another ledger (at step {}). This one takes \
+             over once the store has stood still for {:.0?}",
+            stored.step, cx.config.takeover_wait
+        ))
+    }
+
+    /// Our term must be above every one that anybody has heard of.
+    pub(super) fn outbid(&mut self, cx: &mut Context, job: JobId) -> Result<(), Holdup> {
+        let rivals = self.answers.values().filter(|it| it.promised != self.ballot && it.job.is_none_or(|it| it == job));
+        let fenced = self.sightings.of(job).map(|sighting| sighting.record.id.term);
+        let highest = rivals.map(|answer| answer.promised.term).chain(fenced).max().unwrap_or(Term(0));
+        if highest < self.ballot.term {
+            return Ok(());
+        }
+        self.raise_term(cx, highest);
+        wait("the hosts, to answer a new term")
+    }
+
+    fn promises(&self, job: JobId) -> impl Iterator<Item = (HostId, &Inventory)> {
+        let ours = move |answer: &Inventory| self.is_promised(answer) && answer.job.is_none_or(|it| it == job);
+        self.answers.iter().filter(move |(_, answer)| ours(answer)).map(|(host, answer)| (*host, answer))
+    }
+
+    pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+        let is_ledger_newest = cx.record.commit.id == commit.id
+            && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
+        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed);
+        let synced = self.promises(commit.job).filter(|(_, answer)| answer.promise == Promise::Synced);
+        let heard = Heard {
+            is_ledger_behind: !is_ledger_newest,
+            synced: synced.map(|(host, _)| host.disk).collect(),
+            promised: self.promises(commit.job).map(|(host, _)| host.disk).collect(),
+            uninterrupted: uninterrupted.map(|(host, _)| host.disk).collect(),
+        };
+        for set in commit.quorums.sets() {
+            let needed = quorum::shortfall(set, cx.config.copies, &heard);
+            if needed == 0 {
+                continue;
+            }
+            // A member that died without closing its link stays in the fleet, and so does its answer.
+            let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < GONE);
+            let present =
+                self.promises(commit.job).filter(|(host, _)| set.contains(&host.disk) && is_alive(*host)).count();
+            if present > 0 && set.is_disjoint(&heard.synced) {
+                return wait("a disk that works: none of the last hosts that are here can write");
+            }
+            let why = if commit.store.is_some() { "the store lacks the newest commit record, and " } else { "" };
+            let reason = format!(
+                "{needed} more of the last {} hosts, with their disks: {why}they may have steps after {}. {IF_GONE}",
+                set.len(),
+                commit.step,
+            );
+            let are_all_lost = present == 0 && !self.answers.is_empty() && commit.snapshot.is_some();
+            return Err(Holdup { reason, data_lost: are_all_lost });
+        }
+        Ok(())
+    }
+
+    /// Whether the store's one record after `commit` can't have been reported. Receipts wait for the ledger and are given
+    /// by hosts, and neither the ledger nor most of the hosts, which never stopped, have heard of it.
+    pub(super) fn is_damaged_record_unreported(&self, cx: &Context, commit: &CommitRecord, listing: &Listing) -> bool {
+        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed);
+        cx.record.commit.id == commit.id
+            && listing.highest == commit.id.sequence.checked_add(1)
+            && quorum::is_majority(&commit.quorums.witnesses, &uninterrupted.map(|(host, _)| host.disk).collect())
+            && !self.is_any_answer_due(cx)
+    }
+
+    /// A record from before the first witnesses has no quorum. But a connected host that holds the job may know more.
+    pub(super) fn check_holders_answered(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
+        let mut holders = cx.fleet.iter().filter(|peer| peer.hello.job == Some(job));
+        match holders.find(|peer| !self.answers.contains_key(&peer.info().id)) {
+            Some(peer) => wait(format!("host {}, to say which steps it holds. {IF_GONE}", peer.info().name)),
+            None => Ok(()),
+        }
+    }
+
+    /// An operator gives up only what is away. A host that is here and has not promised may be committing steps.
+    pub(super) fn check_all_have_promised(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
+        let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < ALIVE);
+        let mut ours = self.answers.iter().filter(|(host, answer)| answer.job == Some(job) && is_alive(**host));
+        match ours.find(|(_, answer)| !self.is_promised(answer)) {
+            Some((host, answer)) if answer.promised != self.ballot => {
+                wait(format!("another leader to stop: {} follows one on another ledger", cx.fleet.name(*host)))
+            }
+            Some((host, _)) => wait(format!("the disk of {}, to take its promise", cx.fleet.name(*host))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Whether the store lacks a record that a witness has. One that is only damaged still fills its number.
+pub fn is_rolled_back(commit: &CommitRecord, listing: &Listing) -> bool {
+    let stored = listing.record.as_ref().map(|record| record.id);
+    let is_damaged = listing.highest == Some(commit.id.sequence) && stored.map(|id| id.sequence) < listing.highest;
+    stored != Some(commit.id) && !is_damaged
+}
+
+pub fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result<(), Holdup> {
+    let readable = listing.record.as_ref().map(|record| record.id.sequence);
+    match listing.highest.filter(|highest| Some(*highest) > readable && *highest > commit.id.sequence) {
+        None => Ok(()),
+        Some(highest) => Err(Holdup {
+            reason: format!(
+                "a host or a ledger that has commit record {highest}: it is damaged in the store, and may have steps \
+                 after {}. {IF_GONE}",
+                commit.step
+            ),
+            data_lost: true,
+        }),
+    }
+}

@@ -1,0 +1,114 @@
+//! The fence that begins a term, and the members, steps and epoch numbers that go with it.
+
+use std::sync::Arc;
+
+use super::{Recovery, Start, resume};
+use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
+use crate::coordinator::Context;
+use crate::coordinator::durability::epoch_limit;
+use crate::coordinator::store_scan::Listing;
+use crate::lineage::Fence;
+use crate::membership::Crew;
+use crate::message::Inventory;
+use crate::record::Record;
+use crate::{AttemptId, Epoch, Step};
+
+/// After an accepted loss or a damaged record, epoch numbers go on from the next multiple of this.
+const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
+
+impl Recovery {
+    /// Whether the host's history is that of `commit` up to `step`.
+    pub(super) fn is_on_history(
+        &self,
+        cx: &Context,
+        answer: &Inventory,
+        commit: &CommitRecord,
+        step: Option<Step>,
+    ) -> bool {
+        // A host doesn't send a record that the ledger has, or has gone beyond in the same term.
+        let sent = self.sightings.of(commit.job).find(|sighting| Some(sighting.record.id) == answer.newest);
+        let theirs = sent.map_or(&cx.record.commit, |sighting| &sighting.record);
+        answer.job == Some(commit.job) && commit.lineage.shared_with(&theirs.lineage).includes(step)
+    }
+
+    /// Makes the fence, and the state that goes with it.
+    pub(super) fn start(
+        &self,
+        cx: &Context,
+        mut commit: CommitRecord,
+        store: Option<String>,
+        listing: Option<&Listing>,
+        is_new_generation: bool,
+    ) -> Start {
+        // A state that is ahead of a record which an operator has cut short doesn't continue it.
+        let is_cut =
+            self.sightings.of(commit.job).any(|it| it.record.id == commit.id && it.record.state() > commit.state());
+        let known = self.known_state(cx, &commit).filter(|_| !is_cut);
+        let is_held = |attempt| !self.holders(attempt).is_empty();
+        // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
+        let keeps_store = !is_new_generation
+            || (commit.store == store.as_deref().map(store_name) && listing.is_none_or(|it| it.highest.is_some()));
+        let continued = known.filter(|_| keeps_store);
+        let steps = continued.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
+        let holders = steps.iter().map(|step| self.holders(step.attempt)).collect();
+
+        let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
+        let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
+        // What an operator gives up may include records that reserved further epochs. So may a damaged record, which
+        // need not be the one that others have under its number.
+        let is_newest_damaged = listing.is_some_and(Listing::is_newest_damaged);
+        let next_epoch = match is_newest_damaged || (is_new_generation && commit.id != RecordId::default()) {
+            true => Epoch((next_epoch.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_mul(EPOCHS_AFTER_LOSS)),
+            false => next_epoch,
+        };
+        let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
+        let generation = if is_new_generation { generation.next() } else { generation };
+        let listed = listing.and_then(|listing| listing.highest);
+        let sequence = seen().map(|record| record.id.sequence).chain(listed).max().unwrap_or(0).saturating_add(1);
+        let kept = steps.last().map(|last| last.step).or(commit.state());
+
+        let present: Witnesses = self.answers.keys().map(|host| host.disk).collect();
+        let remaining: Witnesses =
+            commit.quorums.sets().flatten().copied().filter(|disk| present.contains(disk)).collect();
+        commit.quorums = match &store {
+            _ if is_new_generation && commit.id != RecordId::default() => Quorums::after([], present),
+            Some(_) if commit.is_closing || commit.announces_store() => commit.quorums.clone(),
+            Some(_) => Quorums::after([], commit.quorums.witnesses.clone()),
+            None if remaining.is_empty() => commit.quorums.clone(),
+            None => Quorums::after(commit.quorums.all(), remaining),
+        };
+        if store.is_some() {
+            commit.confirmed = commit.state();
+        }
+        if is_new_generation {
+            commit.last_loss = generation;
+        }
+        commit.store = store.as_deref().map(store_name);
+        commit.epoch_limit = epoch_limit(next_epoch);
+        let fence = commit.fenced(generation, Fence { ballot: self.ballot, sequence, kept });
+
+        let mut state = resume::resume(&cx.record, known, Arc::new(fence), steps);
+        // Members whose hosts have been on a history that is given up no longer have the state.
+        let has_strayed = |crew: &Crew| {
+            self.answers
+                .get(&crew.host.id)
+                .is_some_and(|answer| !self.is_on_history(cx, answer, &commit, commit.state()))
+        };
+        let crews = &state.membership.crews;
+        if crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none())
+            || (is_new_generation && crews.iter().any(has_strayed))
+        {
+            resume::disband(&mut state);
+        }
+        // Giving steps up removes the members too, and must not undo an operator's stop.
+        let is_same_run = |known: &Record| {
+            self.is_trusted || known.membership.crews.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
+        };
+        state.stopped |= known.is_some_and(|known| known.stopped && is_same_run(known));
+        // Attempts are ordered by their indices, so each term has a range of its own.
+        state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
+        (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
+        state.open(None, None);
+        Start { state, store, adopted: commit.id.sequence, holders, outcome: None }
+    }
+}

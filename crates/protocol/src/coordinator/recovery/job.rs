@@ -1,0 +1,207 @@
+//! Which job a starting leader has before it, and in which store. A job is created only when nothing suggests one.
+
+use std::collections::BTreeSet;
+
+use super::Recovery;
+use super::agreed::ARRIVAL;
+use super::plan::{Plan, wait};
+use crate::commit::{CommitRecord, store_name};
+use crate::coordinator::Context;
+use crate::coordinator::store_scan::Listing;
+use crate::message::{Answer, Decision, DecisionKind, Holdup};
+use crate::{Epoch, JobId};
+
+impl Recovery {
+    /// A store that works is never given up, whatever an operator would accept. The leader moves the job out of it.
+    pub(super) fn is_own_store_of_no_use(&self, cx: &Context) -> bool {
+        let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
+        let is_empty = own_scan.and_then(|scan| scan.result()).is_some_and(|listing| listing.record.is_none());
+        let is_failing = self.has_fence_failed || cx.store_calls.trouble(cx.now).is_some();
+        // A store that the job is just moving to rightly has no record yet.
+        if let Some(Decision { kind: DecisionKind::Store(url), .. }) = cx.decisions.current()
+            && self.is_moving_to(cx, url.as_deref())
+        {
+            let listing = self.scan.as_ref().filter(|scan| Some(&scan.url) == url.as_ref()).and_then(|it| it.result());
+            return is_failing || listing.is_some_and(|listing| !listing.is_prepared);
+        }
+        cx.config.store.is_none() || self.is_misconfigured || is_empty || is_failing
+    }
+
+    /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
+    pub(super) fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
+        let Some(job) = cx.record.job else { return false };
+        let Some(newest) = self.sightings.of(job).next() else { return false };
+        // Another leader may have committed further steps, and the job then goes on from those, where they are.
+        let choice = self.sightings.choose(job, Some(cx.record.commit.id));
+        let is_overtaken = matches!(choice, Some(Ok(chosen)) if chosen.record.store != newest.record.store);
+        newest.record.is_closing && newest.record.store == url.map(store_name) && !is_overtaken
+    }
+
+    /// The listing of the store, if there is one.
+    pub(super) fn list_store(
+        &mut self,
+        cx: &mut Context,
+        url: Option<&str>,
+        prepare: bool,
+    ) -> Result<Option<Listing>, Holdup> {
+        let Some(url) = url else { return Ok(None) };
+        if self.scan.as_ref().is_none_or(|scan| scan.url != url) || (prepare && !self.is_prepared) {
+            self.is_prepared = prepare;
+            self.scan_again(cx, url, prepare);
+        }
+        if let Some(why) = self.scan.as_ref().and_then(|scan| scan.why_unsuitable()).map(String::from) {
+            if let Some(id) = cx.decisions.current().map(|decision| decision.id) {
+                cx.decisions.conclude(id, Answer::Refused(why.clone()));
+                (self.scan, self.is_prepared) = (None, false);
+            }
+            return wait(format!("a store that can be used: {why}"));
+        }
+        let Some(listing) = self.scan.as_ref().and_then(|scan| scan.result()).cloned() else {
+            return wait(format!("the store {}, to say what it holds", store_name(url)));
+        };
+        if let Some(record) = &listing.record {
+            // It counts even if the command is refused, since the job's hosts may only be late.
+            self.sightings.add_stored(record);
+            let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
+                || self.answers.values().any(|answer| answer.job == Some(record.job));
+            let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);
+            if let Some(id) =
+                cx.decisions.current().map(|it| it.id).filter(|_| cx.decisions.gives_up_store() && !is_ours)
+            {
+                let why = format!("the store {} holds another job than the ledger and the hosts", store_name(url));
+                cx.decisions.conclude(id, Answer::Refused(why));
+                return Err(self.holdup.clone());
+            }
+        }
+        Ok(Some(listing))
+    }
+
+    /// The ledger's job, or else the store's, or else the hosts'. `None` if nobody has one.
+    pub(super) fn find_job(&mut self, cx: &Context, listing: Option<&Listing>) -> Result<Option<JobId>, Holdup> {
+        let stored = listing.and_then(|listing| listing.record.as_ref()).map(|record| record.job);
+        if let Some((ours, theirs)) = cx.record.job.zip(stored).filter(|(ours, theirs)| ours != theirs) {
+            self.is_misconfigured = true;
+            return wait(format!(
+                "the right store or ledger: the ledger has job {ours}, and the store has job {theirs}. Start the \
+                 coordinator with that job's --store, or with an empty ledger to go on with this store's"
+            ));
+        }
+        if let Some(job) = cx.record.job.or(stored) {
+            return Ok(Some(job));
+        }
+        if !cx.config.embedded && cx.now < ARRIVAL || self.is_any_answer_due(cx) {
+            return wait("the hosts, to say whether they hold a job");
+        }
+        let mut jobs: BTreeSet<JobId> =
+            self.answers.values().filter_map(|it| it.job).chain(self.remembered_job).collect();
+        jobs.extend(cx.fleet.iter().filter_map(|peer| peer.hello.job));
+        // A host that has left still shows that there is a job, but stopping it must settle which one it is.
+        if jobs.is_empty() {
+            jobs.extend(self.sightings.any_job());
+        }
+        if jobs.len() <= 1 {
+            return Ok(jobs.first().copied());
+        }
+        let holder = |job: &JobId| {
+            let answered = self.answers.iter().find(|(_, answer)| answer.job == Some(*job)).map(|(host, _)| *host);
+            let host =
+                answered.or(cx.fleet.iter().find(|peer| peer.hello.job == Some(*job)).map(|peer| peer.info().id));
+            format!("job {job} on {}", host.map_or("a host that has left".into(), |host| cx.fleet.name(host)))
+        };
+        let jobs: Vec<String> = jobs.iter().take(4).map(holder).collect();
+        wait(format!("the hosts of one job: the ledger is empty, and there are {}. Stop the others", jobs.join(", ")))
+    }
+
+    /// Creates the job if that was asked for, and nothing suggests that there has been one.
+    pub(super) fn create(
+        &mut self,
+        cx: &mut Context,
+        decision: Option<Decision>,
+        listing: Option<Listing>,
+    ) -> Result<Plan, Holdup> {
+        let unknown = cx.fleet.iter().find(|peer| peer.hello.has_unknown_data || peer.hello.job.is_some());
+        let remains = match unknown {
+            Some(peer) => Some(format!("host {} holds data", peer.info().name)),
+            None => listing.as_ref().and_then(|listing| listing.highest).map(|_| "the store holds records".into()),
+        };
+        let remains = remains.map(|what| format!("{what} of a job, and no commit record of it can be read"));
+        let job = match (decision, remains) {
+            (Some(Decision { id, .. }), Some(why)) => {
+                cx.decisions.conclude(id, Answer::Refused(why.clone()));
+                return wait(why);
+            }
+            (None, Some(why)) => {
+                return wait(format!(
+                    "a host that has the job's commit record: {why}. If there is none, the job is lost. To begin \
+                     again, run `instep init` with empty directories and an empty store"
+                ));
+            }
+            (Some(Decision { kind: DecisionKind::Init, id, .. }), None) => JobId(id),
+            (Some(Decision { id, .. }), None) => {
+                cx.decisions.conclude(id, Answer::Refused("the ledger, the store and the hosts hold no job".into()));
+                return Err(self.holdup.clone());
+            }
+            (None, None) if cx.config.embedded && !self.answers.is_empty() => JobId(self.ballot.nonce),
+            (None, None) if cx.config.embedded => return wait("this machine's host"),
+            (None, None) => {
+                return wait(
+                    "a job: the ledger, the store and the connected hosts hold none. If there is one, start its hosts \
+                     or give its --store. To create a new one, run `instep init`",
+                );
+            }
+        };
+        let store = cx.config.store.clone();
+        let listing = self.list_store(cx, store.as_deref(), true)?;
+        if listing.as_ref().is_some_and(|listing| listing.highest.is_some()) {
+            return wait("the store, which has been given a job meanwhile");
+        }
+        self.outbid(cx, job)?;
+        let commit = CommitRecord { job, epoch_limit: Epoch(1), ..CommitRecord::default() };
+        Ok(Plan::Begin(Box::new(self.start(cx, commit, store, None, true))))
+    }
+
+    /// A coordinator goes on only with the job's own store.
+    pub(super) fn check_store(
+        &mut self,
+        cx: &Context,
+        commit: &CommitRecord,
+        url: Option<&str>,
+        listing: Option<&Listing>,
+    ) -> Result<(), Holdup> {
+        let ours = url.map(store_name);
+        let stored = listing.and_then(|listing| listing.record.as_ref());
+        // A store that was mounted or copied elsewhere may be adopted, if nobody else knows it by its old name.
+        let is_known_elsewhere = cx.record.job.is_some() || self.answers.values().any(|it| it.job == Some(commit.job));
+        let is_adopted =
+            stored.is_some_and(|stored| !stored.is_closing && stored.id == commit.id) && !is_known_elsewhere;
+        if ours != commit.store && !is_adopted {
+            self.is_misconfigured = true;
+            let flag = commit.store.as_ref().map_or("without --store".into(), |name| format!("with --store {name}"));
+            let has_moved = stored.is_some_and(|stored| !stored.is_closing && stored.id >= commit.id);
+            let if_moved = ours.as_ref().filter(|_| has_moved).map(|name| {
+                format!(". If all of it has been moved here, run `instep store {name} --accept-data-loss`")
+            });
+            return wait(format!(
+                "a coordinator with the job's store: the job has {}, and this coordinator was started with {}. Start it \
+                 {flag}; `instep store` then changes the store{}",
+                describe_store(commit.store.as_deref()),
+                describe_store(ours.as_deref()),
+                if_moved.unwrap_or_default(),
+            ));
+        }
+        match (listing, ours) {
+            (Some(Listing { highest: None, is_prepared, .. }), Some(name)) if !(commit.is_closing && *is_prepared) => {
+                self.lacks_access = true;
+                wait(format!(
+                    "the store {name}, which holds no record of this job: is it mounted? If its contents are lost, run \
+                 `instep store {name} --accept-data-loss`"
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn describe_store(store: Option<&str>) -> String {
+    store.map_or("no store".into(), |name| format!("the store {name}"))
+}
