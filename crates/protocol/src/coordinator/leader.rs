@@ -160,10 +160,12 @@ impl Leader {
     }
 
     /// Whether a member that is heard has the job's state, and so could save it anew. A newcomer may be the very one
-    /// that lacks a piece.
+    /// that lacks a piece, and so may a member that has had to drop its state.
     pub fn has_state(cx: &Context) -> bool {
-        let crews = cx.fleet.awake(cx.now).filter_map(|(peer, _)| cx.record.membership.crew(peer.info().id));
-        crews.flat_map(|crew| crew.workers()).any(|worker| !cx.record.newcomers.contains(&worker))
+        cx.fleet.awake(cx.now).any(|(peer, roster)| {
+            let mut members = cx.record.membership.crew(peer.info().id).into_iter().flat_map(|crew| crew.workers());
+            members.any(|worker| !cx.record.newcomers.contains(&worker) && !roster.stranded.contains(&worker.serial))
+        })
     }
 
     /// Whether members have just been lost, so that the open step has fewer copies than it should. The hosts that have

@@ -106,3 +106,14 @@ fn a_move_is_not_finished_from_a_closing_record_that_lacks_committed_steps() {
     recovery.sightings.add(&Arc::new(ahead), None, "a host");
     assert!(!recovery.is_moving_to(&cx, Some("s3://new")));
 }
+
+#[test]
+fn a_member_that_cannot_get_the_state_does_not_keep_the_operator_from_recovering() {
+    let (mut cx, _) = recovery(false);
+    cx.fleet.connect(cx.now, Hello { host: host(1), job: None, has_unknown_data: false });
+    for (stranded, has_state) in [(vec![], true), (vec![1], false)] {
+        let roster = crate::message::Roster { alive: [1].into(), stranded, ..Default::default() };
+        cx.fleet.get_mut(host(1).id).unwrap().take_roster(cx.now, roster);
+        assert_eq!(crate::coordinator::leader::Leader::has_state(&cx), has_state);
+    }
+}
