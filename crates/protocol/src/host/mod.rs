@@ -13,6 +13,7 @@ mod context;
 mod copying;
 mod disk;
 mod missed_end;
+mod refusals;
 mod saving;
 mod segments;
 mod state_checks;

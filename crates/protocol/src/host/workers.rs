@@ -7,6 +7,7 @@ use super::aborts::Aborts;
 use super::attempt::{Attempt, Scribble};
 use super::catch_up::CatchUp;
 use super::missed_end::MissedEnd;
+use super::refusals::{self, Dropped, Outcome};
 use super::state_checks::{self, StateChecks};
 use super::supply::{self, Feed};
 use super::{Action, Context, Host};
@@ -47,6 +48,8 @@ pub struct Worker {
     opened: Option<AttemptId>,
     /// That attempt is agreed, and the worker has yet to be given its results.
     awaited: Option<Awaited>,
+    /// A new leader has dropped that attempt, and the worker may not be told so yet.
+    dropped: Option<Dropped>,
     /// The newest step that it has been given, even if its state has since been found wrong.
     given: Option<Step>,
     /// The last step that it has been told is committed.
@@ -319,9 +322,16 @@ impl Host {
     /// A new leader has kept only the `shared` steps of those that we knew of.
     pub(super) fn give_up_steps(&mut self, shared: Shared) {
         let is_given_up = |attempt: &&mut Attempt| shared != Shared::Unknown && !shared.includes(Some(attempt.step));
-        self.attempt.iter_mut().filter(is_given_up).for_each(Attempt::forget_vote);
+        let given_up = self.attempt.as_mut().filter(is_given_up);
+        let voted = given_up.as_ref().and_then(|attempt| attempt.results().cloned());
+        given_up.into_iter().for_each(Attempt::forget_vote);
         let cx = &mut self.cx;
         for (&serial, worker) in &mut self.workers {
+            if shared != Shared::Unknown && !refusals::is_fence_committed(cx) {
+                let awaited = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))).map(|it| it.step);
+                let step = awaited.or(voted.clone().filter(|step| worker.opened == Some(step.attempt)));
+                worker.dropped = worker.dropped.or(step.map(|it| Dropped { attempt: it.attempt, step: it.step }));
+            }
             if let Some(Awaited { step, .. }) = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))) {
                 (worker.opened, worker.present) = (None, false);
                 match shared {
@@ -394,7 +404,8 @@ impl Host {
         let agreed = over.results().filter(|_| verdict == Verdict::Agreed);
         let agreed = agreed.map(|own| cx.record.step(over.step).unwrap_or(own).clone());
         agreed.iter().for_each(|step| supply.hold(step.clone()));
-        for (&serial, worker) in workers.iter_mut().filter(|(_, worker)| worker.opened == Some(over.id)) {
+        let is_due = |worker: &Worker| worker.opened == Some(over.id) && worker.dropped.is_none();
+        for (&serial, worker) in workers.iter_mut().filter(|(_, worker)| is_due(worker)) {
             let goes_on = next.as_ref().is_some_and(|next| next.step == over.step && next.seat_of(serial).is_some());
             match (verdict, &agreed) {
                 (_, Some(step)) => {
@@ -416,12 +427,30 @@ impl Host {
         }
     }
 
+    /// Tells the worker what became of an attempt that a new leader dropped, once that is certain.
+    fn settle_dropped(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
+        let Some((dropped, outcome)) = worker.dropped.and_then(|it| Some((it, it.outcome(&self.cx)?))) else { return };
+        worker.dropped = None;
+        if worker.opened.take_if(|opened| *opened == dropped.attempt).is_none() {
+            return;
+        }
+        worker.present &= member;
+        let goes_on = self.attempt.as_ref().is_some_and(|it| it.step == dropped.step && it.seat_of(serial).is_some());
+        match outcome {
+            Outcome::Unknown => self.cx.tell(serial, ToWorker::Forgotten(dropped.attempt)),
+            // The next opening says it, and lets the worker carry its gradients.
+            Outcome::Refused if goes_on && worker.sent.is_some() => {}
+            Outcome::Refused => self.cx.tell(serial, ToWorker::Void { attempt: dropped.attempt, mismatch: None }),
+        }
+    }
+
     /// Gives every worker what it needs next, and tells the leader if that changes the roster.
     pub(super) fn tend_workers(&mut self) {
         let mut workers = std::mem::take(&mut self.workers);
         let mut crews = None;
         for (&serial, worker) in &mut workers {
             let member = self.crew.0.contains(&serial);
+            self.settle_dropped(serial, worker, member);
             self.feed(serial, worker, member);
             self.offer(serial, worker, &mut crews);
             self.see_off(serial, worker, member);

@@ -152,3 +152,43 @@ fn a_spare_with_the_state_replaces_a_newcomer_that_cannot_get_it() {
         job.settle();
     });
 }
+
+#[test]
+fn a_step_is_not_refused_for_a_fence_that_no_disk_has() {
+    Setup { hosts: 1, etcd: true, ..Setup::default() }.play(|job| {
+        let agreement = intercept_agreement(job);
+        let copy = job.back_up_ledger();
+        let news = job.hold(|request| matches!(request, Request::ToHost { coordinator: 0, .. }));
+        job.release(agreement);
+        let step = job.committed() + 1;
+        job.run_until("the ledger has the step's record", |job| job.ledger().commit.step.0 == step);
+
+        let fence = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
+        job.start_rival(copy);
+        job.run_until("the host follows the rival", |job| job.is_holding(fence));
+        job.run_for(ms(300));
+        job.black_out();
+        job.discard(news);
+        job.discard(fence);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_leader_whose_ledger_stalled_commits_nothing_in_the_place_of_a_lost_fence() {
+    Setup { coordinators: 1, etcd: true, ..with_a_standby() }.play(|job| {
+        let agreement = intercept_agreement(job);
+        let (copy, fence) = (job.back_up_ledger(), newest_number(job) + 1);
+        let stall = job.cut(&[Node::Coordinator(0)], &[Node::Ledger]);
+        let rival = job.start_rival(copy);
+        job.run_steps(3);
+        job.run_for(ms(600));
+        job.kill_coordinator(rival);
+        job.damage_store(|store| drop(store.records.remove(&fence)));
+        hold_vetoes(job);
+        job.end(stall);
+        job.release(agreement);
+        job.expect_throughout(secs(1), "the fence's place is empty", |job| !job.store().records.contains_key(&fence));
+        job.settle();
+    });
+}

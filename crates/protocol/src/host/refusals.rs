@@ -1,0 +1,38 @@
+//! When a worker is told that a new leader has dropped a step which its host had voted for.
+//!
+//! The last leader may have agreed that step, on a ledger that the new one doesn't have. Until the new leader's fence is
+//! committed, a third may therefore still go on with the step. With a store, hosts hear of a fence only once it is.
+
+use super::Context;
+use crate::record::Verdict;
+use crate::{AttemptId, Step};
+
+/// An attempt that the host voted for, and that a fence doesn't keep.
+#[derive(Clone, Copy, Debug)]
+pub struct Dropped {
+    pub attempt: AttemptId,
+    pub step: Step,
+}
+
+/// What the attempt's workers are told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Refused,
+    /// A later leader has gone on with the step after all, but this host has let its results go.
+    Unknown,
+}
+
+impl Dropped {
+    /// `None` while the workers must wait.
+    pub fn outcome(&self, cx: &Context) -> Option<Outcome> {
+        if cx.record.verdict(cx.id(), self.attempt, self.step) == Verdict::Agreed {
+            return Some(Outcome::Unknown);
+        }
+        is_fence_committed(cx).then_some(Outcome::Refused)
+    }
+}
+
+/// Whether the fence of the leader that the host follows is known to be committed.
+pub fn is_fence_committed(cx: &Context) -> bool {
+    cx.record.commit.store.is_some() || cx.committed.ballot() == cx.record.commit.ballot()
+}
