@@ -100,6 +100,11 @@ SCRIPTED = [
         "epochs_that_only_lost_records_reserved_are_not_used_again",
     ),
     scripted(
+        "rolled-back-store-believed",
+        [Edit(PLAN, "!is_rolled_back(&commit, listing)", "true || !is_rolled_back(&commit, listing)")],
+        "a_store_that_lacks_the_ledgers_record_is_not_believed",
+    ),
+    scripted(
         "unchecked-replay-kept",
         [Edit(WORKERS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
         "a_replay_whose_check_is_given_up_is_done_again",

@@ -87,6 +87,8 @@ impl Control {
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),
             read: Vec::new(),
+            listed: None,
+            listed_at_fence: None,
             newest_attempt: 0,
             remembered: None,
             accepted: None,
@@ -120,6 +122,9 @@ impl Control {
                     if read.last().is_none_or(|last| last.id != record.id) {
                         read.push(record.clone());
                     }
+                }
+                if let StoreAnswer::Records(numbers) = &answer {
+                    world.knowledge[self.pid].listed = numbers.last().copied();
                 }
                 self.machine.handle_store(now, id, answer);
             }

@@ -42,6 +42,9 @@ pub struct LeaderKnowledge {
     pub heard_at_fence: BTreeMap<DiskId, HostKnowledge>,
     /// The records that it has read from a store since.
     pub read: Vec<Arc<CommitRecord>>,
+    /// The highest number in its last listing of a store's records, and in the last before it made its last fence.
+    pub listed: Option<u64>,
+    pub listed_at_fence: Option<u64>,
     /// The highest index of an attempt that it has heard of, from its ledger or from a host.
     pub newest_attempt: u64,
     /// The newest record that it has had since it last led.
@@ -53,6 +56,7 @@ pub struct LeaderKnowledge {
 impl LeaderKnowledge {
     pub fn note_fence(&mut self) {
         self.heard_at_fence.clone_from(&self.heard);
+        self.listed_at_fence = self.listed;
     }
 }
 
@@ -144,7 +148,12 @@ impl World {
                 unbroken: hosts().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect(),
                 is_ledger_behind: !is_newest(in_ledger),
             };
-            is_newest(in_store)
+            // The store may lose a record between the leader's listing and its fence, which can't tell it anything.
+            let was_stored = stored.is_some()
+                && leader.listed_at_fence == Some(newest.id.sequence)
+                && leader.read.iter().any(|read| read.id == newest.id);
+            was_stored
+                || is_newest(in_store)
                 || is_newest(damaged.as_ref())
                 || answers.are_enough(&newest.quorums, self.scenario.copies)
         });

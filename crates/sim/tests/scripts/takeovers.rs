@@ -192,3 +192,44 @@ fn a_leader_whose_ledger_stalled_commits_nothing_in_the_place_of_a_lost_fence() 
         job.settle();
     });
 }
+
+#[test]
+fn a_stray_run_that_cannot_know_of_a_lost_record_is_a_known_limit() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(2);
+        job.black_out();
+        job.run_for(ms(500));
+        let (ours, step) = (job.ledger().commit.id.sequence, job.committed());
+        job.damage_store(|store| drop(store.records.split_off(&ours)));
+        job.allow_excused_fork();
+        job.start_stray_run();
+        let fence = job.intercept("the stray run's fence", |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. })
+        });
+        // What happens to the store after the leader has listed it can't have told the leader anything.
+        job.lose_newest_record();
+        job.release(fence);
+        job.run_until("the step is committed again", |job| job.excuse().is_some() || job.committed() > step);
+        assert_eq!(job.excuse(), Some("excused: a store rolled back, and no witness there"));
+    });
+}
+
+#[test]
+fn a_store_that_lacks_the_ledgers_record_is_not_believed() {
+    Setup { store: true, late_hosts: 1, ..Setup::default() }.play(|job| {
+        let store = job.back_up_store();
+        job.run_steps(1);
+        let ledger = job.back_up_ledger();
+        job.run_steps(2);
+        job.black_out();
+        job.run_for(ms(500));
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        job.restore_ledger(ledger);
+        // No limit covers this, so the oracle must object if the new host takes a step.
+        job.allow_excused_fork();
+        job.start_coordinator(0);
+        job.start_host(3);
+        job.run_for(secs(15));
+        job.settle();
+    });
+}
