@@ -96,7 +96,7 @@ SCRIPTED = [
     ),
     scripted(
         "epoch-reused-after-loss",
-        [Edit(FENCE, "|| (is_new_generation && commit.id", "|| (false && commit.id")],
+        [Edit(FENCE, "let has_lost_records = is_new_generation", "let has_lost_records = false")],
         "epochs_that_only_lost_records_reserved_are_not_used_again",
     ),
     scripted(

@@ -20,15 +20,10 @@ pub struct Listing {
     pub highest: Option<u64>,
     /// The newest record that can be read. It is an older one if that at `highest` is damaged.
     pub record: Option<Arc<CommitRecord>>,
+    /// How many newer records than that are damaged.
+    pub damaged: u64,
     /// For how long the listings have shown the same highest number.
     pub unchanged_for: Duration,
-}
-
-impl Listing {
-    /// Whether the record with the highest number can't be read.
-    pub fn is_newest_damaged(&self) -> bool {
-        self.record.as_ref().map(|record| record.id.sequence) < self.highest
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -49,7 +44,9 @@ pub struct StoreScan {
     asked: Time,
     is_prepared: bool,
     highest: Option<u64>,
-    /// When that number was first seen.
+    /// How many records of the listing in progress have been found damaged.
+    damaged: u64,
+    /// When the highest number was first seen.
     highest_since: Option<Time>,
     result: Option<Listing>,
 }
@@ -63,6 +60,7 @@ impl StoreScan {
             asked: cx.now,
             is_prepared: false,
             highest: None,
+            damaged: 0,
             highest_since: None,
             result: None,
         };
@@ -91,7 +89,7 @@ impl StoreScan {
     }
 
     fn list(&mut self, cx: &mut Context) {
-        (self.progress, self.asked) = (Progress::Listing, cx.now);
+        (self.progress, self.asked, self.damaged) = (Progress::Listing, cx.now, 0);
         cx.call_store(&self.url, StoreRequest::ListRecords);
     }
 
@@ -116,6 +114,7 @@ impl StoreScan {
                 StoreAnswer::Absent => self.list(cx),
                 _ => {
                     let left = std::mem::take(left);
+                    self.damaged += 1;
                     self.read_next(cx, left);
                 }
             },
@@ -131,7 +130,13 @@ impl StoreScan {
 
     fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>) {
         let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));
-        self.result = Some(Listing { is_prepared: self.is_prepared, highest: self.highest, record, unchanged_for });
+        self.result = Some(Listing {
+            is_prepared: self.is_prepared,
+            highest: self.highest,
+            record,
+            damaged: self.damaged,
+            unchanged_for,
+        });
         self.progress = Progress::Idle(cx.now);
     }
 }

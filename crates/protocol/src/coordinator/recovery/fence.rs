@@ -13,7 +13,7 @@ use crate::message::Inventory;
 use crate::record::Record;
 use crate::{AttemptId, Epoch, Step};
 
-/// After an accepted loss or a damaged record, epoch numbers go on from the next multiple of this.
+/// After an accepted loss or a damaged record, epoch numbers go on from a later multiple of this.
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
 
 impl Recovery {
@@ -54,13 +54,8 @@ impl Recovery {
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
-        // What an operator gives up may include records that reserved further epochs. So may a damaged record, which
-        // need not be the one that others have under its number.
-        let is_newest_damaged = listing.is_some_and(Listing::is_newest_damaged);
-        let next_epoch = match is_newest_damaged || (is_new_generation && commit.id != RecordId::default()) {
-            true => Epoch((next_epoch.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_mul(EPOCHS_AFTER_LOSS)),
-            false => next_epoch,
-        };
+        let has_lost_records = is_new_generation && commit.id != RecordId::default();
+        let next_epoch = skip_epochs(next_epoch, has_lost_records, listing.map_or(0, |it| it.damaged));
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
         let generation = if is_new_generation { generation.next() } else { generation };
         let listed = listing.and_then(|listing| listing.highest);
@@ -110,5 +105,31 @@ impl Recovery {
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
         state.open(None, None);
         Start { state, store, adopted: commit.id.sequence, holders, outcome: None }
+    }
+}
+
+/// The first epoch that no record can have reserved, if those that can be read have reserved the ones below `next`.
+///
+/// What an operator gives up may include records that reserved further epochs. So may a damaged record, which need not
+/// be the one that others have under its number. Any of the damaged ones may itself be a fence that skipped ahead.
+fn skip_epochs(next: Epoch, has_lost_records: bool, damaged: u64) -> Epoch {
+    if !has_lost_records && damaged == 0 {
+        return next;
+    }
+    let blocks = (next.0 / EPOCHS_AFTER_LOSS).saturating_add(1).saturating_add(damaged);
+    Epoch(blocks.saturating_mul(EPOCHS_AFTER_LOSS))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn epochs_skip_past_whatever_a_damaged_fence_may_have_skipped_to() {
+        let after_loss = skip_epochs(Epoch(200), true, 0);
+        assert_eq!([skip_epochs(Epoch(200), false, 0), after_loss], [Epoch(200), Epoch(1_000_000)]);
+        for has_lost_records in [false, true] {
+            assert!(skip_epochs(Epoch(200), has_lost_records, 1) > epoch_limit(after_loss));
+        }
     }
 }
