@@ -9,6 +9,7 @@ mod retention;
 mod snapshots;
 mod store_change;
 mod store_damage;
+mod stuck_disk;
 mod takeovers;
 mod transfers;
 mod users_loop;

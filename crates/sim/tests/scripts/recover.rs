@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_protocol::piece::ObjectName;
-use instep_protocol::record::Item;
+use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// A job with a store, whose state is so large that its first snapshot stays the only one for a while.
@@ -250,5 +250,32 @@ fn steps_that_one_worker_could_not_replay_are_kept_while_another_may() {
         assert!(matches!(job.await_decision(), Answer::Done(report) if report.contains(&kept_all)));
         job.settle();
         assert_eq!(job.ledger().replay_limit, None);
+    });
+}
+
+#[test]
+fn another_initial_state_is_kept_when_nothing_else_is_left() {
+    Setup { cold: true, etcd: true, ..Setup::default() }.play(|job| {
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let created = job.back_up_ledger();
+        job.start_all();
+        job.run_until_committed(2);
+        job.black_out();
+        (0..3).for_each(|host| job.lose_disk(host));
+
+        let steps = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        let rival = job.start_rival(created);
+        (0..3).for_each(|host| job.start_host(host));
+        job.run_until("the new hosts have saved a state under the rival", |job| job.is_holding(steps));
+        job.black_out();
+        job.kill_coordinator(rival);
+        job.discard(steps);
+        job.start_all();
+        job.run_until_waiting_for("instep recover");
+        assert!(recover(job, true).unwrap().contains("goes on after step 0. Committed steps 1 to"));
+        job.settle();
     });
 }
