@@ -1,5 +1,6 @@
 """Copied directories, wrong stores, badly placed coordinators, and commands that are given at a bad moment."""
 
+import re
 import shutil
 
 import pytest
@@ -217,10 +218,12 @@ def test_recover_keeps_the_fleets_history_when_an_experiment_on_a_copy_of_its_st
     release(cluster, hosts)
     cluster.wait_status(lambda status: status["committed"] >= 40, "the fleet to go its own way")
     stray = start_host(cluster, dir=experiment.dir)
-    assert_waits_for(cluster, "two histories")
+    reason = assert_waits_for(cluster, "two histories")["waiting_for"]
     kill(stray)
-    reached = newest(cluster)
-    assert f"goes on after step {reached}" in cluster.operate("recover", "--accept-data-loss")
+    # The leader may have stepped down between committing a step and telling the hosts.
+    reached = int(re.search(r"The first: .*? has step (\d+)", reason)[1])
+    assert reached >= newest(cluster) > 25
+    assert f"goes on after step {reached}," in cluster.operate("recover", "--accept-data-loss")
     assert_goes_on(cluster)
 
 
