@@ -1,6 +1,7 @@
 """The bugs, each as a few replacements of text. Nothing in the runtime knows of them."""
 
 from .edits import Bug, Edit, never, scripted
+from .recovery import RECOVERY
 from .retention import RETENTION
 from .scripted import SCRIPTED
 from .store_change import STORE_CHANGE
@@ -234,6 +235,7 @@ BUGS = [
     *TRANSFERS,
     *STORE_CHANGE,
     *RETENTION,
+    *RECOVERY,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("one-copy-of-the-log", ONE_COPY_OF_LOG, "blackouts", ("simulator",)),
     Bug("lost-copies-not-replaced", COPIES_NOT_REPLACED, "blackouts", ("simulator",)),

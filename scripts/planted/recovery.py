@@ -1,0 +1,47 @@
+"""Bugs in takeovers and in `instep recover` that a scripted scenario must catch."""
+
+from .edits import Edit, never, scripted
+
+ACCEPT = "protocol/src/coordinator/recovery/accept.rs"
+HISTORY = "protocol/src/coordinator/recovery/history.rs"
+RECORDS = "protocol/src/coordinator/durability/records.rs"
+REFUSALS = "protocol/src/host/refusals.rs"
+SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
+
+RECOVERY = [
+    scripted(
+        "no-read-back",
+        [Edit(RECORDS, "self.read_back = ReadBack::Due(cx.now);", "")],
+        "a_leader_whose_ledger_stalled_commits_nothing_in_the_place_of_a_lost_fence",
+    ),
+    scripted(
+        "refused-before-the-fence",
+        [Edit(REFUSALS, "cx.record.commit.store.is_some() ||", "true ||")],
+        "a_step_is_not_refused_for_a_fence_that_no_disk_has",
+    ),
+    scripted(
+        "released-snapshot-adopted",
+        [never(HISTORY, "is_beside")],
+        "a_leader_takes_the_ledgers_snapshot_when_a_newer_record_names_one_that_it_replaced",
+    ),
+    scripted(
+        "forecast-ignored",
+        [Edit(ACCEPT, "!loss.is_within(printed)", "false && !loss.is_within(printed)")],
+        "no_more_is_given_up_than_the_dry_run_printed_even_by_another_coordinator",
+    ),
+    scripted(
+        "errors-taken-for-loss",
+        [Edit(ACCEPT, "obstacle.filter(|_| loss.kept < loss.had)", "obstacle.filter(|_| false)")],
+        "an_object_that_only_gives_errors_ends_the_command_and_is_given_up_only_once_it_is_deleted",
+    ),
+    scripted(
+        "one-record-tried",
+        [Edit(SALVAGE, "let is_ours = other.job", "let is_ours = false && other.job")],
+        "another_initial_state_is_kept_when_nothing_else_is_left",
+    ),
+    scripted(
+        "old-replay-limit-believed",
+        [Edit(ACCEPT, "any(|answer| answer.has_workers)", "any(|_| false)")],
+        "steps_that_one_worker_could_not_replay_are_kept_while_another_may",
+    ),
+]
