@@ -61,6 +61,20 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
+- **Two live leaders, and a lost fence.** A rival on a copy of the ledger fences the store and refuses a step, and the store loses
+  that fence. If the first leader was never out of touch for 0.55 s, it puts its record of the step in the fence's place and in its
+  ledger, and the next leader commits the refused attempt. A record in both the ledger and the store may have receipts, so we
+  don't drop it. A script showed this; no sweep has yet.
+- A dry run that a running leader answers with "Nothing is lost" binds no later command. Nor does one whose ledger is then lost.
+  `instep store --accept-data-loss` has no dry run.
+- `instep recover` learns only which pieces a host could read. A piece that gives a read error on a disk counts as lost there.
+- If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
+- The simulator's oracle doesn't know that `instep recover` may give up steps that can't be replayed. A seed in which three replays
+  fail, and a loss is then accepted while no worker runs, would be reported as a lost step.
+- `instep stop` can be undone: if it has removed the members, and a leader that must hear the quorum then gives the last agreed
+  step up, the job goes on.
+- A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. If the only other
+  holder dies, the step is given up, and a learner reloads needlessly.
 
 ## Changing the store
 - Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store`

@@ -377,14 +377,11 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
 `receipt-by-step-number` needs a member that outlives its own given-up step, and only about one run in a hundred has a reload.
 
 ## Open
-- **Of 300,000 fresh seeds, from 20,000,000 on `605f230`, 11 fail.** None is fixed, and most have only been read once:
+- **Of 300,000 fresh seeds, from 20,000,000 on `605f230`, 11 fail.** Those that are closed are in [recover.md](recover.md#the-seeds). Most of the rest have only been read once:
 
   | seed | what happens |
   | --- | --- |
-  | 20153076 | **A refused attempt is committed.** A paused leader's last record is lost from the store, its successor's fence takes that number, and the ledger is restored. The first leader wakes, and its next put succeeds. A leader that was out of touch should read its last record back first. |
-  | 20051077 | Step 2 is committed again, after the store has lost its newest record and the ledger is lost, by a stray run that hears no witness. That is a listed limit, which the oracle doesn't see. |
   | 20025655 | Pieces are let go that the last step needs, after a move into a store that is emptied and then given up. Fixed since: see [store-change.md](store-change.md#the-three-seeds). |
-  | 20077594 | `instep recover --accept-data-loss` reports no loss each time, and the job still reports lost data. |
   | 20081845, 20233801 | After two ledgers and a partition, status gives a reason that no command ends. |
   | 20093412, 20104260 | An agreed step is given up although a host holds it. |
   | 20095499 | The job is never steady with all of its workers. |
@@ -394,8 +391,6 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
 
   | seed | what happens |
   | --- | --- |
-  | 4035707, before `advance` | The store loses a record, and a stray run goes on from the one before, whose pieces are deleted. The job reports lost data, although the first ledger names a whole snapshot of the same step. Recovery should try every record of that step before it gives anything up. |
   | 10082856 of `2c36824` | An operator accepts a loss on one ledger while the hosts follow another. The fence keeps an agreed step that the hosts have since let go, and the job waits for them to save it. A host that says that it lacks a step should stop counting as its holder. |
-  | 10070006 of `2c36824` | The store loses its newest records, and the ledger and the only witness are lost too. Step 1 is committed again. That is a listed limit, but the oracle doesn't see it, probably because the record that the leader had read was then damaged. |
 - Not modelled: detours between hosts, a joiner with another model, several
   agents on one machine, large gradients, listings that are not atomic, and fleets above seven hosts.
