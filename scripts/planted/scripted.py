@@ -169,7 +169,7 @@ SCRIPTED = [
     ),
     scripted(
         "strayed-members-kept",
-        [Edit(PLAN, "crews.iter().any(has_strayed)", "false && crews.iter().any(has_strayed)")],
+        [Edit(FENCE, "crews.iter().any(has_strayed)", "false && crews.iter().any(has_strayed)")],
         "members_that_followed_the_history_that_is_given_up_are_removed",
     ),
     scripted(

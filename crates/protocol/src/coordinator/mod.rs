@@ -315,7 +315,10 @@ impl Coordinator {
                 self.role =
                     Role::Recovering(Box::new(Recovery::begin(&mut self.cx, self.remembered.clone(), is_trusted)));
             }
-            Role::Leading(leader) => leader.enact(&mut self.cx, entry),
+            Role::Leading(leader) => {
+                self.cx.has_led_stopped_job |= self.cx.record.stopped;
+                leader.enact(&mut self.cx, entry);
+            }
             Role::Standby(_) | Role::Recovering(_) => {}
         }
     }

@@ -279,3 +279,14 @@ fn another_initial_state_is_kept_when_nothing_else_is_left() {
         job.settle();
     });
 }
+
+#[test]
+fn a_job_stays_stopped_when_its_coordinator_begins_another_term() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.command(Command::Stop);
+        job.run_until("the members have left", |job| job.ledger().stopped && job.ledger().membership.is_empty());
+        let term = job.ledger().term;
+        assert!(recover(job, true).is_ok());
+        assert!(job.ledger().term > term && job.ledger().stopped);
+    });
+}
