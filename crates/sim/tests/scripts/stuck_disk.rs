@@ -1,19 +1,22 @@
 //! One stuck disk must not hold up the snapshot that the job waits for.
 
-use instep_sim::script::{Request, Setup, secs};
+use instep_sim::script::{Request, Setup, ms, secs};
 
 #[test]
 fn earlier_failures_of_a_snapshot_do_not_lengthen_the_wait_for_a_stuck_disk() {
     Setup { hosts: 4, copies: 1, state_bytes: 8 << 20, ..Setup::default() }.play(|job| {
         job.run_steps(8);
-        let writes = job.hold(|request| matches!(request, Request::WritePieces { host: 1 }));
+        // No host may finish the repair before the disk is stuck.
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
         job.lose_disk(2);
         job.lose_disk(3);
         for _ in 0..4 {
             job.run_until("a snapshot is being taken", |job| job.status().snapshotting);
             job.reset_links(1);
-            job.run_at_most(secs(1), |job| !job.status().snapshotting);
+            job.run_at_most(ms(300), |job| !job.status().snapshotting);
         }
+        assert_eq!(job.snapshot(), Some(0));
+        assert!(job.ledger().commit.quorums.witnesses.contains(&job.disk_id(1)));
         job.stall_disk(0);
         job.release(writes);
         let last = job.committed();
