@@ -115,6 +115,7 @@ fn a_learner_hashes_at_once_when_no_member_has_the_state() {
         job.run_until("the members have left", |job| job.ledger().membership.is_empty());
         job.kill_host(0);
         job.kill_host(1);
+        job.run_for(ms(100));
         job.end(pause);
         job.run_steps(3);
         assert_eq!(job.count("drifts healed"), 1);
