@@ -17,6 +17,7 @@
 //! ```
 //!
 //! A failed test prints its story. With `INSTEP_SIM_MESSAGES=1`, the story has every message.
+//! `INSTEP_SIM_TIMINGS=40` plays each script with so many sets of delays, which shows whether it holds only by luck.
 
 mod commands;
 mod data;

@@ -101,7 +101,8 @@ impl Setup {
     /// the workers of `hosts`, and the spares have connected.
     #[track_caller]
     pub fn play(&self, script: impl Fn(&mut Script)) {
-        for seed in 0..self.timings {
+        let timings = std::env::var("INSTEP_SIM_TIMINGS").ok().and_then(|count| count.parse().ok());
+        for seed in 0..timings.unwrap_or(self.timings) {
             println!("---- timing {seed} ----");
             let mut job = self.build(seed);
             if !self.cold {
