@@ -294,6 +294,7 @@ BUGS = [
         "a_lone_worker_gets_an_error_if_it_keeps_giving_its_step_up_but_not_for_a_while",
     ),
     scripted("no-missed-end", NO_MISSED_END, "a_host_that_was_away_at_the_end_stops_and_no_data_is_called_lost"),
-    Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
+    # Its sweep gave no verdict within the time limit.
+    Bug("spare-finishes", SPARE_FINISHES, "churn", (), "a_spare_stays_when_the_members_end_their_first_loop"),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]
