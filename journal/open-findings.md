@@ -89,6 +89,12 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
 - After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
+- Three checks may misjudge a run in which a second job has been excused. Each was seen once, and only read: "the job is called
+  finished" looks at the other job's steps, "a host that has the job is turned away" at a store that has since gone back, and "step 1 is
+  reported unsaved" was said of the foreign job.
+- The planted bug `joiner-behind-bare` now fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably
+  keep every snapshot from being proved.
+- With `INSTEP_SIM_TIMINGS=30`, the script `slow_down_is_answered_with_few_requests` counts 81 refused requests and fails. All others passed.
 - No test fails if a learner is admitted to save a step while an earlier one waits in `commit` (the condition on `pending` in
   `Admission::add_writer`). The condition may no longer be needed.
 - `old-chunk` and `receipt-by-step-number` fail only 2 or 3 of 1,000 seeds, so a change that gives the seeds other runs may let
