@@ -29,6 +29,14 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
 ## Holding and deleting data
+- `test_the_store_does_not_grow_with_the_number_of_steps[directory]` failed once on an idle machine, on 6386242: 10 s after the job was held, the
+  store still had too many files. Six runs on a busy machine passed, and the cause is not known. The next finding is a candidate.
+- What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
+  within the bound, and a full store drops it at once.
+- Seed 213710 on b3fd42b deletes another job's commit record. Two jobs had met in an emptied store and their records made one unbroken run,
+  which is all that a listing can show.
+- Seed 8191 on a81eb01 fails in the oracle: a stray run creates another job in an emptied store, and the old job's end is compared with the new
+  job's steps.
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
 - On hosts' disks, the slices of a snapshot that was given up stay until a later snapshot is committed, since disks are trimmed by step.
