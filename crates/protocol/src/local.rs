@@ -178,6 +178,11 @@ pub enum ToWorker<B> {
     End(Ending),
     /// The job has finished, and its state can't be fetched. Answered with [`ToAgent::Resume`] by a loop that goes further.
     MissedEnd(JobEnd),
+    /// The job's state after `step` has this hash. A worker whose loop has ended there compares its own with it.
+    Verify {
+        step: Step,
+        hash: u64,
+    },
     /// The job needs nothing more from a worker that rests.
     Released,
     /// The job has found its state wrong. A `Load` follows while it is in its loop; one that has ended goes back in.
@@ -254,6 +259,7 @@ impl<B> ToWorker<B> {
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::KeptGivingUp { times } => ToWorker::KeptGivingUp { times },
             Self::Progress => ToWorker::Progress,
+            Self::Verify { step, hash } => ToWorker::Verify { step, hash },
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
             Self::Incompatible(why) => ToWorker::Incompatible(why),

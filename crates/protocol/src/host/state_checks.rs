@@ -185,6 +185,28 @@ impl StateChecks {
     }
 }
 
+/// What is done about the state of a worker that is no member and whose loop has ended. A member's is compared for the
+/// last snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastCheck {
+    /// The worker compares its whole state with this hash before it is released.
+    Compare(u64),
+    /// Members are going on, and will save a hash of that state with their next step at the latest.
+    Wait,
+    /// No hash is saved, or to be expected.
+    Skip,
+}
+
+impl LastCheck {
+    pub fn of(record: &Record, step: Step) -> Self {
+        match record.hash_after(step) {
+            Some(hash) => Self::Compare(hash),
+            None if step == record.agreed && record.can_step() && !record.finished => Self::Wait,
+            None => Self::Skip,
+        }
+    }
+}
+
 /// A replay of such a step alone has no earlier result to test `apply` on, so its own hash can't wait.
 pub fn follows_snapshot(record: &Record, step: Step) -> bool {
     record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.next() == step)

@@ -8,7 +8,7 @@ use super::attempt::{Attempt, Scribble};
 use super::catch_up::CatchUp;
 use super::missed_end::MissedEnd;
 use super::refusals::{self, Dropped, Outcome};
-use super::state_checks::{self, StateChecks};
+use super::state_checks::{self, LastCheck, StateChecks};
 use super::supply::{self, Feed};
 use super::{Action, Context, Host};
 use crate::audit::SavedHash;
@@ -558,7 +558,13 @@ impl Host {
         let current = worker.sent == Some(cx.record.agreed);
         if worker.is_done() {
             let may_go = (!member || cx.record.finished) && !worker.stays_for_snapshot(cx);
-            if may_go && !std::mem::replace(&mut worker.released, true) {
+            let has_result = worker.rest == Some(Rest::Ended) && worker.sent.is_some();
+            let check = if has_result && !member { LastCheck::of(&cx.record, worker.reached) } else { LastCheck::Skip };
+            let is_checked = check != LastCheck::Wait || worker.going;
+            if may_go && is_checked && !std::mem::replace(&mut worker.released, true) {
+                if let LastCheck::Compare(hash) = check {
+                    cx.tell(serial, ToWorker::Verify { step: worker.reached, hash });
+                }
                 cx.tell(serial, ToWorker::Released);
             }
         } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {

@@ -308,14 +308,21 @@ impl<B> Worker<B> {
 
     /// Helps with the last snapshot until the job needs nothing more from a worker whose loop has ended.
     ///
-    /// Steps that arrive meanwhile stay in the inbox, for a later loop. If that snapshot shows that this worker has
+    /// Steps that arrive meanwhile stay in the inbox, for a later loop. If that snapshot or a saved hash shows that it has
     /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
         let is_due = |message: &ToWorker<B>| {
-            matches!(message, ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_))
+            use ToWorker::{Chore, Drifted, Holdup, Released, Verify};
+            matches!(message, Released | Drifted | Verify { .. } | Chore(_) | Holdup(_))
         };
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
             match message {
+                ToWorker::Verify { step, hash } => {
+                    if self.replica.differs(process, step, hash)? {
+                        process.send(ToAgent::Drifted)?;
+                        self.inbox.push_front(ToWorker::Drifted);
+                    }
+                }
                 ToWorker::Released => return Ok(Poll::Ready(())),
                 ToWorker::Drifted => {
                     self.replica.handle_drifted(process);

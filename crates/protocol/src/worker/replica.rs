@@ -216,6 +216,11 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether the state passes for that after `step`, and doesn't have the hash that the job has saved for it.
+    pub fn differs<P: Process>(&self, process: &mut P, step: Step, saved: u64) -> Result<bool, P::Error> {
+        Ok(self.applied == step && !self.is_wrong() && process.hash_state()? != saved)
+    }
+
     /// The job has found the state wrong.
     pub fn handle_drifted<P: Process>(&mut self, process: &mut P) {
         if !self.is_wrong() {

@@ -47,3 +47,21 @@ fn a_state_that_arrives_after_all_is_used() {
     assert_eq!(script.hear([committed(9), apply(1, 9, SOUND)]).next_step(Some(9)), Ok(Next::Ended(Rest::Ended)));
     assert_eq!(script.worker.ended(), Some(Ending::Finished));
 }
+
+#[test]
+fn a_loop_goes_on_if_the_state_at_its_end_lacks_the_saved_hash() {
+    let cases: [(_, _, _, &[&str]); 3] = [
+        (4, SOUND, Some(Ending::Finished), &[]),
+        (5, !SOUND, Some(Ending::Finished), &[]),
+        (4, !SOUND, None, &["send Drifted", "drift after 4"]),
+    ];
+    for (step, hash, ended, effects) in cases {
+        let mut script = Script::default();
+        assert_eq!(script.hear([committed(4), load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
+        script.process.effects.clear();
+        script.hear([ToWorker::Verify { step: Step(step), hash }, ToWorker::Released]);
+        assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
+        assert_eq!(script.worker.ended(), ended);
+        script.expect(effects);
+    }
+}
