@@ -92,9 +92,9 @@ impl Cluster {
             self.progress.held_in_recovery = self.world.now;
         }
         let is_finished = self.world.ledgers[LedgerId::FLEET.0].state.finished;
-        let World { now, oracle, scenario, operator, .. } = &self.world;
+        let World { now, oracle, scenario, .. } = &self.world;
         let may_be_finished = self.world.is_over()
-            || operator.has_accepted_a_loss
+            || oracle.steps_given_up > 0
             || scenario.first_loop.is_some_and(|until| oracle.applied() >= until);
         demand!(
             !is_finished || may_be_finished,

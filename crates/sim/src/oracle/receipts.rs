@@ -111,6 +111,12 @@ impl Oracle {
         self.history(worker).last.map_or(Step(0), |last| last.step)
     }
 
+    /// Whether the steps in a worker's state have consumed every sample.
+    pub fn has_consumed_all(&mut self, worker: WorkerId) -> bool {
+        let last = self.history(worker).last;
+        last.is_some_and(|last| self.attempts[&last.attempt].after.is_exhausted(self.pace))
+    }
+
     /// The steps that lead to this one, newest first.
     pub(super) fn path(&self, last: Option<Position>) -> impl Iterator<Item = Position> {
         std::iter::successors(last, |later| self.before(*later))

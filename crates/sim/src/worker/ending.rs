@@ -33,16 +33,14 @@ impl Loop {
 }
 
 impl Worker {
-    /// Whether `job.outcome` is true. An operator who accepts a loss may take the job back from its end.
+    /// Whether `job.outcome` is true.
     pub(super) fn judge_outcome(&self, world: &mut World, rest: Rest) -> Result<(), Violation> {
         let (who, applied, until) = (name(&self.id), self.applied(), self.in_loop.until(&world.scenario));
-        let (newest, may_be_behind) = (world.oracle.applied(), world.operator.has_accepted_a_loss);
-        let is_exhausted = world.scenario.pace.limit == Some(world.oracle.samples());
-        let has_reached = |step: Step| until.is_some_and(|until| step >= until) || (is_exhausted && step == newest);
+        let has_reached = |step: Step| until.is_some_and(|until| step >= until);
         match self.machine.ended() {
             Some(Ending::Finished) => {
                 world.count("loops finished");
-                let is_true = has_reached(applied) || (may_be_behind && world.scenario.pace.limit.is_some());
+                let is_true = has_reached(applied) || world.oracle.has_consumed_all(self.id);
                 demand!(is_true, Saved as WrongAnswer, "{who} finishes at step {applied}, which is not its loop's end");
             }
             Some(Ending::Stopped) if rest == Rest::Ended => {
@@ -54,7 +52,9 @@ impl Worker {
             }
             Some(Ending::Stopped) => {
                 world.count("loops stopped without the job's state");
-                let has_no_step_left = has_reached(newest) || world.operator.has_stopped || may_be_behind;
+                // Its host may not have heard that an operator has taken the job back from its end.
+                let has_no_step_left =
+                    has_reached(world.oracle.applied()) || world.is_over() || world.oracle.steps_given_up > 0;
                 demand!(has_no_step_left, Progress, "{who} stops at step {applied}, and its loop has steps to compute");
             }
             Some(Ending::Preempted) | None => {}
@@ -65,6 +65,13 @@ impl Worker {
     pub(super) fn begin_rest(&mut self, world: &mut World) {
         self.resting = true;
         world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough(self.in_loop)));
+    }
+
+    /// A worker that is released as finished hands its state to the user as the job's.
+    pub(super) fn judge_final_state(&self) -> Result<(), Violation> {
+        let is_wrong = self.user.drifted.is_some() && self.machine.ended() == Some(Ending::Finished);
+        demand!(!is_wrong, Joiner, "{} finishes with a state that has drifted", name(&self.id));
+        Ok(())
     }
 
     /// The library has returned. The program exits, or evaluates for a while and begins its second loop.

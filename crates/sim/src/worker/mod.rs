@@ -355,6 +355,7 @@ impl Worker {
             // The last snapshot has shown that it has drifted.
             self.resting = false;
         } else if released.is_ready() {
+            world.check(self.judge_final_state());
             self.go_on_after_loop(world);
         }
         Ok(released)
