@@ -30,6 +30,12 @@ The leader can't know whether another loop will follow. So while samples are lef
 spare is ready to take over. Our first version asked only that they had gone, and a scripted test found the moment in which a spare is
 about to replace a member that evaluates between two loops.
 
+## The state at the end
+Members that end together are compared for the last snapshot. That left out a worker whose loop ends while others go on, and a spare: a drift in
+their last step was compared with nothing. Such a worker is now released only once a hash of that step is saved, which takes one more step of
+the others at most, and after it has compared its whole state with it (`LastCheck` in `host/state_checks.rs`). At 15.8 GB that costs it 2 s. If the states differ, its
+loop goes on and loads the state again. A worker with notice doesn't wait for the hash.
+
 ## A worker that was away
 | option | verdict |
 | --- | --- |
@@ -48,4 +54,5 @@ without a store gives no reason to wait at all, until a worker wants further ste
 
 ## Can the checks fail?
 In the simulator one program in five has two loops, and a third of the workers answer a notice by leaving their loop. The oracle judges every outcome.
-`make planted` has `spare-finishes`, `leaving-finishes` (39 of 1,000 seeds) and `no-missed-end`, and a scripted test catches each.
+`make planted` has `spare-finishes`, `leaving-finishes` (39 of 1,000 seeds), `no-missed-end` and `no-last-check`, and a scripted test catches each.
+The oracle at first excused a false finish after any `instep recover`. With `spare-finishes` planted, a sweep then never ended, since one such job was started again for ever. That excuse is gone.

@@ -185,6 +185,8 @@ ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/aborts.rs", ".or_default() +=
 NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/aborts.rs", "self.count += 1;", "")]
 NO_MISSED_END = [never("protocol/src/host/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
 
+NO_LAST_CHECK = [Edit(WORKERS, "if has_result && !member {", "if has_result && false {")]
+
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
@@ -294,7 +296,11 @@ BUGS = [
         "a_lone_worker_gets_an_error_if_it_keeps_giving_its_step_up_but_not_for_a_while",
     ),
     scripted("no-missed-end", NO_MISSED_END, "a_host_that_was_away_at_the_end_stops_and_no_data_is_called_lost"),
-    # Its sweep gave no verdict within the time limit.
-    Bug("spare-finishes", SPARE_FINISHES, "churn", (), "a_spare_stays_when_the_members_end_their_first_loop"),
+    scripted(
+        "no-last-check",
+        NO_LAST_CHECK,
+        "a_worker_that_drifts_in_the_last_step_of_its_own_loop_finishes_with_the_jobs_state",
+    ),
+    Bug("spare-finishes", SPARE_FINISHES, "churn", ("simulator",)),
     Bug("leaving-finishes", LEAVING_FINISHES, "churn", ("simulator",)),
 ]

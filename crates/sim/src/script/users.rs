@@ -4,9 +4,15 @@ use std::time::Duration;
 
 use super::Script;
 use crate::nemesis::Reach;
-use crate::worker::{Mistake, Whim};
+use crate::worker::{Loop, Mistake, Whim};
 
 impl Script {
+    /// One worker's program has only the last loop.
+    pub fn skip_first_loop(&mut self, host: usize, worker: usize) {
+        let pid = self.workers_of(host)[worker];
+        self.cluster.workers[pid].as_mut().expect("it runs").in_loop = Loop::Last;
+    }
+
     /// One worker gives up its next so many attempts, by `abort` or by going on with its loop.
     pub fn make_give_up(&mut self, host: usize, worker: usize, times: u32) {
         self.note(&format!("worker {worker} of m{host} will give up {times} attempts"), Reach::Workers);

@@ -67,7 +67,7 @@ pub struct Worker {
     pub id: WorkerId,
     pub user: User,
     pub flush: Option<Flush>,
-    in_loop: Loop,
+    pub in_loop: Loop,
     resting: bool,
     /// Whether it failed, once it has exited.
     pub exit: Option<bool>,

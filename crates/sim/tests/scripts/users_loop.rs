@@ -131,3 +131,16 @@ fn a_lone_worker_gets_an_error_if_it_keeps_giving_its_step_up_but_not_for_a_whil
         job.expect_within(secs(25), "it has failed", |job| job.count("workers that kept giving up") == 1);
     });
 }
+
+#[test]
+fn a_worker_that_drifts_in_the_last_step_of_its_own_loop_finishes_with_the_jobs_state() {
+    Setup { first_loop: Some(20), ..Setup::default() }.play(|job| {
+        job.skip_first_loop(1, 0);
+        job.skip_first_loop(2, 0);
+        job.run_until("the last step but one is applied", |job| job.applied_on(0)[0].0 == 19);
+        job.make_drift(0, 0);
+        job.run_until("its first loop is over", |job| job.count("second loops") == 1);
+        assert_eq!(job.count("drifts healed"), 1);
+        job.settle();
+    });
+}
