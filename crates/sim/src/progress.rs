@@ -91,7 +91,9 @@ impl Cluster {
         if awaited.any(|(attempt, _)| self.world.oracle.has_culprit(attempt)) && self.is_held_in_recovery() {
             self.progress.held_in_recovery = self.world.now;
         }
-        let is_finished = self.world.ledgers[LedgerId::FLEET.0].state.finished;
+        let ledger = &self.world.ledgers[LedgerId::FLEET.0].state;
+        // A stray run may have created another job, whose steps the oracle then follows.
+        let is_finished = ledger.finished && ledger.job == self.world.job;
         let World { now, oracle, scenario, .. } = &self.world;
         let may_be_finished = self.world.is_over()
             || oracle.steps_given_up > 0
