@@ -281,7 +281,9 @@ impl Leader {
         let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| peer.beat.lease.is_some() || roster.is_resuming);
         let spare =
             protection.stored || if idle { !fetching } else { protection.copies > 0 && !protection.lacks_copies };
-        let is_committing = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
+        let is_uncommitted = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
+        // A finished job's hosts have left, and no other host can commit a record in their place.
+        let is_committing = is_uncommitted && !(cx.record.finished && self.durability.missing_witnesses().is_some());
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);

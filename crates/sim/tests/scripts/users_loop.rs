@@ -1,5 +1,6 @@
 //! How loops end, who is blamed, and workers that keep giving their step up.
 
+use instep_protocol::message::DecisionKind;
 use instep_sim::script::{Script, Setup, secs};
 
 fn with_a_spare() -> Setup {
@@ -142,5 +143,21 @@ fn a_worker_that_drifts_in_the_last_step_of_its_own_loop_finishes_with_the_jobs_
         job.run_until("its first loop is over", |job| job.count("second loops") == 1);
         assert_eq!(job.count("drifts healed"), 1);
         job.settle();
+    });
+}
+
+#[test]
+fn new_hosts_do_not_linger_for_a_record_of_a_finished_job_that_lacks_its_witnesses() {
+    Setup { last_step: Some(10), ..Setup::default() }.play(|job| {
+        job.run_until("the job has finished", |job| job.ledger().finished);
+        for host in 0..3 {
+            job.kill_host(host);
+            job.lose_disk(host);
+        }
+        let term = job.status().term;
+        job.begin_decision(DecisionKind::Recover, false);
+        job.run_until("another term begins", |job| job.status().term > term);
+        job.start_all();
+        job.expect_within(secs(15), "a host has exited", |job| !job.is_running(0));
     });
 }
