@@ -54,5 +54,5 @@ without a store gives no reason to wait at all, until a worker wants further ste
 
 ## Can the checks fail?
 In the simulator one program in five has two loops, and a third of the workers answer a notice by leaving their loop. The oracle judges every outcome.
-`make planted` has `spare-finishes`, `leaving-finishes` (39 of 1,000 seeds), `no-missed-end` and `no-last-check`, and a scripted test catches each.
+`make planted` has `spare-finishes` (114 of 1,000 seeds), `leaving-finishes` (37), `no-missed-end` and `no-last-check`, and a scripted test catches each.
 The oracle at first excused a false finish after any `instep recover`. With `spare-finishes` planted, a sweep then never ended, since one such job was started again for ever. That excuse is gone.
