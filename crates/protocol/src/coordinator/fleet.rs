@@ -38,6 +38,8 @@ pub struct Peer {
     /// Until then it is given only what no other host can take, since its disk or its way to the store held the job up.
     pub shunned_until: Time,
     pub store: StoreAccess,
+    /// The log has said that it can't use the store, and it has passed no check since.
+    pub is_store_failure_logged: bool,
 }
 
 /// Whether a host's writes to the store count.
@@ -118,6 +120,7 @@ impl Fleet {
             goodbye: None,
             shunned_until: Time::ZERO,
             store: StoreAccess::Unchecked,
+            is_store_failure_logged: false,
         };
         self.peers.insert(peer.info().id, peer);
     }

@@ -61,7 +61,9 @@ pub fn handle_read(cx: &mut Context, probe: ObjectName, answer: &StoreAnswer) ->
     let Some(peer) = cx.fleet.iter_mut().find(|peer| peer.store.is_checking(probe)) else { return false };
     let host = peer.info().id;
     match answer {
-        StoreAnswer::Pieces(found) if found.contains(&probe.probe_key()) => peer.store = StoreAccess::Verified,
+        StoreAnswer::Pieces(found) if found.contains(&probe.probe_key()) => {
+            (peer.store, peer.is_store_failure_logged) = (StoreAccess::Verified, false);
+        }
         StoreAnswer::Failed(failure) => fail(cx, host, format!("the leader can't read what it has written: {failure}")),
         _ => fail(cx, host, NOT_SHARED.into()),
     }
@@ -77,10 +79,10 @@ pub fn handle_missing_object(cx: &mut Context, host: HostId) {
 }
 
 fn fail(cx: &mut Context, host: HostId, why: String) {
-    if cx.fleet.get(host).is_some_and(|peer| peer.store.failure().is_none()) {
+    if cx.fleet.get(host).is_some_and(|peer| !peer.is_store_failure_logged) {
         cx.note(format!("warning: {} can't use the store: {why}", cx.fleet.name(host)));
     }
     if let Some(peer) = cx.fleet.get_mut(host) {
-        peer.store = StoreAccess::Failed { at: cx.now, why };
+        (peer.store, peer.is_store_failure_logged) = (StoreAccess::Failed { at: cx.now, why }, true);
     }
 }

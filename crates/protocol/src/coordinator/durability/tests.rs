@@ -1,6 +1,7 @@
 //! Saving steps that workers have applied already, when their hosts or their members fail.
 
 use super::*;
+use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::leader::Leader;
 use crate::coordinator::{Action, Config, Coordinator, Role};
 use crate::membership::{Crew, HostInfo, Member, Membership};
@@ -57,7 +58,7 @@ fn a_host_that_has_fetched_the_steps_saves_them_if_no_member_can() {
     let (mut cx, mut durability) = job();
     cx.config.store = Some("s3://store".into());
     cx.fleet.get_mut(host(1).id).unwrap().beat.disk_failing = true;
-    cx.fleet.get_mut(host(2).id).unwrap().store = crate::coordinator::fleet::StoreAccess::Verified;
+    cx.fleet.get_mut(host(2).id).unwrap().store = StoreAccess::Verified;
     for (held, expected) in [(1, vec![]), (2, vec![(2, 2)])] {
         durability.segments.advance(&mut cx);
         cx.fleet.get_mut(host(2).id).unwrap().beat.holds = Some(step(held).attempt);
@@ -118,6 +119,21 @@ fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
     cx.decisions.handle_tick(cx.now);
     coordinator.handle_decision(decision(2, true));
     assert!(!coordinator.is_leader() && coordinator.cx.decisions.gives_up_store());
+}
+
+#[test]
+fn a_host_that_fails_its_checks_after_a_failed_put_is_logged_once() {
+    let (mut cx, _) = job();
+    cx.config.store = Some("s3://store".into());
+    cx.fleet.get_mut(host(1).id).unwrap().store = StoreAccess::Failed { at: Time::ZERO, why: "a put".into() };
+    for _ in 0..3 {
+        cx.now += ms(1_000);
+        cx.fleet.hear(cx.now, host(1).id);
+        store_checks::start_due(&mut cx, Default::default());
+        let StoreAccess::Checking { probe, .. } = cx.fleet.get(host(1).id).unwrap().store else { panic!("no check") };
+        store_checks::handle_checked(&mut cx, host(1).id, probe, Some("no fence".into()));
+    }
+    assert_eq!(cx.out.iter().filter(|action| matches!(action, Action::Note(_))).count(), 1);
 }
 
 #[test]
