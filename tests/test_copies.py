@@ -5,7 +5,7 @@ import time
 from chronicle import kill, restart, start, step_on, stop_and_check, train
 from harness import wait_until
 from harness.obstacles import frozen_thread
-from scenario import assert_waits_for, lose
+from scenario import advance, assert_waits_for, lose, release, start_host
 
 # A snapshot of several slices, and a log that brings no further one by itself.
 ARGS = {"size": 1000, "ballast": 40 << 20}
@@ -51,16 +51,19 @@ def test_no_step_has_a_receipt_that_went_to_a_share_which_was_mounted_again(clus
     for folder in usual, odd:
         (folder / "store").symlink_to(share)
     coordinator = cluster.coordinator(store="file:///proc/self/cwd/store", cwd=usual, patience=60)
-    hosts = [cluster.host(train, cwd=cwd) for cwd in (usual, odd)]
-    step_on(cluster, members=2)
+    hosts = [start_host(cluster, cwd=cwd) for cwd in (usual, odd)]
+    # A put that is under way would fail as the link turns, and the host would then be left out before it wrote there.
+    advance(cluster, hosts, 5)
+    cluster.wait_status(lambda status: not status["snapshotting"], "the puts to end")
 
     (odd / "next").symlink_to(other)
     (odd / "next").rename(odd / "store")
+    release(cluster, hosts)
     wait_until(lambda: any((other / "data").iterdir()), "a put to the other folder")
     step_on(cluster, 2)
     kill(*hosts)
     assert f"{hosts[1].name} can't use the store: what it writes doesn't appear" in coordinator.output()
-    fresh = cluster.host(train, cwd=usual)
+    fresh = start_host(cluster, cwd=usual)
     step_on(cluster, host=fresh.name)
     stop_and_check(cluster, fresh)
 
