@@ -81,3 +81,11 @@ def test_a_listing_that_is_never_answered_is_sent_again(cluster, proxy):
         assert_goes_on(cluster, 30)
     finally:
         test_is_over.set()
+
+
+def test_a_small_put_is_not_hedged_while_it_moves_in_bursts(cluster, proxy):
+    # A socket takes more only every 64 KiB or so, which at this rate is longer than a small put usually takes.
+    proxy.upload_rate = 0.2 * MB
+    start_host(cluster, args={"ballast": 1_100_000})
+    wait_until(lambda: newest(cluster) >= 1, "the first step")
+    assert set(Counter(path for path, size in proxy.puts if size > MB).values()) == {1}
