@@ -16,6 +16,8 @@ const LEAST_SILENCE: Duration = ms(1_500);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Puts {
     pub part_bytes: u64,
+    /// How long after they began they last moved.
+    pub moving_for: Duration,
     /// When the segment began, a part was finished, or a host with an unfinished part last moved bytes to the store.
     pub last_moved: Time,
     pub has_finished_part: bool,
@@ -46,13 +48,15 @@ impl PutWatch {
     /// Whether a part that `writers` hosts have been given, the last of them at `since`, is given to one more.
     pub fn wants_another_writer(&mut self, now: Time, puts: Puts, writers: u32, since: Time) -> bool {
         self.longest_silence = self.longest_silence.max(now.saturating_sub(puts.last_moved));
+        // Puts that have been moving for long are on a thin line, and their last bytes will be long in its buffers.
+        let usual = self.usual.patience().max(puts.moving_for).min(STALL);
         let patience = match puts {
             // SlowDown is not answered with more requests.
             Puts { is_throttled: true, .. } => STALL,
             // A second copy costs little.
-            Puts { part_bytes: ..=SMALL_BYTES, .. } => self.usual.patience(),
+            Puts { part_bytes: ..=SMALL_BYTES, .. } => usual,
             // The store works for others, so the fault is likely to be this host's.
-            Puts { has_finished_part: true, .. } => self.usual.patience(),
+            Puts { has_finished_part: true, .. } => usual,
             Puts { .. } => STALL,
         };
         // Each further host waits longer, so that a store which is slow from load is not given ever more.
@@ -85,6 +89,8 @@ mod tests {
             (small, 1, LEAST_SILENCE),
             (small, 2, 2 * LEAST_SILENCE),
             (Puts { is_throttled: true, ..small }, 1, STALL),
+            (Puts { moving_for: ms(4_000), ..small }, 1, ms(4_000)),
+            (Puts { moving_for: 9 * STALL, ..small }, 1, STALL),
             (large, 1, STALL),
             (Puts { has_finished_part: true, ..large }, 1, LEAST_SILENCE),
         ];

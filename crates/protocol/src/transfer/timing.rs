@@ -52,6 +52,7 @@ fn size_class(bytes: u64) -> Option<u32> {
 /// What has been learnt about the silences of one [`Kind`] of request.
 #[derive(Clone, Debug)]
 pub struct Timing {
+    kind: Kind,
     /// `None` if requests of this kind are not hedged.
     usual: Option<Latency>,
     least_limit: Duration,
@@ -68,12 +69,14 @@ impl Timing {
             Kind::LargePut | Kind::LargeGet => (None, STALL),
             Kind::FromHost => (None, ms(3_000)),
         };
-        Self { usual, least_limit, doublings: 0 }
+        Self { kind, usual, least_limit, doublings: 0 }
     }
 
     /// Begins to time a request.
     pub fn begin(&self, now: Time) -> Transfer {
         Transfer {
+            kind: self.kind,
+            is_sending: false,
             limit: self.limit(),
             hedge_after: self.usual.as_ref().map(Latency::patience),
             newest_copy: now,
@@ -110,6 +113,9 @@ impl Timing {
 /// One request that is under way, with all its copies.
 #[derive(Clone, Debug)]
 pub struct Transfer {
+    kind: Kind,
+    /// The connection has taken some of its body, and has yet to take the rest.
+    is_sending: bool,
     limit: Duration,
     hedge_after: Option<Duration>,
     newest_copy: Time,
@@ -126,6 +132,11 @@ impl Transfer {
         self.last_moved = self.last_moved.max(now);
     }
 
+    /// The connection has begun to take the request's body, or has taken all of it.
+    pub fn set_sending(&mut self, is_sending: bool) {
+        self.is_sending = is_sending;
+    }
+
     pub fn silence(&self, now: Time) -> Duration {
         now.saturating_sub(self.last_moved)
     }
@@ -136,15 +147,23 @@ impl Transfer {
     }
 
     /// When another copy is sent, unless it moves before.
+    ///
+    /// A request is hedged while it waits for the store, and never in the middle of its data. On a thin line data moves in
+    /// bursts, and each copy would make the gaps between them longer.
     pub fn hedge_at(&self) -> Option<Time> {
+        let is_receiving = matches!(self.kind, Kind::SmallGet(_)) && self.first_moved.is_some();
+        if self.is_sending || is_receiving {
+            return None;
+        }
         let moving_for = self.first_moved.map_or(Duration::ZERO, |first| self.last_moved.saturating_sub(first));
         Some(self.last_moved.max(self.newest_copy) + self.hedge_after?.max(moving_for * BUFFERED_FACTOR))
     }
 
-    /// Another copy has been sent.
+    /// Another copy has been sent. A put of more than 64 KiB gets only one.
     pub fn handle_hedged(&mut self, now: Time) {
         self.newest_copy = now;
-        self.hedge_after = self.hedge_after.map(|after| (after * HEDGE_GROWTH).min(STALL));
+        let may_repeat = !matches!(self.kind, Kind::SmallPut(1..));
+        self.hedge_after = self.hedge_after.filter(|_| may_repeat).map(|after| (after * HEDGE_GROWTH).min(STALL));
     }
 
     /// A copy has been answered with an error. The store is there, and more copies would only add to its load.
@@ -193,6 +212,17 @@ mod tests {
         }
         listing.handle_error();
         assert_eq!(listing.hedge_at(), None);
+    }
+
+    #[test]
+    fn a_small_put_is_hedged_once_and_only_when_all_of_it_is_sent() {
+        let mut put = Timing::new(Kind::put(1 << 20)).begin(Time::ZERO);
+        put.set_sending(true);
+        assert_eq!(put.hedge_at(), None);
+        put.set_sending(false);
+        assert_eq!(put.hedge_at(), Some(ms(300)));
+        put.handle_hedged(ms(300));
+        assert_eq!(put.hedge_at(), None);
     }
 
     #[test]

@@ -159,6 +159,8 @@ impl Body for Upload {
         }
         let len = self.rest.len().min(CHUNK_BYTES);
         self.taken += len as u64;
+        let is_sending = self.size_hint().lower() > len as u64;
+        self.progress.transfer().set_sending(is_sending);
         if self.taken > BUFFERED_BYTES {
             self.progress.moved((self.taken - BUFFERED_BYTES).min(len as u64));
         }

@@ -385,7 +385,7 @@ impl Writing {
                 puts.is_throttled |= activity.last_moved(Flow::SlowDowns) > write.since;
             }
         }
-        puts
+        Puts { moving_for: puts.last_moved - began, ..puts }
     }
 
     /// One put of a part is enough. [`PutWatch`] says when another host is added. Returns how many are wanted.
