@@ -34,7 +34,7 @@ TRANSFERS = [
     scripted("moving-put-doubled", MOVING_PUT_DOUBLED, THIN_LINE),
     scripted("download-begins-again", DOWNLOAD_BEGINS_AGAIN, DOWNLOAD),
     scripted("error-shows-loss", ERROR_SHOWS_LOSS, DOWNLOAD),
-    Bug("hasty-advice", HASTY_ADVICE, caught_by=("simulator",)),
+    scripted("hasty-advice", HASTY_ADVICE, "a_restore_goes_on_while_each_request_of_the_leader_takes_seconds"),
     scripted("slow-is-silent", SLOW_IS_SILENT, "a_leader_whose_requests_are_slow_stays_in_office_and_names_no_command"),
     scripted("no-backoff", NO_BACKOFF, "slow_down_is_answered_with_few_requests"),
 ]

@@ -68,6 +68,19 @@ fn a_slow_restore_from_the_store_says_how_far_it_has_got() {
     });
 }
 
+/// The oracle judges what the status says meanwhile.
+#[test]
+fn a_restore_goes_on_while_each_request_of_the_leader_takes_seconds() {
+    let setup = Setup { hosts: 1, store: true, state_bytes: STATE, takeover_wait: secs(10), ..Setup::default() };
+    Setup { timings: 2, ..setup }.play(|job| {
+        let line = job.make_line_thin(Route::Store, STATE / 60, secs(5));
+        replace_the_fleet(job);
+        job.run_steps(1);
+        job.end(line);
+        job.settle();
+    });
+}
+
 #[test]
 fn a_slow_restore_from_another_host_raises_no_alarm() {
     Setup { hosts: 1, late_hosts: 1, copies: 1, state_bytes: STATE, timings: 2, ..Setup::default() }.play(|job| {
