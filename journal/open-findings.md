@@ -53,6 +53,18 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
 
 ## Transfers
+- A store on which one commit record takes more than about three quarters of `--takeover-wait` stops the job: the leader
+  can't rule out a takeover, and begins a new term after each record. Raising the flag ends it. `status` doesn't say so.
+- Through an HTTP proxy (`HTTPS_PROXY`, `aws_proxy_url`), or with certificate checks off, an upload's progress can't be seen.
+  It gets 10 s, doubling to 160 s, and the leader may give it to a second host meanwhile.
+- A put that fits in the socket's buffers, about half a megabyte, shows no progress either. On a thin line it is sent twice
+  until the usual delay has been learnt. So is a small write to a slow directory.
+- A host's read of its own disk shows no progress until it ends. A large piece gets 10 s, doubling to 160 s.
+- Without a store, a copy that is far behind the others of its part is still replaced by a rule that allows for 20 MB/s.
+- A download keeps its slices only while its process lives, and a piece that fails is read again from its start.
+- The simulator's thin lines carry puts and the downloads of saved pieces, but not the copying between hosts or the all-reduce.
+  It models neither hedging on a host nor the limit on requests in flight, and no test has a real disk that is slow.
+- Uploads over TLS were tried once by hand, against a local server. No test covers them, and nothing was run against Amazon's S3.
 
 ## The user's loop
 - A `break` ends only that worker's part. If all members stop early that way, a spare goes on, or waits for `--min-workers` until its `timeout`, and a worker that was

@@ -74,12 +74,11 @@ s3s-fs tests the header without a lock, and of six racing creators more than one
 each key. It takes that only once it has the whole body, or a paused leader would block its successor's fence.
 
 ## Slow puts
-A put that is later than usual for its size (mean plus four deviations, at least 25 ms) is sent once more, and the first
-to finish counts. One copy at most, because a store that is slow from load gets slower with more. The rule is tested
-with a connection that goes silent; what it gains on a real store's tail has not been measured.
+Only small requests are hedged, and a put is given up only when it stalls: see [transfers.md](transfers.md). What hedging
+gains on a real store's tail has not been measured.
 
-A commit record is hedged in the same way. The second copy has the same bytes, so it is no different from a retry.
+A commit record is hedged too. The second copy has the same bytes, so it is no different from a retry.
 
-A host tries a put three times if it fails at once, and then reports the error, so that the leader can ask another host.
+A host tries a put three times, or waits a SlowDown out, and then reports the error, so that the leader can ask another host.
 It puts 16 parts of the log and 4 slices at a time. A failure also fails the puts that were waiting behind it, which bounds
 the queue during an outage.
