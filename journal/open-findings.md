@@ -4,6 +4,11 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 [simulator.md](simulator.md#open). A finding leaves this page only with a test that fails without its fix.
 
 ## Snapshots
+- `test_notice_is_obeyed_while_nothing_can_be_saved[full disks]` timed out once on `6386242`. A script shows one way to that hang, with no
+  snapshot in it: every disk fills after a step is agreed and before its commit record is synced. Workers that wait in `commit` for
+  that step then don't obey their notice. That this is what the test met is not confirmed.
+- Seed 103053 on `195b9e5` hangs. After an accepted loss the only members have lost their states and the store lacks the snapshot, so
+  a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
 - A slice that loses a holder gets no new one while it waits for the store. So a snapshot is still lost with all three holders of one
   slice, which is likely once a quarter of the fleet is replaced during one snapshot.
 - A loop that calls `flush` or `break` while it has borrowed the state may have that state hashed for a snapshot. If the step's result
