@@ -55,6 +55,9 @@ pub struct Supply {
     /// What was asked for in this pass over the workers: the states to go on from, and whether any needs the image.
     asked: BTreeSet<Step>,
     image_needed: bool,
+    /// The states of workers that try a snapshot since the log has a gap. What has arrived of their steps is kept: to
+    /// download it again after each failure would count as progress, for ever.
+    blocked: BTreeSet<Step>,
     prefetched: bool,
     /// Steps that could not be fetched, which a snapshot may get a worker past.
     gaps: BTreeSet<Step>,
@@ -124,6 +127,7 @@ impl Supply {
         });
         let from = replays.unwrap_or_else(|| self.need_image(cx, &newest, state));
         self.asked.insert(from);
+        self.blocked.extend(state.filter(|state| replays.is_none() && self.has_gap(*state, newest.step)));
         let released = cx.released();
         for step in (1..=depth(&cx.record)).map(|ahead| Step(from.0.saturating_add(ahead))) {
             let is_saved = step <= cx.committed.step;
@@ -134,6 +138,8 @@ impl Supply {
         }
         match replays {
             Some(state) if state >= released => None,
+            // A starting leader may give up a step that arrived after this host told it what it holds.
+            Some(state) if state >= cx.committed.step && cx.leader.is_none() => None,
             Some(state) => {
                 self.steps.get(&state.next()).filter(|(_, here)| *here).map(|(commit, _)| Feed::Apply(commit.clone()))
             }
@@ -286,7 +292,7 @@ impl Supply {
         if !std::mem::take(&mut self.image_needed) && !may_be_resumed {
             self.image = None;
         }
-        let asked = std::mem::take(&mut self.asked);
+        let mut asked = std::mem::take(&mut self.asked);
         let oldest = asked.first().copied();
         let wanted =
             oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
@@ -294,6 +300,7 @@ impl Supply {
             self.progressed = cx.now;
         }
         self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
+        asked.append(&mut self.blocked);
         let reach = 2 * depth(&cx.record);
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
