@@ -11,7 +11,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::message::Holdup;
 use crate::record::Record;
-use crate::{AttemptId, HostId};
+use crate::{AttemptId, DiskId, HostId};
 
 /// How long a coordinator that has just started gives running hosts to connect. They redial several times a second.
 pub const ARRIVAL: Duration = ms(700);
@@ -52,8 +52,7 @@ impl Recovery {
         if is_early || self.is_any_answer_due(cx) {
             return wait("the hosts, to say what they hold");
         }
-        // Hosts that are no longer members, or not yet, may hold steps too.
-        let are_all_back = are_all_back && commit.quorums.witnesses.iter().all(|disk| is_back(*disk));
+        let are_all_back = are_all_back && other_holders(&cx.record, known, commit).all(is_back);
         let is_held = |attempt| !self.holders(attempt).is_empty();
         let unheld = known.filter(|known| {
             let kept = resume::savable_steps(known, commit, is_held).len() as u64;
@@ -88,4 +87,20 @@ impl Recovery {
         };
         is_unheard && last.is_none_or(|step| step.finishes.advance)
     }
+}
+
+/// The disks of hosts that are no longer members, or not yet, and may hold agreed steps too. The newest record alone
+/// doesn't name them all, since a host whose disk has just failed is no witness.
+fn other_holders<'a>(
+    ledger: &'a Record,
+    known: Option<&'a Record>,
+    commit: &'a CommitRecord,
+) -> impl Iterator<Item = DiskId> + 'a {
+    let witnesses = commit.quorums.all().chain(ledger.commit.quorums.all()).flatten().copied();
+    let in_state = known.into_iter().flat_map(|known| {
+        let is_pending = |attempt: &AttemptId| known.pending.iter().any(|step| step.attempt == *attempt);
+        let removed = known.farewells.iter().filter(move |(_, last)| is_pending(last)).map(|(host, _)| host.disk);
+        removed.chain(known.listeners.iter().map(|host| host.id.disk))
+    });
+    witnesses.chain(in_state)
 }
