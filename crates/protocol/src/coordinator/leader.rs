@@ -9,6 +9,7 @@ use super::admission::{self, Admission};
 use super::culprits::{Consequences, Culprits};
 use super::durability::{Durability, Protection, Snapshots};
 use super::finish;
+use super::fleet::Peer;
 use super::inquest::Inquest;
 use super::liveness::{self, Census, Liveness};
 use super::moving::FailedDownloads;
@@ -278,7 +279,10 @@ impl Leader {
         }
         let protection = Protection::of(cx);
         let idle = cx.record.finished || cx.record.membership.is_empty();
-        let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| peer.beat.lease.is_some() || roster.is_resuming);
+        // A learner that lacks what none of these hosts has gains nothing by their staying.
+        let is_in_vain = self.failed_downloads.holdup(cx).is_some_and(|holdup| holdup.data_lost);
+        let is_fetching = |peer: &Peer| peer.beat.lease.is_some() && !is_in_vain;
+        let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| is_fetching(peer) || roster.is_resuming);
         let spare =
             protection.stored || if idle { !fetching } else { protection.copies > 0 && !protection.lacks_copies };
         let is_uncommitted = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
