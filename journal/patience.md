@@ -56,6 +56,9 @@ whole job a slow step, and wins back one worker of 32. So a laggard now stays ou
 a try, and longer each time, up to 64 s. The price is that a machine which is simply slower hardly takes part. `--patience`
 turns the rule off.
 
+One slow step is enough to remove a laggard again, but only if it is its first since it returned. At first any slow step within
+30 s was enough, and so a healthy worker with an occasional hiccup could be kept out for a minute at a time ([sweeps.md](sweeps.md)).
+
 ## On real machines
 The main job on 32 four-core VMs, where healthy hosts do fall silent:
 

@@ -258,8 +258,9 @@ impl Liveness {
     pub fn add_laggards(&mut self, cx: &Context, proposal: &mut Proposal) {
         let record = &cx.record;
         let runner = |(worker, hand): (WorkerId, &Samples)| {
-            let known =
+            let was_slow =
                 self.reputations.get(&worker).is_some_and(|reputation| reputation.slow && reputation.strikes > 0);
+            let known = was_slow && record.newcomers.contains(&worker);
             Runner { worker, samples: hand.len(), known }
         };
         let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
