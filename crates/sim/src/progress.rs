@@ -246,7 +246,9 @@ impl Cluster {
         if why.starts_with("workers") && now < calm + GATHER_WITHIN {
             self.progress.understaffed = now;
         }
-        let in_time = now < moved.max(self.progress.understaffed) + RESUME_WITHIN;
+        let deadline = moved.max(self.progress.understaffed) + RESUME_WITHIN;
+        // A job that named a necessary wait in time, and has done so ever since, waits only for the operator to act.
+        let in_time = now < deadline || (named.is_some() && since < deadline);
         demand!(
             in_time,
             Progress,
