@@ -1,6 +1,7 @@
 """The bugs, each as a few replacements of text. Nothing in the runtime knows of them."""
 
 from .edits import Bug, Edit, never, scripted
+from .learners import LEARNERS
 from .recovery import RECOVERY
 from .retention import RETENTION
 from .scripted import SCRIPTED
@@ -238,6 +239,7 @@ BUGS = [
     *STORE_CHANGE,
     *RETENTION,
     *RECOVERY,
+    *LEARNERS,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("one-copy-of-the-log", ONE_COPY_OF_LOG, "blackouts", ("simulator",)),
     Bug("lost-copies-not-replaced", COPIES_NOT_REPLACED, "blackouts", ("simulator",)),

@@ -25,6 +25,12 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Aside(time));
     }
 
+    /// One worker computes this much longer in its next step.
+    pub fn make_slow_once(&mut self, host: usize, worker: usize, time: Duration) {
+        self.note(&format!("worker {worker} of m{host} will be slow"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Dawdle(time));
+    }
+
     /// One worker submits a tensor of another type in every step from now on.
     pub fn make_stale(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} has another script"), Reach::Workers);

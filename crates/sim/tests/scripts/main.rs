@@ -3,12 +3,14 @@
 mod copies;
 mod decisions;
 mod failover;
+mod learners;
 mod membership;
 mod recover;
 mod retention;
 mod snapshots;
 mod store_change;
 mod store_damage;
+mod stragglers;
 mod stuck_disk;
 mod takeovers;
 mod transfers;

@@ -1,0 +1,49 @@
+"""Bugs around learners and stragglers that long sweeps found, and that a scripted scenario must catch."""
+
+from .edits import Edit, scripted
+
+AGREED = "protocol/src/coordinator/recovery/agreed.rs"
+LEADER = "protocol/src/coordinator/leader.rs"
+LIVENESS = "protocol/src/coordinator/liveness.rs"
+MOVING = "protocol/src/coordinator/moving.rs"
+SUPPLY = "protocol/src/host/supply.rs"
+
+DOWNLOADED_AGAIN = [Edit(SUPPLY, "asked.append(&mut self.blocked);", "asked.append(&mut BTreeSet::new());")]
+
+LEARNERS = [
+    scripted(
+        "log-downloaded-again",
+        DOWNLOADED_AGAIN,
+        "a_learner_that_tries_the_log_and_a_snapshot_in_turn_downloads_nothing_twice",
+    ),
+    scripted(
+        "loss-not-named-steadily",
+        DOWNLOADED_AGAIN,
+        "a_job_whose_learner_can_get_neither_the_log_nor_a_snapshot_keeps_asking_for_its_operator",
+    ),
+    scripted(
+        "loss-not-named",
+        [Edit(MOVING, "Holdup { reason, data_lost: true }", "Holdup { reason, data_lost: false }")],
+        "a_job_whose_learner_can_get_neither_the_log_nor_a_snapshot_keeps_asking_for_its_operator",
+    ),
+    scripted(
+        "unreported-step-applied",
+        [Edit(SUPPLY, "state >= cx.committed.step && cx.leader.is_none()", "state >= cx.committed.step && false")],
+        "a_learner_is_not_given_a_step_that_arrives_after_its_host_has_told_a_starting_leader_what_it_holds",
+    ),
+    scripted(
+        "only-witnesses-awaited",
+        [Edit(AGREED, "witnesses.chain(in_state)", "witnesses.chain(in_state.take(0))")],
+        "a_starting_leader_waits_for_a_learner_that_holds_agreed_steps_and_is_no_witness",
+    ),
+    scripted(
+        "host-lingers-in-vain",
+        [Edit(LEADER, "&& !is_in_vain", "&& (true || !is_in_vain)")],
+        "a_host_does_not_linger_for_a_learner_that_needs_what_no_host_has",
+    ),
+    scripted(
+        "straggler-for-one-hiccup",
+        [Edit(LIVENESS, "was_slow && record.newcomers.contains(&worker)", "was_slow")],
+        "a_member_that_has_kept_up_since_its_return_is_not_removed_for_one_slow_step",
+    ),
+]
