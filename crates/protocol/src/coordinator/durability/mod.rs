@@ -54,6 +54,7 @@ const CHORES_EVERY: Duration = ms(50);
 /// How long an agreed step may have no holder before it is given up, if other hosts could go on.
 const STRANDED: Duration = ms(1_000);
 /// A member's host counts as a holder until it has been silent for this long. By then it would have dialled again.
+/// A longer `--patience` takes its place.
 const MEMBER_SILENT: Duration = ms(3_000);
 
 #[derive(Clone, Debug)]
@@ -291,9 +292,10 @@ impl Durability {
     /// Only a new term gives steps up, since its fence records that for ever.
     fn give_up_if_stranded(&mut self, cx: &mut Context) {
         // A silent member is removed only once somebody could take its place, and no learner can without its steps.
+        let longest_silence = MEMBER_SILENT.max(cx.config.patience.unwrap_or_default());
         let is_there = |host: &HostId| {
             let is_member = cx.record.membership.crew(*host).is_some();
-            let may_return = cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) < MEMBER_SILENT);
+            let may_return = cx.fleet.get(*host).is_none_or(|peer| cx.since(peer.heard) < longest_silence);
             cx.fleet.is_heard(cx.now, *host) || (is_member && may_return)
         };
         // Steps that are held back wait for a snapshot, which takes a worker that has been given them.

@@ -91,6 +91,19 @@ fn steps_are_given_up_once_the_only_member_that_has_them_stays_silent() {
 }
 
 #[test]
+fn no_step_is_given_up_within_the_operators_patience() {
+    let (mut cx, mut durability) = job();
+    cx.config.patience = Some(ms(15_000));
+    let fell_silent = cx.now;
+    while cx.restart.is_none() && cx.since(fell_silent) < ms(20_000) {
+        cx.now += ms(100);
+        cx.fleet.hear(cx.now, host(2).id);
+        durability.give_up_if_stranded(&mut cx);
+    }
+    assert_eq!(cx.since(fell_silent), ms(15_000) + STRANDED);
+}
+
+#[test]
 fn a_worker_that_has_left_and_waits_for_its_commit_saves_the_snapshot() {
     let (mut cx, _) = job();
     cx.record.membership = Arc::default();
