@@ -50,8 +50,11 @@ pub enum ToAgent {
         snapshot: u64,
         hashes: Hashes,
     },
-    /// A replay found its state to be wrong.
-    Drifted,
+    /// A replay found its state to be wrong, at the step after `passed`. An earlier `Reached` can't say where, since
+    /// that may be about the state that a load has replaced.
+    Drifted {
+        passed: Step,
+    },
     Rest(Rest),
     /// It has had its notice, and is held in a step or for the last snapshot.
     Noticed,

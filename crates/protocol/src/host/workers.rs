@@ -285,8 +285,8 @@ impl Host {
                 cx.send(ToLeader::Flush);
             }
             ToAgent::Noticed => worker.going = true,
-            ToAgent::Drifted => {
-                worker.checks.handle_failed_replay(&cx.committed, worker.reached);
+            ToAgent::Drifted { passed } => {
+                worker.checks.handle_failed_replay(&cx.committed, passed);
                 worker.heal();
                 (worker.opened, worker.awaited) = (None, None);
                 // It has ignored any word that the job is over, and is told again.

@@ -319,7 +319,7 @@ impl<B> Worker<B> {
             match message {
                 ToWorker::Verify { step, hash } => {
                     if self.replica.differs(process, step, hash)? {
-                        process.send(ToAgent::Drifted)?;
+                        process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
                         self.inbox.push_front(ToWorker::Drifted);
                     }
                 }
@@ -373,7 +373,7 @@ impl<B> Worker<B> {
                 if self.replica.replay(process, results, compares.then_some(saved))? {
                     self.report_position(process)?;
                 } else {
-                    process.send(ToAgent::Drifted)?;
+                    process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
                 }
             }
             ToWorker::Open(mut start) => {

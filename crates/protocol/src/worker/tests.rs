@@ -45,6 +45,7 @@ impl Process for Recorder {
             ToAgent::Close { attempt, last: true, .. } => format!("send last close #{}", attempt.index),
             ToAgent::Abandon(attempt) => format!("send abandon #{}", attempt.index),
             ToAgent::Abort(attempt) => format!("send abort #{}", attempt.index),
+            ToAgent::Drifted { passed } => format!("send drifted past {passed}"),
             other => format!("send {other:?}"),
         });
         Ok(())
@@ -343,7 +344,7 @@ fn a_wrong_state_is_not_used_until_it_is_loaded_again() {
     let mut script = Script::default();
     script.hear([load(4, false), apply(1, 5, !SOUND), apply(1, 5, SOUND), chore(4), ToWorker::Open(start(2, 5))]);
     assert_eq!(script.next_step(None), Ok(Next::Pending));
-    script.expect(&["load 4", "drift after 4", "send Drifted", "send reached 4"]);
+    script.expect(&["load 4", "drift after 4", "send drifted past 4", "send reached 4"]);
     assert_eq!(script.hear([load(4, true), apply(1, 5, SOUND)]).next_step(None), Ok(Next::Pending));
     script.expect(&["load 4", "replay 5", "send reached 5"]);
 }
@@ -366,7 +367,7 @@ fn a_wrong_result_of_the_last_replayed_step_is_neither_copied_nor_computed_on_no
     let end = ToWorker::End(Ending::Finished);
     script.hear([load(4, false), chore(5), wrong, ToWorker::Open(start(2, 6)), end]);
     assert_eq!(script.next_step(Some(5)), Ok(Next::Pending));
-    script.expect(&["load 4", "replay 5", "drift after 5", "send Drifted", "send reached 5"]);
+    script.expect(&["load 4", "replay 5", "drift after 5", "send drifted past 4", "send reached 5"]);
 }
 
 #[test]

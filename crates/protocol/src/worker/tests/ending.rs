@@ -53,7 +53,7 @@ fn a_loop_goes_on_if_the_state_at_its_end_lacks_the_saved_hash() {
     let cases: [(_, _, _, &[&str]); 3] = [
         (4, SOUND, Some(Ending::Finished), &[]),
         (5, !SOUND, Some(Ending::Finished), &[]),
-        (4, !SOUND, None, &["send Drifted", "drift after 4"]),
+        (4, !SOUND, None, &["send drifted past 3", "drift after 4"]),
     ];
     for (step, hash, ended, effects) in cases {
         let mut script = Script::default();
