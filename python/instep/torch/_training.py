@@ -13,6 +13,7 @@ from ._arithmetic import Arithmetic
 from ._buffers import Buffers
 from ._freezing import Freezing
 from ._guard import Guard
+from ._optimizers import load_optimizer, parameters_of, save_optimizer
 from ._usage import Usage
 from ._wire import GRADIENT, USED, tensor_like
 
@@ -62,7 +63,7 @@ class Training:
         self.guard = Guard(model, optimizers, users)
 
     def state_dict(self) -> dict[str, Any]:
-        optimizers = {name: _save_optimizer(optimizer) for name, optimizer in self._optimizers.items()}
+        optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._optimizers.items()}
         parts = {name: part.state_dict() for name, part in self._parts.items()}
         return {"model": self.buffers.model_state()} | optimizers | parts
 
@@ -74,7 +75,7 @@ class Training:
         self._model.load_state_dict(state["model"])
         self.buffers.adopt()
         for name, optimizer in self._optimizers.items():
-            _load_optimizer(optimizer, state[name])
+            load_optimizer(optimizer, state[name])
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self.guard.remember()
@@ -121,15 +122,11 @@ def _by_name(kind: str, parts: Sequence[T]) -> dict[str, T]:
     return {kind if len(parts) == 1 else f"{kind}/{index}": part for index, part in enumerate(parts)}
 
 
-def _parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.nn.Parameter]:
-    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
-
-
 def _optimized(model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer]) -> dict[str, torch.nn.Parameter]:
     """The optimizers' parameters in their own order, under the model's names. Tied weights appear once."""
     names = {parameter: name for name, parameter in model.named_parameters()}
     optimized: dict[str, torch.nn.Parameter] = {}
-    for parameters in map(_parameters_of, optimizers):
+    for parameters in map(parameters_of, optimizers):
         if not parameters or not all(parameter in names for parameter in parameters):
             raise UsageError(
                 "the optimizer's parameters must be the model's; put several models in a torch.nn.ModuleDict"
@@ -139,25 +136,3 @@ def _optimized(model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimize
             raise UsageError(f"{min(twice)} is in two optimizers; give each parameter to one")
         optimized |= own
     return optimized
-
-
-def _save_optimizer(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
-    """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash."""
-    saved = optimizer.state_dict()
-    entries = sorted(saved["state"].items(), key=lambda entry: str(entry[0]))
-    return saved | {"state": {key: entry for key, entry in entries if not isinstance(entry, dict) or entry}}
-
-
-def _load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> None:
-    optimizer.load_state_dict(saved)
-    # PyTorch casts what it loads to the parameter's type, and keeps the strides that it is given. Either would
-    # round the next step differently from a worker that never loaded anything.
-    for index, parameter in enumerate(_parameters_of(optimizer)):
-        for key, value in saved["state"].get(index, {}).items():
-            if isinstance(value, torch.Tensor):
-                loaded = optimizer.state[parameter]
-                model = parameter if value.shape == parameter.shape else value
-                rebuilt = torch.empty_like(model, dtype=value.dtype, device=loaded[key].device)
-                # The saved tensor itself is kept if it can be, since it may share memory with another.
-                fits = (rebuilt.stride(), rebuilt.device) == (value.stride(), value.device)
-                loaded[key] = value if fits else rebuilt.copy_(value)

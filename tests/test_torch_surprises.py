@@ -1,0 +1,87 @@
+"""Ordinary loops that once gave another model than plain PyTorch in silence, or were refused without cause."""
+
+import contextlib
+import copy
+import sys
+import warnings
+
+import pytest
+import torch
+
+import instep
+import instep.torch
+from harness import log
+
+
+def network():
+    torch.manual_seed(0)
+    return torch.nn.Sequential(torch.nn.Linear(3, 3), torch.nn.Linear(3, 1))
+
+
+def backward(model):
+    model(torch.arange(6.0).view(2, 3) / 6).square().mean().backward()
+
+
+def join(model, optimizer=None, **options):
+    return instep.torch.join(model, optimizer or torch.optim.SGD(model.parameters(), lr=0.1), batch=1, **options)
+
+
+def weights(model):
+    return [parameter.tolist() for parameter in model.parameters()]
+
+
+def with_a_kept_group(model):
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    (group,) = optimizer.param_groups
+    return optimizer, lambda rate: group.update(lr=rate)
+
+
+def with_a_tensor_for_the_rate(model):
+    rate = torch.tensor(0.1)
+    return torch.optim.AdamW([{"params": layer.parameters()} for layer in model], lr=rate), rate.fill_
+
+
+class Wrapper(torch.optim.Optimizer):
+    """It shares the groups and the state of another optimizer, as Lookahead and SAM do."""
+
+    def __init__(self, base):
+        super().__init__(base.param_groups, base.defaults)
+        self.base, self.param_groups, self.state = base, base.param_groups, base.state
+
+    def step(self):
+        self.base.step()
+
+
+class RelinkingWrapper(Wrapper):
+    def load_state_dict(self, state):
+        super().load_state_dict(state)
+        self.base.param_groups, self.base.state = self.param_groups, self.state
+
+
+def with_a_wrapper(model, kind=Wrapper):
+    optimizer = kind(torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.9))
+    return optimizer, lambda rate: optimizer.param_groups[0].update(lr=rate)
+
+
+def with_a_relinking_wrapper(model):
+    return with_a_wrapper(model, RelinkingWrapper)
+
+
+@pytest.mark.parametrize(
+    "make", [with_a_kept_group, with_a_tensor_for_the_rate, with_a_wrapper, with_a_relinking_wrapper]
+)
+def test_what_the_program_holds_of_its_optimizer_is_still_the_optimizers_after_joining(make):
+    plain, model = network(), network()
+    optimizer, set_rate = make(plain)
+    for step in range(1, 5):
+        backward(plain)
+        optimizer.step()
+        optimizer.zero_grad()
+        set_rate(0.1 / step)
+    entries = len(optimizer.state_dict()["state"])
+    optimizer, set_rate = make(model)
+    with join(model, optimizer, on_apply=lambda update: set_rate(0.1 / update.step)) as job:
+        for step in job.steps(until=4):
+            backward(model)
+            step.advance()
+    assert weights(model) == weights(plain) and len(optimizer.state_dict()["state"]) == entries
