@@ -85,3 +85,37 @@ def test_what_the_program_holds_of_its_optimizer_is_still_the_optimizers_after_j
             backward(model)
             step.advance()
     assert weights(model) == weights(plain) and len(optimizer.state_dict()["state"]) == entries
+
+
+@pytest.mark.parametrize("where", ["on_apply", "loop"])
+def test_giving_an_optimizer_more_parameters_is_an_error(where):
+    model = network()
+    optimizer = torch.optim.SGD(model[1].parameters(), lr=0.1)
+
+    def on_apply(update):
+        if where == "on_apply" and update.step == 2:
+            optimizer.add_param_group({"params": model[0].parameters()})
+
+    with pytest.raises(instep.UsageError, match="param"), join(model, optimizer, on_apply=on_apply) as job:
+        for step in job.steps(until=4):
+            if where == "loop" and step.number == 2:
+                optimizer.param_groups[0]["params"].append(model[0].weight)
+            backward(model)
+            step.advance()
+    assert job.applied == 1
+
+
+@pytest.mark.parametrize("kind", [torch.optim.LBFGS, torch.optim.SparseAdam])
+def test_an_optimizer_that_can_take_no_step_is_refused_before_one_is_logged(kind):
+    model = network()
+    with pytest.raises(instep.UsageError, match=kind.__name__):
+        join(model, kind(model.parameters()))
+
+
+def test_an_exit_in_the_middle_of_apply_is_not_taken_for_a_change_by_the_loop():
+    model = network()
+    # A handler of SIGTERM may run anywhere.
+    with pytest.raises(SystemExit), join(model, on_apply=lambda _: sys.exit(0)) as job:
+        for step in job.steps(until=2):
+            backward(model)
+            step.advance()

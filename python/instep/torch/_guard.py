@@ -41,6 +41,7 @@ class Guard:
 
     def remember(self) -> None:
         """Takes the present values for the job's."""
+        self._is_suspended = False
         self._parameters = dict(self._model.named_parameters())
         self._versions = [parameter._version for parameter in self._parameters.values()]
         self._settings = self._read_settings()
@@ -54,8 +55,14 @@ class Guard:
         window = next(self._windows, None)
         self._window = None if window is None else (*window, _bits([window[1]]))
 
+    def suspend(self) -> None:
+        """Until `remember`, changes are those of `apply`. If that is interrupted, the worker has left the job."""
+        self._is_suspended = True
+
     def check(self) -> None:
         """Raises `UsageError` if it sees a change since `remember`."""
+        if self._is_suspended:
+            return
         for (name, parameter), version in zip(self._parameters.items(), self._versions, strict=True):
             if parameter._version != version:
                 _complain(name)
@@ -80,7 +87,9 @@ class Guard:
             for index, group in enumerate(optimizer.param_groups):
                 for key, value in group.items():
                     name = f"{key!r} of group {index} of optimizer {number}"
-                    if isinstance(value, torch.Tensor):
+                    if key == "params":
+                        settings[name] = repr(len(value))
+                    elif isinstance(value, torch.Tensor):
                         settings[name] = repr(value.tolist())
                     elif isinstance(value, int | float | tuple | None):
                         settings[name] = repr(value)

@@ -19,6 +19,11 @@ from ._wire import GRADIENT, USED, tensor_like
 
 T = TypeVar("T")
 
+_OTHER_PARAMETERS = (
+    "on_apply has changed which parameters an optimizer has, but only those that it had at join() get gradients\n"
+    "hint: give it all of them from the start, and freeze or thaw them with requires_grad_() in on_apply="
+)
+
 
 class Training:
     def __init__(
@@ -38,6 +43,9 @@ class Training:
             raise UsageError(f"clip_grad_norm must be positive, not {clip_grad_norm!r}")
         if any(getattr(scheduler, "optimizer", optimizers[0]) not in optimizers for scheduler in schedulers):
             raise UsageError("a scheduler belongs to an optimizer that was not given to join()")
+        for optimizer in optimizers:
+            if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam):
+                raise UsageError(f"{type(optimizer).__name__} can't be used: it gets dense gradients, and no closure")
         self.parameters = _optimized(model, optimizers)
         self.buffers = Buffers(model)
         self.usage = Usage(len(self.parameters))
@@ -45,6 +53,7 @@ class Training:
         self.skipped = False
         self._model = model
         self._optimizers = _by_name("optimizer", optimizers)
+        self._stepped = self._read_stepped()
         self._schedulers = schedulers
         self._scaler = scaler
         self._clip_grad_norm = clip_grad_norm
@@ -81,6 +90,7 @@ class Training:
         self.guard.remember()
 
     def apply(self, update: Update) -> None:
+        self.guard.suspend()
         with self._arithmetic.as_the_job(update.step):
             # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
             for (name, parameter), used in zip(self.parameters.items(), update[USED], strict=True):
@@ -97,9 +107,14 @@ class Training:
                 with self._freezing.watching():
                     self._on_apply(update)
                 self.buffers.adopt()
+                if self._read_stepped() != self._stepped:
+                    raise UsageError(_OTHER_PARAMETERS)
             for optimizer in self._optimizers.values():
                 optimizer.zero_grad(set_to_none=True)
         self.guard.remember()
+
+    def _read_stepped(self) -> list[set[int]]:
+        return [set(map(id, parameters_of(optimizer))) for optimizer in self._optimizers.values()]
 
     def _optimize(self) -> None:
         gradients = {parameter: parameter.grad for parameter in self.parameters.values() if parameter.grad is not None}
