@@ -119,3 +119,40 @@ def test_an_exit_in_the_middle_of_apply_is_not_taken_for_a_change_by_the_loop():
         for step in job.steps(until=2):
             backward(model)
             step.advance()
+
+
+@pytest.mark.parametrize("when", ["before the loop", "after a step", "after the last step"])
+def test_a_change_to_a_buffer_that_the_next_step_would_undo_is_an_error(when):
+    model = network()
+    model.register_buffer("temperature", torch.ones(()))
+    with pytest.raises(instep.UsageError, match="buffer temperature"), join(model) as job:
+        if when == "before the loop":
+            model.temperature /= 2
+        for step in job.steps(until=3):
+            backward(model)
+            step.advance()
+            if step.number == {"after a step": 1, "after the last step": 3}.get(when):
+                model.temperature /= 2
+    assert job.applied == {"before the loop": 0, "after a step": 1, "after the last step": 3}[when]
+
+
+def test_an_evaluation_in_training_mode_may_move_statistics():
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.utils.spectral_norm(torch.nn.Linear(3, 3)), torch.nn.BatchNorm1d(3))
+    with join(model) as job:
+        model(torch.rand(2, 3))
+        for step in job.steps(until=3):
+            backward(model)
+            step.advance()
+            model(torch.rand(2, 3))
+    assert job.outcome == "finished" and model[1].num_batches_tracked == 3
+
+
+def test_a_buffer_that_first_appears_in_a_step_is_an_error():
+    model = network()
+    model.register_buffer("centre", None)
+    with pytest.raises(instep.UsageError, match="buffer was added"), join(model) as job:
+        for step in job.steps(until=3):
+            model.centre = torch.rand(3)
+            step.advance()
+    assert job.applied == 0

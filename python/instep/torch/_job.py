@@ -89,6 +89,7 @@ class Step:
         # After Ctrl-C or a timeout, `advance` or `commit` may be called again to learn the verdict.
         elif not self._submitted:
             self._training.guard.check()
+            self._training.buffers.check_step(self._step)
             self._gradients.finish(self._step)
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
@@ -103,6 +104,7 @@ class Job:
         self._training = training
         self._gradients = gradients
         self._in_loop = False
+        self._offered: Step | None = None
         self.worker = job.worker
         self.upcoming = job.upcoming
 
@@ -134,12 +136,15 @@ class Job:
     def steps(self, until: int | None = None) -> Iterator[Step]:
         """Yields the steps to be done, each with no gradients yet, and catches up between them when it must."""
         self._training.guard.check()
+        # A loop that was left in the middle of a step has left that step's changes behind.
+        if self._offered is None or self._offered._submitted:
+            self._training.buffers.check_between_steps()
         self._in_loop = True
         with _with_advice():
             for step in self._job.steps(until):
                 self._training.buffers.reset()
                 self._gradients.begin(step)
-                offered = Step(step, self._training, self._gradients)
+                offered = self._offered = Step(step, self._training, self._gradients)
                 yield offered
                 if not offered._submitted:
                     if step.refusal is None and self._gradients.has_any():
@@ -149,6 +154,8 @@ class Job:
                     self._training.buffers.reset()
                 # A replay would cover a change up, and the last snapshot would save it.
                 self._training.guard.check()
+                self._training.buffers.check_between_steps()
+                self._offered = None
         self._in_loop = False
         self._training.buffers.reset()
         self._gradients.discard()
