@@ -156,3 +156,30 @@ def test_a_buffer_that_first_appears_in_a_step_is_an_error():
             model.centre = torch.rand(3)
             step.advance()
     assert job.applied == 0
+
+
+@pytest.mark.parametrize("is_put_back", [True, False])
+@pytest.mark.parametrize("where", ["aside", "between loops"])
+def test_other_weights_may_be_loaded_for_an_evaluation_if_the_same_bits_are_put_back(where, is_put_back):
+    model = torch.nn.Sequential(torch.nn.Linear(3, 300), torch.nn.Linear(300, 300))
+    average = copy.deepcopy(model.state_dict())
+
+    def evaluate():
+        own = copy.deepcopy(model.state_dict())
+        model.load_state_dict(average)
+        if not is_put_back:
+            own["1.weight"][-1, -2] += 1
+        model.load_state_dict(own)
+
+    with contextlib.nullcontext() if is_put_back else pytest.raises(instep.UsageError, match="1.weight was changed"):
+        with join(model, torch.optim.SGD(model.parameters())) as job:
+            for until in 1, 2:
+                for step in job.steps(until):
+                    backward(model)
+                    step.advance()
+                    if where == "aside":
+                        with job.aside():
+                            evaluate()
+                if where == "between loops":
+                    evaluate()
+    assert job.applied == (2 if is_put_back else 1)

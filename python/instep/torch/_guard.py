@@ -11,8 +11,12 @@ Copying or hashing every parameter would be exact, and as slow as a step. Four c
 
 Of an optimizer, it compares the settings, and the identities and version counters of its tensors. Of the schedulers,
 the scaler and the extra state, it compares every plain value and a few elements of every array.
+
+Before long work between steps there is time for a checksum of every parameter. A version counter may then move, as it
+does in `load_state_dict`, as long as the same bits are put back.
 """
 
+import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NoReturn
@@ -42,6 +46,7 @@ class Guard:
     def remember(self) -> None:
         """Takes the present values for the job's."""
         self._is_suspended = False
+        self._checksums: dict[str, int] = {}
         self._parameters = dict(self._model.named_parameters())
         self._versions = [parameter._version for parameter in self._parameters.values()]
         self._settings = self._read_settings()
@@ -55,6 +60,12 @@ class Guard:
         window = next(self._windows, None)
         self._window = None if window is None else (*window, _bits([window[1]]))
 
+    def lend(self) -> None:
+        """Until `remember`, the loop may overwrite parameters in place, if it puts the same bits back."""
+        for (name, parameter), version in zip(self._parameters.items(), self._versions, strict=True):
+            if name not in self._checksums and parameter._version == version:
+                self._checksums[name] = _checksum(parameter)
+
     def suspend(self) -> None:
         """Until `remember`, changes are those of `apply`. If that is interrupted, the worker has left the job."""
         self._is_suspended = True
@@ -63,9 +74,11 @@ class Guard:
         """Raises `UsageError` if it sees a change since `remember`."""
         if self._is_suspended:
             return
-        for (name, parameter), version in zip(self._parameters.items(), self._versions, strict=True):
-            if parameter._version != version:
-                _complain(name)
+        for index, (name, parameter) in enumerate(self._parameters.items()):
+            if parameter._version != self._versions[index]:
+                if name not in self._checksums or self._checksums[name] != _checksum(parameter):
+                    _complain(name)
+                self._versions[index] = parameter._version
         _compare(self._read_places(), self._places or {})
         _compare(self._read_settings(), self._settings)
         self._samples.compare(self._sample_views)
@@ -191,6 +204,10 @@ def _windows(flats: dict[str, torch.Tensor]) -> Iterator[tuple[str, torch.Tensor
 def _bits(views: list[torch.Tensor]) -> torch.Tensor:
     """A copy as bytes, in which a NaN equals itself."""
     return torch.cat(views).view(torch.uint8)
+
+
+def _checksum(parameter: torch.Tensor) -> int:
+    return zlib.crc32(parameter.detach().contiguous().view(-1).view(torch.uint8).numpy(force=True).data)
 
 
 def _complain(name: str) -> NoReturn:

@@ -159,6 +159,7 @@ class Job:
         self._in_loop = False
         self._training.buffers.reset()
         self._gradients.discard()
+        self._training.guard.lend()
 
     def flush(self) -> bool:
         """Waits until every step that this worker has applied is committed, as `instep.Job.flush` does."""
@@ -170,6 +171,7 @@ class Job:
         """For long work between steps: the job goes on without this worker, which catches up at its next step."""
         self._check_model()
         with self._job.aside():
+            self._training.guard.lend()
             yield
 
     def _check_model(self) -> None:
