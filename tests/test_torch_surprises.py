@@ -183,3 +183,34 @@ def test_other_weights_may_be_loaded_for_an_evaluation_if_the_same_bits_are_put_
                 if where == "between loops":
                     evaluate()
     assert job.applied == (2 if is_put_back else 1)
+
+
+def test_a_loop_that_calls_backward_only_after_advance_is_an_error():
+    model = network()
+    with pytest.raises(instep.UsageError, match="after advance"), join(model) as job:
+        for step in job.steps(until=3):
+            step.advance()
+            backward(model)
+
+
+def test_a_further_backward_after_advance_gets_a_warning():
+    model = network()
+    with pytest.warns(UserWarning, match="after advance"), join(model) as job:
+        for step in job.steps(until=1):
+            backward(model)
+            step.advance()
+            backward(model)
+
+
+@pytest.mark.parametrize("loop", ["leaking", "freezing", "micro-batches"])
+def test_a_generators_loss_that_reaches_the_discriminator_gets_a_warning(loop):
+    generator, critic = model = network()
+    optimizers = [torch.optim.SGD(half.parameters()) for half in model]
+    with warnings.catch_warnings(record=True, action="always") as seen, join(model, optimizers) as job:
+        for step in job.steps(until=1):
+            fake = generator(torch.ones(3))
+            critic(fake if loop == "micro-batches" else fake.detach()).backward()
+            critic.requires_grad_(loop != "freezing")
+            backward(model)
+            step.advance()
+    assert any("discriminator" in str(warning.message) for warning in seen) == (loop == "leaking")

@@ -16,7 +16,8 @@ from torch.utils.hooks import RemovableHandle
 
 from .._errors import UsageError
 from .._step import Step
-from ._usage import Usage
+from ._passes import Passes
+from ._training import Training
 from ._wire import GRADIENT, USED
 
 
@@ -24,6 +25,7 @@ from ._wire import GRADIENT, USED
 class _Gradient:
     name: str
     parameter: torch.nn.Parameter
+    optimizer: int
     hook: RemovableHandle | None = None
     usual: dict[int, int] = field(default_factory=dict)
     """Firings, by the number of samples in the step, which a resize changes along with the number of micro-batches."""
@@ -49,11 +51,11 @@ class _Gradient:
 
 
 class Gradients:
-    def __init__(
-        self, parameters: dict[str, torch.nn.Parameter], usage: Usage, wire_dtype: torch.dtype | None, overlap: bool
-    ) -> None:
-        self._all = [_Gradient(GRADIENT + name, parameter) for name, parameter in parameters.items()]
-        self._usage = usage
+    def __init__(self, training: Training, wire_dtype: torch.dtype | None, overlap: bool) -> None:
+        owners = {identity: index for index, stepped in enumerate(training.stepped) for identity in stepped}
+        self._all = [_Gradient(GRADIENT + name, each, owners[id(each)]) for name, each in training.parameters.items()]
+        self._usage = training.usage
+        self._passes = Passes()
         self._wire_dtype = wire_dtype
         self._overlap = overlap
         self._step: Step | None = None
@@ -70,6 +72,7 @@ class Gradients:
     def discard(self) -> None:
         """Forgets the step, so that nothing of it is counted in another."""
         self._step = None
+        self._passes.clear()
         for gradient in self._all:
             gradient.parameter.grad = None
             gradient.firings, gradient.sent = 0, False
@@ -88,6 +91,7 @@ class Gradients:
     def finish(self, step: Step) -> None:
         """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
         self._check_not_cleared()
+        self._passes.warn_of_leak()
         self._redoing = self._learn(len(step.samples))
         if self._redoing:
             step.abort()
@@ -117,6 +121,7 @@ class Gradients:
         if step is None or parameter.grad is None:
             return
         gradient.firings += 1
+        self._passes.note(gradient.optimizer, is_repeated=gradient.firings > 1)
         gradient.last_seen = parameter.grad, parameter.grad._version
         # A redo takes no risk, since every member pays for an abort.
         may_go_early = self._overlap and not gradient.unpredictable and not self._redoing

@@ -45,7 +45,7 @@ class Guard:
 
     def remember(self) -> None:
         """Takes the present values for the job's."""
-        self._is_suspended = False
+        self.is_suspended = False
         self._checksums: dict[str, int] = {}
         self._parameters = dict(self._model.named_parameters())
         self._versions = [parameter._version for parameter in self._parameters.values()]
@@ -68,11 +68,11 @@ class Guard:
 
     def suspend(self) -> None:
         """Until `remember`, changes are those of `apply`. If that is interrupted, the worker has left the job."""
-        self._is_suspended = True
+        self.is_suspended = True
 
     def check(self) -> None:
         """Raises `UsageError` if it sees a change since `remember`."""
-        if self._is_suspended:
+        if self.is_suspended:
             return
         for index, (name, parameter) in enumerate(self._parameters.items()):
             if parameter._version != self._versions[index]:

@@ -20,6 +20,10 @@ _DROPPED = (
     "the loop went on without advance() or commit(), so its gradients are dropped and the step is offered again. "
     "To accumulate gradients, call backward() several times in one step. To give a step up on purpose, call abort()"
 )
+_TOO_LATE = (
+    "backward() was called after advance() or commit(), so its gradients are dropped. Compute every gradient of a step, "
+    "for all optimizers, before that call"
+)
 
 
 class Step:
@@ -152,6 +156,8 @@ class Job:
                     # The loop has walked away from the step, and `on_commit` must not see what it left.
                     self._gradients.discard()
                     self._training.buffers.reset()
+                elif self._gradients.has_any():
+                    self._report_late_gradients(step)
                 # A replay would cover a change up, and the last snapshot would save it.
                 self._training.guard.check()
                 self._training.buffers.check_between_steps()
@@ -160,6 +166,14 @@ class Job:
         self._training.buffers.reset()
         self._gradients.discard()
         self._training.guard.lend()
+
+    def _report_late_gradients(self, step: _step.Step) -> None:
+        """They may be an evaluation's, unless the job has never had any others."""
+        if self._training.guard.is_suspended:
+            return
+        if self.applied == step.number and not self._training.usage.has_trained():
+            raise UsageError(_TOO_LATE)
+        warnings.warn(_TOO_LATE, stacklevel=3)
 
     def flush(self) -> bool:
         """Waits until every step that this worker has applied is committed, as `instep.Job.flush` does."""
@@ -280,4 +294,4 @@ def join(
         on_resize=on_resize,
         borrows_state=True,
     )
-    return Job(job, training, Gradients(training.parameters, training.usage, wire_dtype, overlap))
+    return Job(job, training, Gradients(training, wire_dtype, overlap))

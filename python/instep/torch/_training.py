@@ -53,7 +53,8 @@ class Training:
         self.skipped = False
         self._model = model
         self._optimizers = _by_name("optimizer", optimizers)
-        self._stepped = self._read_stepped()
+        self.stepped = self._read_stepped()
+        """For each optimizer, the identities of its parameters."""
         self._schedulers = schedulers
         self._scaler = scaler
         self._clip_grad_norm = clip_grad_norm
@@ -107,7 +108,7 @@ class Training:
                 with self._freezing.watching():
                     self._on_apply(update)
                 self.buffers.adopt()
-                if self._read_stepped() != self._stepped:
+                if self._read_stepped() != self.stepped:
                     raise UsageError(_OTHER_PARAMETERS)
             for optimizer in self._optimizers.values():
                 optimizer.zero_grad(set_to_none=True)
