@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import sys
+import time
 import warnings
 
 import pytest
@@ -10,7 +11,7 @@ import torch
 
 import instep
 import instep.torch
-from harness import log
+from harness import flagged, log
 
 
 def network():
@@ -214,3 +215,38 @@ def test_a_generators_loss_that_reaches_the_discriminator_gets_a_warning(loop):
             backward(model)
             step.advance()
     assert any("discriminator" in str(warning.message) for warning in seen) == (loop == "leaking")
+
+
+def change_a_flag_in_step_two(is_thawing, in_every_step):
+    model = network()
+    model[0].requires_grad_(not is_thawing)
+    try:
+        with join(model, on_commit=lambda receipt: log("receipt", members=len(receipt.members))) as job:
+            for step in job.steps():
+                if flagged("done"):
+                    break
+                if step.number == 2 or (in_every_step and step.number > 2):
+                    model[0].requires_grad_(is_thawing)
+                backward(model)
+                # A joiner is to arrive while the frozen layer is still being sent.
+                time.sleep(0.3 if step.number > 3 else 0)
+                step.advance()
+    except instep.UsageError as error:
+        log("refused", message=str(error))
+
+
+@pytest.mark.parametrize(("is_thawing", "in_every_step"), [(False, False), (True, False), (False, True)])
+def test_a_joiner_that_has_missed_a_change_of_requires_grad_takes_no_step(cluster, is_thawing, in_every_step):
+    args = {"is_thawing": is_thawing, "in_every_step": in_every_step}
+    cluster.coordinator()
+    cluster.host(change_a_flag_in_step_two, args=args)
+    cluster.wait_events("receipt", count=3)
+    joiner = cluster.host(change_a_flag_in_step_two, args=args)
+    if in_every_step:
+        cluster.wait_events("receipt", count=2, host=joiner.name)
+    else:
+        (error,) = cluster.wait_events("refused")
+        assert error.host == joiner.name and "0.weight" in error.message
+        assert {receipt.members for receipt in cluster.events("receipt")} == {1}
+    cluster.flag("done")
+    cluster.finish()

@@ -5,6 +5,9 @@ its hook has fired as often as in every earlier step of this many samples. One w
 user edits, is sent last. If a gradient does change after it has gone, the attempt is aborted and done again.
 
 A gradient that exists is applied, as in plain PyTorch, even if the loop has frozen its parameter since.
+
+A loop that freezes or thaws in one step only, as by `if step.number == 100`, leaves a worker that missed that step with
+other flags. Both still submit the same tensors, so such a worker compares its flags with the members' once.
 """
 
 from dataclasses import dataclass, field
@@ -14,8 +17,10 @@ import numpy as np
 import torch
 from torch.utils.hooks import RemovableHandle
 
-from .._errors import UsageError
+from .._errors import Refused, UsageError
+from .._native import Handle
 from .._step import Step
+from .._tensors import Array
 from ._passes import Passes
 from ._training import Training
 from ._wire import GRADIENT, USED
@@ -60,10 +65,16 @@ class Gradients:
         self._overlap = overlap
         self._step: Step | None = None
         self._redoing = False
+        self._last_offered = 0
+        self._has_missed_steps = False
+        """Since it last compared its flags."""
+        self._flags_to_compare: Handle[Array] | None = None
 
     def begin(self, step: Step) -> None:
         self.discard()
         self._step = step
+        self._has_missed_steps |= step.number not in (self._last_offered, self._last_offered + 1)
+        self._last_offered, self._flags_to_compare = step.number, None
         for gradient in self._all:
             if gradient.hook is None and gradient.parameter.requires_grad:
                 hook = partial(self._on_gradient, gradient)
@@ -95,15 +106,40 @@ class Gradients:
         self._redoing = self._learn(len(step.samples))
         if self._redoing:
             step.abort()
-        used = np.zeros(len(self._all), np.int32)
+        flags = np.zeros((3, len(self._all)), np.int32)
+        used, thawed, frozen = flags
         recent = self._usage.recent(step.number)
         for index, gradient in enumerate(self._all):
             parameter = gradient.parameter
             if not gradient.sent and (parameter.requires_grad or parameter.grad is not None or recent[index]):
                 self._send(step, gradient)
             used[index] = _counts(step, parameter.grad)
-        step.submit(USED, used, "max")
+        # A worker that has computed nothing may not have set its flags either.
+        if used.any():
+            thawed[:] = [gradient.parameter.requires_grad for gradient in self._all]
+            frozen[:] = 1 - thawed
+        handle = step.submit(USED, flags, "max")
+        # Waiting ties the step, so it is done only in a job that freezes.
+        is_freezing = frozen[recent].any() or self._usage.has_recent_freezing(step.number)
+        if self._has_missed_steps and used.any() and is_freezing:
+            self._flags_to_compare = handle
         self.discard()
+
+    def check_freezing(self, step: Step) -> None:
+        """Gives the step up if this worker has missed a change of `requires_grad`. All must have been submitted."""
+        if self._flags_to_compare is None:
+            return
+        try:
+            _, thawed, frozen = self._flags_to_compare.wait()
+        except Refused:
+            return
+        for index in np.flatnonzero(thawed & frozen):
+            step.abort()
+            raise UsageError(
+                f"{self._all[index].name.removeprefix(GRADIENT)} is frozen on some workers and not on others, and this "
+                "one has missed steps\nhint: call requires_grad_() in on_apply=, or else in every step of the loop"
+            )
+        self._has_missed_steps = False
 
     def _check_not_cleared(self) -> None:
         """A loop that clears its gradients too early would never train. Later on, it may be dropping a bad batch."""

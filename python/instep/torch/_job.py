@@ -21,8 +21,8 @@ _DROPPED = (
     "To accumulate gradients, call backward() several times in one step. To give a step up on purpose, call abort()"
 )
 _TOO_LATE = (
-    "backward() was called after advance() or commit(), so its gradients are dropped. Compute every gradient of a step, "
-    "for all optimizers, before that call"
+    "backward() was called after advance() or commit(), so its gradients are dropped. Compute every gradient of a "
+    "step, for all optimizers, before that call"
 )
 
 
@@ -98,6 +98,7 @@ class Step:
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
             self._submitted = True
+            self._gradients.check_freezing(self._step)
 
 
 class Job:

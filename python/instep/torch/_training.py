@@ -93,10 +93,11 @@ class Training:
     def apply(self, update: Update) -> None:
         self.guard.suspend()
         with self._arithmetic.as_the_job(update.step):
+            with_gradient, _, frozen = update[USED]
             # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
-            for (name, parameter), used in zip(self.parameters.items(), update[USED], strict=True):
+            for (name, parameter), used in zip(self.parameters.items(), with_gradient, strict=True):
                 parameter.grad = tensor_like(parameter, update[GRADIENT + name]) if used else None
-            self.usage.record(update.step, update[USED])
+            self.usage.record(update.step, with_gradient, frozen)
             self._optimize()
             if not self.skipped:
                 self.buffers.apply(update)

@@ -8,7 +8,7 @@ from .._tensors import Array, from_torch
 GRADIENT = "torch/grad/"
 BUFFER = "torch/buffer/"
 USED = "torch/used"
-"""One flag a parameter: some worker has a gradient for it."""
+"""Three flags a parameter, in rows: some worker has a gradient for it, some has it thawed, and some has it frozen."""
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
 
