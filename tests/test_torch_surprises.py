@@ -11,7 +11,7 @@ import torch
 
 import instep
 import instep.torch
-from harness import flagged, log
+from harness import await_flag, flagged, log
 
 
 def network():
@@ -172,7 +172,7 @@ def test_other_weights_may_be_loaded_for_an_evaluation_if_the_same_bits_are_put_
             own["1.weight"][-1, -2] += 1
         model.load_state_dict(own)
 
-    with contextlib.nullcontext() if is_put_back else pytest.raises(instep.UsageError, match="1.weight was changed"):
+    with contextlib.nullcontext() if is_put_back else pytest.raises(instep.UsageError, match="weight was changed"):
         with join(model, torch.optim.SGD(model.parameters())) as job:
             for until in 1, 2:
                 for step in job.steps(until):
@@ -207,7 +207,8 @@ def test_a_further_backward_after_advance_gets_a_warning():
 def test_a_generators_loss_that_reaches_the_discriminator_gets_a_warning(loop):
     generator, critic = model = network()
     optimizers = [torch.optim.SGD(half.parameters()) for half in model]
-    with warnings.catch_warnings(record=True, action="always") as seen, join(model, optimizers) as job:
+    with warnings.catch_warnings(record=True) as seen, join(model, optimizers) as job:
+        warnings.simplefilter("always")
         for step in job.steps(until=1):
             fake = generator(torch.ones(3))
             critic(fake if loop == "micro-batches" else fake.detach()).backward()
@@ -222,15 +223,18 @@ def change_a_flag_in_step_two(is_thawing, in_every_step):
     model[0].requires_grad_(not is_thawing)
     try:
         with join(model, on_commit=lambda receipt: log("receipt", members=len(receipt.members))) as job:
+            log("joined")
             for step in job.steps():
                 if flagged("done"):
                     break
                 if step.number == 2 or (in_every_step and step.number > 2):
                     model[0].requires_grad_(is_thawing)
                 backward(model)
-                # A joiner is to arrive while the frozen layer is still being sent.
-                time.sleep(0.3 if step.number > 3 else 0)
-                step.advance()
+                # The joiner is to arrive while the frozen layer is still being sent.
+                if step.number > 4:
+                    await_flag("both have joined")
+                    time.sleep(0.1)
+                step.commit()
     except instep.UsageError as error:
         log("refused", message=str(error))
 
@@ -242,6 +246,8 @@ def test_a_joiner_that_has_missed_a_change_of_requires_grad_takes_no_step(cluste
     cluster.host(change_a_flag_in_step_two, args=args)
     cluster.wait_events("receipt", count=3)
     joiner = cluster.host(change_a_flag_in_step_two, args=args)
+    cluster.wait_events("joined", count=2)
+    cluster.flag("both have joined")
     if in_every_step:
         cluster.wait_events("receipt", count=2, host=joiner.name)
     else:
@@ -250,3 +256,21 @@ def test_a_joiner_that_has_missed_a_change_of_requires_grad_takes_no_step(cluste
         assert {receipt.members for receipt in cluster.events("receipt")} == {1}
     cluster.flag("done")
     cluster.finish()
+
+
+def join_three_times():
+    model = network()
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.1)
+    for until in 1, 2:
+        with join(model, optimizer) as job:
+            for step in job.steps(until):
+                backward(model)
+                step.advance()
+    with pytest.raises(instep.UsageError, match="joins again"):
+        join(model, torch.optim.SGD(model.parameters(), lr=0.001))
+    log("joined", applied=job.applied)
+
+
+def test_a_second_model_or_optimizer_can_not_join_the_job_that_the_first_has_finished(cluster):
+    cluster.finish(cluster.host(join_three_times))
+    assert [event.applied for event in cluster.events("joined")] == [2]

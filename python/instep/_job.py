@@ -9,7 +9,7 @@ import sysconfig
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
-from . import _native
+from . import _native, _rejoining
 from ._callbacks import Callbacks
 from ._errors import UsageError, whole_number
 from ._records import Receipt
@@ -135,6 +135,8 @@ class Job:
         atexit.unregister(self._at_exit)
         self._native.close(leave)
         if leave:
+            if self._outcome == "finished":
+                _rejoining.note_finished(self._replica.owners)
             self._callbacks.report_resizes()
 
 
@@ -182,6 +184,7 @@ def join(
     if not isinstance(timeout, numbers.Real) or not timeout > 0:
         raise UsageError(f"timeout must be a positive number of seconds, not {timeout!r}")
     replica = Replica(state, apply, borrows_state=borrows_state)
+    _rejoining.check_may_join(replica.owners)
     callbacks = Callbacks(replica, on_commit, on_resize)
     on_receipt = callbacks.handle_receipt if callbacks.wants_receipts else None
     native = _native.Job(replica, size, batch is None, limit, min(float(timeout), _FOREVER_S), _program(), on_receipt)

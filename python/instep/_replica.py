@@ -1,7 +1,7 @@
 """The user's state and `apply`, in the form that the native module calls."""
 
 import json
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 from . import _native, _state
@@ -43,6 +43,8 @@ class Replica:
         if not callable(apply):
             raise UnsupportedType(f"apply must be a function of one update, not {apply!r}")
         self._state = state
+        self.owners: Sequence[object] = getattr(state, "_instep_owners", [state])
+        """The program's own objects that hold the state. An adapter's state is made anew for each `join`."""
         self._apply = apply
         self._context = ApplyContext()
         self.borrows_state = borrows_state

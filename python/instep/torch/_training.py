@@ -52,6 +52,7 @@ class Training:
         self.grad_norm: float | None = None
         self.skipped = False
         self._model = model
+        self._instep_owners = [model, *optimizers]
         self._optimizers = _by_name("optimizer", optimizers)
         self.stepped = self._read_stepped()
         """For each optimizer, the identities of its parameters."""
