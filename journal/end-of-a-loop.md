@@ -25,6 +25,8 @@ and is tested at the top of the loop, or with `instep stop`. A spare that can't 
 
 The job itself is finished by its last sample, or when all members rest and one has reached its loop's end (`coordinator/finish.rs`).
 Members that leave early still save a last snapshot.
+A worker that steps aside after its last step is no member when its loop ends. A later review found that such a job was never called
+finished. So a host also reports a worker that has ended at the newest step and exited, and that finishes a job with no members.
 
 The leader can't know whether another loop will follow. So while samples are left, `status` says "finished" only once the members have gone and no
 spare is ready to take over. Our first version asked only that they had gone, and a scripted test found the moment in which a spare is

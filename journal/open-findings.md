@@ -17,8 +17,6 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - A second run of a job whose last step has no saved hash believes the majority of the replays that end within 3 s of the first.
   A lone one is believed by itself, as a lone member's next step would be.
 - A member whose loop ends while the others go on is not compared with them after its last step.
-- When the last step's members are all loaded anew, as after a tie of two, they end outside the membership. The last snapshot is
-  saved, but the job is not recorded as finished.
 - A worker shows no progress while it copies. The leader waits 10 s and two steps for it, and twice as long after each failure.
 - While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.

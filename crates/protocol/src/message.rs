@@ -289,6 +289,8 @@ pub struct Roster {
     pub flushing: Vec<(Serial, Step)>,
     /// A worker wants further steps of a finished job, whose state it can't fetch.
     pub is_resuming: bool,
+    /// The attempt of the step at which a worker last reached the end of its last loop, and exited.
+    pub finished_by: Option<AttemptId>,
 }
 
 /// How a host's part in a snapshot is getting on. Any report may be repeated.

@@ -10,6 +10,18 @@ pub fn is_finished_by(record: &Record, mut rests: impl Iterator<Item = Rest>) ->
     record.cursor.is_exhausted(record.pace) || rests.any(|rest| rest == Rest::Ended)
 }
 
+/// It is also finished by a worker that reaches its end at the newest step outside the membership, as after an evaluation
+/// in `aside`. That counts once the step has a snapshot, the worker has exited, and no other is about to go further.
+pub fn is_finished_without_members(cx: &Context) -> bool {
+    let record = &cx.record;
+    let rosters = || cx.fleet.awake(cx.now).map(|(_, roster)| roster);
+    !record.finished
+        && record.membership.is_empty()
+        && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.agreed)
+        && rosters().any(|roster| roster.finished_by == Some(record.last_agreed))
+        && rosters().all(|roster| roster.candidates.is_empty() && roster.resting.is_empty())
+}
+
 /// Whether the members have reached the end of a loop, and no other worker is ready to go further.
 pub fn is_at_an_end(cx: &Context) -> bool {
     cx.record.finished && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())

@@ -288,6 +288,7 @@ impl Leader {
         let is_uncommitted = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
         // A finished job's hosts have left, and no other host can commit a record in their place.
         let is_committing = is_uncommitted && !(cx.record.finished && self.durability.missing_witnesses().is_some());
+        let is_committing = is_committing || finish::is_finished_without_members(cx);
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
@@ -401,6 +402,9 @@ impl Leader {
 
     /// When every member rests: the last snapshot, then the end of the job or their removal.
     fn wind_down(&mut self, cx: &mut Context) -> Option<Body> {
+        if finish::is_finished_without_members(cx) {
+            return Some(Body::Finish);
+        }
         let members = cx.record.membership.len();
         if members == 0 || self.census.resting < members {
             return None;

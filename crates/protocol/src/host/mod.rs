@@ -86,6 +86,8 @@ pub struct Host {
     must_reach: Vec<HostInfo>,
     /// Since when some workers have been ready to join while others were still catching up.
     gathering: Option<Time>,
+    /// The attempt of the step at which a worker last reached the end of its last loop, and exited.
+    finished_by: Option<AttemptId>,
     roster_sent: Option<Roster>,
     last_heartbeat: Time,
     last_chores: Time,
@@ -118,6 +120,7 @@ impl Host {
             inquiry: None,
             must_reach: Vec::new(),
             gathering: None,
+            finished_by: None,
             roster_sent: None,
             last_heartbeat: Time::ZERO,
             last_chores: Time::ZERO,

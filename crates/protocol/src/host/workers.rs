@@ -59,6 +59,8 @@ pub struct Worker {
     knows_members_of: Option<Epoch>,
     pub tenure: Option<Tenure>,
     rest: Option<Rest>,
+    /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
+    finished_by: Option<AttemptId>,
     released: bool,
     /// It is to leave at the next boundary; and has been told to end its loop.
     pub going: bool,
@@ -175,7 +177,7 @@ impl Worker {
     /// The worker is in a loop again, if it was resting.
     fn stop_resting(&mut self) {
         if self.rest.take().is_some() {
-            (self.released, self.ended) = (false, false);
+            (self.released, self.ended, self.finished_by) = (false, false, None);
         }
     }
 
@@ -195,7 +197,7 @@ impl Host {
     }
 
     pub fn handle_gone(&mut self, serial: Serial) {
-        self.workers.remove(&serial);
+        self.finished_by = self.workers.remove(&serial).and_then(|worker| worker.finished_by).or(self.finished_by);
         self.tend_workers();
     }
 
@@ -293,6 +295,9 @@ impl Host {
                 worker.ended = false;
             }
             ToAgent::Rest(rest) => {
+                if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
+                    worker.finished_by = Some(cx.record.last_agreed);
+                }
                 worker.aborts = Aborts::default();
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
             }
@@ -623,6 +628,7 @@ impl Host {
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
+            finished_by: self.finished_by,
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),

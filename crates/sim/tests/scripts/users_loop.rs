@@ -161,3 +161,23 @@ fn new_hosts_do_not_linger_for_a_record_of_a_finished_job_that_lacks_its_witness
         job.expect_within(secs(15), "a host has exited", |job| !job.is_running(0));
     });
 }
+
+#[test]
+fn a_job_is_finished_by_workers_that_are_aside_after_their_last_step() {
+    Setup { last_step: Some(40), ..Setup::default() }.play(|job| {
+        let pause = job.pause_host(0);
+        job.run_until("the last step but one is applied", |job| job.applied_on(1)[0].0 == 39);
+        job.run_until("on both hosts", |job| job.applied_on(2)[0].0 == 39);
+        [1, 2].into_iter().for_each(|host| job.make_step_aside(host, 0, secs(2)));
+        job.run_until("both are aside", |job| job.status().members.is_empty());
+        assert!(!job.status().finished);
+        job.run_until("both have exited", |job| !job.is_running(1) && !job.is_running(2));
+        assert!(job.status().finished);
+        [1, 2].into_iter().for_each(|host| job.kill_host(host));
+        job.end(pause);
+        job.expect_within(secs(15), "the host that was away has exited", |job| {
+            assert!(!job.status().data_lost);
+            !job.is_running(0)
+        });
+    });
+}
