@@ -541,8 +541,9 @@ impl Leader {
 fn reload_all(cx: &mut Context, hashes: &[(WorkerId, u64)]) -> Proposal {
     let step = cx.record.agreed;
     let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
-    proposal.because(format!("one of the states after step {step} has drifted, and a replay must show which"));
     for &(worker, hash) in hashes {
+        let place = cx.record.membership.whereabouts(worker);
+        proposal.because(format!("a replay must show whether the state of {worker} ({place}) has drifted"));
         proposal.leave.insert(worker);
         cx.send(worker.host, ToHost::Tied { serial: worker.serial, step, hash });
     }
