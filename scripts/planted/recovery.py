@@ -4,11 +4,28 @@ from .edits import Edit, never, scripted
 
 ACCEPT = "protocol/src/coordinator/recovery/accept.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
+JOB = "protocol/src/coordinator/recovery/job.rs"
+MODULE = "protocol/src/coordinator/recovery/mod.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 REFUSALS = "protocol/src/host/refusals.rs"
 SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
 
 RECOVERY = [
+    scripted(
+        "rival-below-the-fence",
+        [Edit(MODULE, "nth_back(1) > start.listed", "nth_back(1) > start.listed.max(Some(u64::MAX))")],
+        "a_leader_that_has_begun_in_the_gap_below_a_fence_is_noticed",
+    ),
+    scripted(
+        "rival-below-a-late-put",
+        [Edit(JOB, "listing.previous.iter()", "listing.previous.iter().take(0)")],
+        "a_late_put_does_not_hide_a_leader_that_has_begun_below_it",
+    ),
+    scripted(
+        "stale-fence-repeated",
+        [Edit(MODULE, "still_counts && committed >", "false && still_counts && committed >")],
+        "a_fence_is_not_put_again_once_a_host_has_told_of_later_steps",
+    ),
     scripted(
         "no-read-back",
         [Edit(RECORDS, "self.read_back = ReadBack::Due(cx.now);", "")],

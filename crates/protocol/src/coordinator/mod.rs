@@ -156,7 +156,7 @@ impl Coordinator {
         self.advance_clock(now);
         let Some(silence) = self.cx.fleet.hear(self.cx.now, host) else { return };
         match (&mut self.role, message) {
-            (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&self.cx, host, *it),
+            (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&mut self.cx, host, *it),
             (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
             (Role::Leading(_), ToLeader::Ahead) => {
                 self.step_down(format!("{} knows of a later term or commit record", self.cx.fleet.name(host)));

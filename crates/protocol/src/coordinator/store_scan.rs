@@ -20,6 +20,9 @@ pub struct Listing {
     pub highest: Option<u64>,
     /// The newest record that can be read. It is an older one if that at `highest` is damaged.
     pub record: Option<Arc<CommitRecord>>,
+    /// The record before that one, if the ledger lacks that one. A put that was late may have landed above another
+    /// leader's records, in a store that had lost its own.
+    pub previous: Option<Arc<CommitRecord>>,
     /// How many newer records than that are damaged.
     pub damaged: u64,
     /// For how long the listings have shown the same highest number.
@@ -32,6 +35,8 @@ enum Progress {
     Listing,
     /// The numbers that are left to try, highest last.
     Reading(Vec<u64>),
+    /// This is the newest that can be read, and the one before it has been asked for.
+    ReadingPrevious(Arc<CommitRecord>),
     Idle(Time),
     Unsuitable(String),
 }
@@ -109,7 +114,13 @@ impl StoreScan {
                 self.read_next(cx, numbers);
             }
             (Progress::Reading(left), StoreRequest::GetRecord(sequence), answer) => match answer {
-                StoreAnswer::Record(record) if record.id.sequence == sequence => self.finish(cx, Some(record)),
+                StoreAnswer::Record(record) if record.id.sequence == sequence => match left.last() {
+                    Some(previous) if record.id != cx.record.commit.id => {
+                        cx.call_store_once(&self.url, StoreRequest::GetRecord(*previous));
+                        self.progress = Progress::ReadingPrevious(record);
+                    }
+                    _ => self.finish(cx, Some(record), None),
+                },
                 // Its leader has deleted it, so there are newer ones.
                 StoreAnswer::Absent => self.list(cx),
                 _ => {
@@ -118,22 +129,28 @@ impl StoreScan {
                     self.read_next(cx, left);
                 }
             },
+            (Progress::ReadingPrevious(newest), StoreRequest::GetRecord(_), answer) => {
+                let previous = if let StoreAnswer::Record(record) = answer { Some(record) } else { None };
+                let newest = newest.clone();
+                self.finish(cx, Some(newest), previous);
+            }
             _ => {}
         }
     }
 
     fn read_next(&mut self, cx: &mut Context, mut numbers: Vec<u64>) {
-        let Some(sequence) = numbers.pop() else { return self.finish(cx, None) };
+        let Some(sequence) = numbers.pop() else { return self.finish(cx, None, None) };
         self.progress = Progress::Reading(numbers);
         cx.call_store(&self.url, StoreRequest::GetRecord(sequence));
     }
 
-    fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>) {
+    fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>, previous: Option<Arc<CommitRecord>>) {
         let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));
         self.result = Some(Listing {
             is_prepared: self.is_prepared,
             highest: self.highest,
             record,
+            previous,
             damaged: self.damaged,
             unchanged_for,
         });

@@ -106,7 +106,7 @@ impl Recovery {
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
         state.open(None, None);
-        Start { state, store, adopted: commit.id.sequence, holders, outcome: None }
+        Start { state, store, adopted: commit.id.sequence, listed, holders, outcome: None }
     }
 }
 

@@ -62,6 +62,7 @@ impl Recovery {
         if let Some(record) = &listing.record {
             // It counts even if the command is refused, since the job's hosts may only be late.
             self.sightings.add_stored(record);
+            listing.previous.iter().for_each(|previous| self.sightings.add_stored(previous));
             let is_held = cx.fleet.iter().any(|peer| peer.hello.job == Some(record.job))
                 || self.answers.values().any(|answer| answer.job == Some(record.job));
             let is_ours = cx.record.job.map_or(is_held, |job| job == record.job);

@@ -27,12 +27,13 @@ use super::store_calls::Answered;
 use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
 use crate::clock::ms;
+use crate::commit::CommitRecord;
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
 use crate::message::{Holdup, Inquiry, Inventory, Promise, ToHost};
 use crate::piece::PieceKey;
 use crate::record::{Body, Record};
-use crate::{AttemptId, HostId, JobId, Time};
+use crate::{AttemptId, HostId, JobId, Step, Time};
 
 /// How often the answers are judged, and how often hosts that have not promised are asked again.
 const JUDGE_EVERY: Duration = ms(10);
@@ -49,6 +50,8 @@ pub struct Start {
     pub store: Option<String>,
     /// The sequence number of the record that the fence was made from.
     pub adopted: u64,
+    /// The highest sequence number that the store had when the fence was made.
+    pub listed: Option<u64>,
     /// The hosts that hold the results of each pending step.
     pub holders: Vec<Vec<HostId>>,
     /// The id of the operator's decision that this carries out, and what to tell the operator.
@@ -155,9 +158,14 @@ impl Recovery {
         }
     }
 
-    pub fn handle_inventory(&mut self, cx: &Context, host: HostId, mut inventory: Inventory) {
+    pub fn handle_inventory(&mut self, cx: &mut Context, host: HostId, mut inventory: Inventory) {
         if inventory.asked != self.ballot {
             return;
+        }
+        if let Phase::Fencing(start) | Phase::Confirming(start) = &self.phase
+            && inventory.record.as_ref().is_some_and(|it| lacks_steps(&start.state.commit, it, inventory.committed))
+        {
+            self.give_up_fence(cx, start.state.term);
         }
         match inventory.record.take() {
             Some(record) => self.sightings.add(&record, inventory.committed, &format!("host {}", cx.fleet.name(host))),
@@ -202,7 +210,7 @@ impl Recovery {
                 self.phase = Phase::Confirming(start);
             }
             (Phase::Confirming(start), StoreRequest::ListRecords, StoreAnswer::Records(numbers))
-                if numbers.last() == Some(&start.state.commit.id.sequence) =>
+                if numbers.last() == Some(&start.state.commit.id.sequence) && !has_rival(numbers, &start) =>
             {
                 self.phase = Phase::Ready(start);
             }
@@ -221,6 +229,13 @@ impl Recovery {
         }
     }
 
+    /// The leader looks at everything again. The fence may still land, so its term is used up.
+    fn give_up_fence(&mut self, cx: &mut Context, term: crate::Term) {
+        cx.store_calls.abandon();
+        (self.phase, self.scan, self.search, self.is_prepared) = (Phase::Gathering, None, None, false);
+        self.raise_term(cx, term);
+    }
+
     fn scan_again(&mut self, cx: &mut Context, url: &str, prepare: bool) {
         cx.store_calls.abandon();
         (self.scan, self.search) = (Some(StoreScan::begin(cx, url, prepare)), None);
@@ -237,15 +252,12 @@ impl Recovery {
         if let Phase::Ready(start) = &self.phase {
             return Some(start.state.clone());
         }
-        // The store may have been emptied, or an operator may have given it up. The fence may still land.
+        // The store may have been emptied, or an operator may have given it up.
         if let Phase::Fencing(start) | Phase::Confirming(start) = &self.phase
             && cx.store_calls.is_failing(cx.now)
         {
-            let term = start.state.term;
             self.has_fence_failed = true;
-            cx.store_calls.abandon();
-            (self.phase, self.scan, self.search, self.is_prepared) = (Phase::Gathering, None, None, false);
-            self.raise_term(cx, term);
+            self.give_up_fence(cx, start.state.term);
         }
         if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {
             return None;
@@ -308,6 +320,19 @@ impl Recovery {
             _ => None,
         }
     }
+}
+
+/// Whether a record has appeared below the fence. That leaves a gap if the store has lost records, and another leader
+/// may have begun there.
+fn has_rival(numbers: &[u64], start: &Start) -> bool {
+    numbers.iter().copied().nth_back(1) > start.listed
+}
+
+/// Whether `other` has committed steps that the fence lacks, and that no operator has given up. An initial state is no step.
+fn lacks_steps(fence: &CommitRecord, other: &CommitRecord, committed: Option<Step>) -> bool {
+    let committed = committed.max(other.confirmed);
+    let still_counts = other.job == fence.job && other.id.generation >= fence.last_loss;
+    still_counts && committed > Some(Step(0)) && !fence.contains(other, committed)
 }
 
 #[cfg(test)]

@@ -38,7 +38,7 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
     let mut recovery = Recovery::begin(&mut cx, None, is_trusted);
     let ballot = recovery.ballot;
     let answer = Inventory { promised: ballot, asked: ballot, promise: Promise::Synced, ..Inventory::default() };
-    recovery.handle_inventory(&cx, host(2).id, answer);
+    recovery.handle_inventory(&mut cx, host(2).id, answer);
     (cx, recovery)
 }
 
