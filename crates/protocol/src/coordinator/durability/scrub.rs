@@ -65,13 +65,14 @@ impl Scrub {
         if cx.committed.id.term != cx.record.term {
             return;
         }
+        let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);
         let is_scrub =
-            |request: &StoreRequest| matches!(request, StoreRequest::GetRecord(_) | StoreRequest::RepairRecord(_));
+            |request: &StoreRequest| *request == read_fence || matches!(request, StoreRequest::RepairRecord(_));
         if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(is_scrub) {
             self.listing = Some(cx.committed.clone());
             cx.call_store(&url, StoreRequest::ListObjects);
             // Only once, so that a fence that gives errors does not hold up the next listing.
-            cx.call_store_once(&url, StoreRequest::GetRecord(self.fence.id.sequence));
+            cx.call_store_once(&url, read_fence);
         }
         self.reads.handle_tick(cx, &url);
     }
@@ -84,6 +85,7 @@ impl Scrub {
             }
             (StoreRequest::ListObjects, _) => self.compare(cx, Vec::new()),
             (StoreRequest::ReadObject(object), answer) => self.reads.handle_read(cx, object, answer),
+            (StoreRequest::GetRecord(other), _) if other != sequence => {}
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
                 cx.note("the store has lost this term's fence; putting it back".into());
                 cx.call_store(&url, StoreRequest::CreateRecord { sequence, record });
