@@ -89,6 +89,7 @@ impl Control {
             read: Vec::new(),
             listed: None,
             listed_at_fence: None,
+            stored_job_at_fence: None,
             newest_attempt: 0,
             remembered: None,
             accepted: None,

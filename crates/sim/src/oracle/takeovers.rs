@@ -45,6 +45,8 @@ pub struct LeaderKnowledge {
     /// The highest number in its last listing of a store's records, and in the last before it made its last fence.
     pub listed: Option<u64>,
     pub listed_at_fence: Option<u64>,
+    /// The job of the record with that number, if it had read it by then.
+    pub stored_job_at_fence: Option<JobId>,
     /// The highest index of an attempt that it has heard of, from its ledger or from a host.
     pub newest_attempt: u64,
     /// The newest record that it has had since it last led.
@@ -57,6 +59,8 @@ impl LeaderKnowledge {
     pub fn note_fence(&mut self) {
         self.heard_at_fence.clone_from(&self.heard);
         self.listed_at_fence = self.listed;
+        let newest = self.read.iter().rfind(|record| Some(record.id.sequence) == self.listed);
+        self.stored_job_at_fence = newest.map(|record| record.job);
     }
 }
 

@@ -392,8 +392,12 @@ impl World {
                 let is_other = |job: JobId| self.oracle.other_jobs.contains(&job);
                 let have_met =
                     is_other(record.job) || contents.sound_records().all(|it| it.job == record.job || is_other(it.job));
-                // A starting one sees only the newest record, which may be its own job's.
-                let is_blind = !is_fence(record) || contents.sound_records().any(|it| it.job == record.job);
+                let is_running = !is_fence(record) || self.oracle.records.has_begun(record.ballot());
+                // A starting one sees only the newest record, and as it was when the leader looked.
+                let seen = self.knowledge[call.control].stored_job_at_fence;
+                let is_blind = is_running
+                    || seen.is_none_or(|job| job == record.job)
+                    || contents.sound_records().any(|it| it.job == record.job);
                 if have_met && is_blind && self.storage.store(call.store).was_emptied {
                     return Ok(());
                 }
@@ -410,7 +414,12 @@ impl World {
             }
             StoreRequest::RepairRecord(record) => {
                 let is_ours = job_at(&record.id.sequence).is_none_or(|job| job == record.job);
-                demand!(is_ours, Saved, "another job's commit record is replaced");
+                // Once two jobs have met in an emptied store, nothing says whose a damaged record is.
+                let is_damaged = contents.records.get(&record.id.sequence).is_some_and(|slot| slot.is_damaged);
+                let mut jobs = job_at(&record.id.sequence).into_iter().chain([record.job]);
+                let have_met =
+                    self.storage.store(call.store).was_emptied && jobs.any(|job| self.oracle.other_jobs.contains(&job));
+                demand!(is_ours || (is_damaged && have_met), Saved, "another job's commit record is replaced");
             }
             StoreRequest::Delete { records, objects } => {
                 let mut owners = records.iter().filter_map(job_at).chain(objects.iter().map(|name| name.owner.job));
