@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::lineage::Shared;
 use instep_protocol::piece::PieceKey;
 use instep_protocol::{DiskId, JobId, Step, Time};
 use rustc_hash::FxHashSet;
@@ -234,10 +235,16 @@ impl World {
         let disks = || self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents);
         let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
         // Of two histories, the operator keeps one.
+        // If nothing is left of the ledger's, the fence may have only the initial state of the other.
+        let in_ledger = self.ledgers[self.knowledge[control].ledger.0].newest_record().filter(|record| {
+            let is_left = record.step > Step(0) && fence.lineage.shared_with(&record.lineage) == Shared::UpTo(None);
+            self.oracle.fork.is_some() && record.job == known.job && is_left && fence.state() == Some(Step(0))
+        });
+        let chosen = in_ledger.map_or(fence.ballot(), |record| record.ballot());
         let is_chosen = |record: &&Arc<CommitRecord>| {
-            self.oracle.fork.is_none() || self.oracle.records.descends(fence.ballot(), record.ballot())
+            self.oracle.fork.is_none() || self.oracle.records.descends(chosen, record.ballot())
         };
-        let newest = on_disks.chain([&known]).filter(is_chosen).max_by_key(|record| record.id)?;
+        let newest = on_disks.chain([&known]).chain(in_ledger).filter(is_chosen).max_by_key(|record| record.id)?;
         let store = StoreId::of(newest).filter(|old| Some(*old) == StoreId::of(fence));
         // The leader may have read the store before a restore brought a piece back.
         let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
