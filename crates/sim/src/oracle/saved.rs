@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 
 use super::{Authority, Entrant, Oracle, Position, Promise, Violation, broken, demand};
 use crate::ledger::LedgerId;
-use crate::storage::{FOREIGN_JOB, Storage, StoreId};
+use crate::storage::{FOREIGN_JOB, Storage, Store, StoreId};
 
 /// A worker applies a step, on its receipt or in a replay.
 #[derive(Clone, Copy)]
@@ -140,10 +140,7 @@ impl Oracle {
                 Authority::Ledger(_) => self.records.is_synced_by(applied.attempt, &landing.witnesses),
             };
             let is_kept = |key: PieceKey| match landing.authority {
-                Authority::Store(store) => {
-                    let store = storage.store(store);
-                    store.contents.pieces().any(|stored| stored == key) || store.destroyed.contains(&key)
-                }
+                Authority::Store(store) => self.is_stored_or_destroyed(storage.store(store), key),
                 Authority::Ledger(_) => is_on_disks(storage, &key),
             };
             // Deletions are judged as they happen, so the whole of the store needs a look only when a term is new.
@@ -160,12 +157,19 @@ impl Oracle {
         Ok(())
     }
 
+    /// Whether the store has the piece, or a fault has taken its last copy or the one that a record names.
+    fn is_stored_or_destroyed(&self, store: &Store, key: PieceKey) -> bool {
+        store.contents.pieces().any(|stored| stored == key)
+            || store.destroyed.contains(&key)
+            || store.destroyed_copies.iter().any(|(object, lost)| *lost == key && self.named_objects.contains(object))
+    }
+
     /// A receipt may come so late that a snapshot has replaced the step in the log.
     fn is_in_snapshot(&self, applied: Applied, storage: &Storage) -> bool {
         let mut later = self.manifests.iter().filter(|manifest| self.is_at_or_after(manifest, applied));
         later.any(|manifest| {
             let is_in = |store: Option<StoreId>, key: PieceKey| match store.map(|store| storage.store(store)) {
-                Some(store) => store.contents.pieces().any(|stored| stored == key) || store.destroyed.contains(&key),
+                Some(store) => self.is_stored_or_destroyed(store, key),
                 None => is_on_disks(storage, &key),
             };
             let mut places = self.records.namings(manifest.attempt).map(|landing| landing.store);
