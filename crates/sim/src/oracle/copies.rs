@@ -25,6 +25,8 @@ const RECOVERED: Duration = ms(2_500);
 const INTRODUCED: Duration = ms(300);
 /// A job that makes steps and has no fault replaces a lost copy within this long.
 const REPLACED_WITHIN: Duration = ms(3_000);
+/// It gets one more millisecond for every so many bytes of its state, which a host may have to copy.
+const COPIED_PER_MS: u64 = 500_000;
 
 /// What a commit record has made the job rely on.
 struct Reliance {
@@ -126,12 +128,13 @@ impl Cluster {
         let needed = (is_steady && record.store.is_none()).then(|| record.needed().map(|location| location.key));
         let lacking = needed.into_iter().flatten().find(|key| copies(key) < wanted);
 
+        let copying = ms(world.scenario.words * world.scenario.word_bytes / COPIED_PER_MS);
         let (now, since) = (world.now, &mut self.world.oracle.copies.lacking_since);
         let Some(PieceKey { kind, index, step, .. }) = lacking else {
             *since = None;
             return Ok(true);
         };
-        let in_time = now < *since.get_or_insert(now) + REPLACED_WITHIN;
+        let in_time = now < *since.get_or_insert(now) + REPLACED_WITHIN + copying;
         demand!(in_time, Saved, "a lost copy of {kind:?} {index} of step {step} is not replaced");
         Ok(false)
     }
