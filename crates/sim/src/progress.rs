@@ -109,7 +109,8 @@ impl Cluster {
                     *now > since.max(self.nemesis.troubled_until).max(self.progress.held_in_recovery) + BLAME_WITHIN;
                 demand!(!overdue || !oracle.has_culprit(attempt), Blame as Hang, "{} gets no error", name(&worker.id));
             }
-            let unnoticed = worker.user.drift_deadline(scenario).is_some_and(|last| worker.applied() > last);
+            let is_overdue = worker.user.drift_deadline(scenario).is_some_and(|last| worker.applied() > last);
+            let unnoticed = is_overdue && !worker.user.may_have_put_off_hashing(worker.applied() < ledger.agreed);
             demand!(!unnoticed, Joiner, "the drift of {} has passed its window", name(&worker.id));
             // A learner may put its hashes off only while it follows members that have the state.
             let is_late =

@@ -145,6 +145,12 @@ impl User {
         self.drifted_as_learner && self.unanswered_reports == 0 && self.drifted.is_some_and(|at| at < step)
     }
 
+    /// A learner hashes its state only at the newest step. So one that is behind has yet to find its drift, and one that
+    /// has just reported it may have found it late.
+    pub fn may_have_put_off_hashing(&self, is_behind: bool) -> bool {
+        self.drifted_as_learner && (is_behind || self.unanswered_reports > 0)
+    }
+
     /// The last step that it may apply with its drift unnoticed. A member hashes one word in turn before each step.
     /// A learner hashes its whole state, but only a mebibyte for each millisecond that the job's steps take.
     pub fn drift_deadline(&self, scenario: &Scenario) -> Option<Step> {
