@@ -1,0 +1,77 @@
+//! Runs that look like a broken promise and are none. The oracle once objected to each of them.
+
+use instep_protocol::Step;
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
+use instep_protocol::message::DecisionKind;
+use instep_protocol::piece::ObjectName;
+use instep_sim::script::{Request, Setup, ms, secs};
+
+#[test]
+fn a_step_whose_object_is_lost_after_it_was_found_is_reported_although_its_spare_copy_is_deleted() {
+    Setup { store: true, takeover_wait: secs(60), state_bytes: 32, ..Setup::default() }.play(|job| {
+        job.run_until("the first snapshot is released", |job| job.ledger().commit.keep_from > Step(1));
+        let step = job.committed() + 2;
+        let record = job.intercept("the step's record", move |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.step.0 == step)
+        });
+        let named = *job.store().objects.keys().find(|name| name.step.0 == step).unwrap();
+        let spare = ObjectName { step: Step(0), id: 1, ..named };
+        job.damage_store(|store| {
+            let object = store.objects.remove(&named).unwrap();
+            store.objects.insert(spare, object);
+        });
+        job.run_until("the leader has deleted the copy", |job| !job.store().objects.contains_key(&spare));
+        job.release(record);
+        job.run_until_committed(step);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_large_state_takes_its_time_to_get_another_copy() {
+    let setup = Setup { hosts: 1, late_hosts: 1, state_bytes: 15 << 30, disk_delay: ms(100), ..Setup::default() };
+    Setup { timings: 1, ..setup }.play(|job| {
+        job.run_steps(2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_that_is_behind_finds_its_drift_at_the_newest_step() {
+    Setup { spares: 1, finish: Finish::Advance, state_bytes: 32, ..Setup::default() }.play(|job| {
+        job.run_until("the spare is up to date", |job| job.applied_on(3).iter().any(|it| it.0 >= job.committed()));
+        let pause = job.pause_worker(3, 0);
+        job.run_steps(25);
+        job.make_drift(3, 0);
+        job.end(pause);
+        job.run_until("it has loaded the state again", |job| job.count("drifts healed") > 0);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_steps_of_a_second_history_are_given_up_although_the_first_has_nothing_left() {
+    Setup { etcd: true, cold: true, late_hosts: 1, hosts: 1, ..Setup::default() }.play(|job| {
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let created = job.back_up_ledger();
+        job.start_host(0);
+        job.run_steps(5);
+        job.kill_coordinator(0);
+        job.lose_disk(0);
+
+        job.allow_excused_fork();
+        let rival = job.start_rival(created);
+        job.start_host(1);
+        job.run_until("the rival has committed steps", |job| {
+            job.status_of(rival).is_some_and(|it| it.committed.0 >= 3)
+        });
+        job.kill_coordinator(rival);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("two histories");
+        job.run_for(secs(7));
+        job.decide(DecisionKind::Recover, true);
+        job.settle();
+    });
+}

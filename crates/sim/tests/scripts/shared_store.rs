@@ -1,0 +1,176 @@
+//! Two leaders, or two jobs, in a store that has lost records.
+
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::message::ToLeader;
+use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
+
+fn with_a_store() -> Setup {
+    Setup { store: true, ..Setup::default() }
+}
+
+fn intercept_record(job: &mut Script, of: usize) -> Hold {
+    job.intercept("a commit record", move |request| {
+        matches!(request, Request::Store { coordinator, request: StoreRequest::CreateRecord { .. } } if coordinator == of)
+    })
+}
+
+fn hold_records(job: &mut Script, of: usize) -> Hold {
+    job.hold(move |request| match request {
+        Request::Store { coordinator, request: StoreRequest::CreateRecord { sequence, record } } => {
+            coordinator == of && *sequence != record.lineage.current().sequence
+        }
+        _ => false,
+    })
+}
+
+/// Empties the store, and lets a stray run create another job there and put `records` records. It is then killed.
+fn create_another_job(job: &mut Script, records: u64) {
+    job.allow_excused_fork();
+    job.damage_store(|store| store.records.clear());
+    let stray = job.stray_coordinator();
+    let later = job.hold(move |request| match request {
+        Request::Store { coordinator, request: StoreRequest::CreateRecord { sequence, .. } } => {
+            coordinator == stray && *sequence > records
+        }
+        _ => false,
+    });
+    let host = job.start_stray_run();
+    job.run_until("the other job has put its records", |job| job.is_holding(later));
+    job.kill_host(host);
+    job.discard(later);
+}
+
+#[test]
+fn a_leader_that_has_begun_in_the_gap_below_a_fence_is_noticed() {
+    with_a_store().play(|job| {
+        let store = job.back_up_store();
+        job.run_steps(3);
+        job.black_out();
+        job.run_for(ms(500));
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        job.start_all();
+        let fence = intercept_record(job, 0);
+
+        let records = hold_records(job, job.stray_coordinator());
+        let stray = job.start_stray_run();
+        job.run_until("the stray run has computed a step", |job| {
+            job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty())
+        });
+        job.kill_host(stray);
+        job.discard(records);
+        job.release(fence);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_late_put_does_not_hide_a_leader_that_has_begun_below_it() {
+    with_a_store().play(|job| {
+        let store = job.back_up_store();
+        job.run_steps(3);
+        let record = intercept_record(job, 0);
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        let pause = job.pause_coordinator(0);
+        let records = hold_records(job, job.stray_coordinator());
+        let stray = job.start_stray_run();
+        job.run_until("the stray run has computed a step", |job| {
+            job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty())
+        });
+        job.kill_host(stray);
+        job.discard(records);
+        job.release(record);
+        job.end(pause);
+        job.kill_host(2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_fence_is_not_put_again_once_a_host_has_told_of_later_steps() {
+    Setup { coordinators: 2, ..with_a_store() }.play(|job| {
+        let first = job.leader().unwrap();
+        job.kill_coordinator(first);
+        let fence = intercept_record(job, 1 - first);
+        let (ledger, number) = (job.back_up_ledger(), job.ledger().commit.id.sequence + 1);
+        let pause = job.pause_coordinator(1 - first);
+        job.start_coordinator(first);
+        job.run_steps(3);
+        job.kill_coordinator(first);
+
+        let answer = job.hold(|request| matches!(request, Request::StoreAnswer { answer: StoreAnswer::Taken, .. }));
+        job.release(fence);
+        job.run_until("the first put has been answered", |job| job.is_holding(answer));
+        job.damage_store(|store| drop(store.records.split_off(&number)));
+        job.restore_ledger(ledger);
+        job.end(pause);
+        (0..3).for_each(|host| job.reset_links(host));
+        let inventory = job.intercept("a host's answer", |request| {
+            matches!(request, Request::ToCoordinator { message: ToLeader::Inventory(it), .. } if it.record.is_some())
+        });
+        job.release(inventory);
+        job.fail_answers(answer);
+        job.run_for(secs(1));
+        job.settle();
+    });
+}
+
+#[test]
+fn the_records_of_a_job_that_was_created_in_an_emptied_store_are_not_deleted() {
+    Setup { takeover_wait: secs(60), ..with_a_store() }.play(|job| {
+        let record = intercept_record(job, 0);
+        let before = job.ledger().commit.id.sequence;
+        // The scrub would notice the other job's fence.
+        job.hold(|request| matches!(request, Request::Store { coordinator: 0, request: StoreRequest::GetRecord(1) }));
+        let listing =
+            job.hold(|it| matches!(it, Request::Store { coordinator: 0, request: StoreRequest::ListRecords }));
+        create_another_job(job, before);
+        job.release(record);
+        job.run_steps(12);
+        job.release(listing);
+        job.run_until("old records of ours are deleted", |job| !job.store().records.contains_key(&(before + 1)));
+        assert!((1..=before).all(|number| job.store().records.contains_key(&number)));
+    });
+}
+
+#[test]
+fn a_fence_that_is_on_its_way_as_another_job_is_created_is_a_known_limit() {
+    with_a_store().play(|job| {
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        let fence = intercept_record(job, 0);
+        create_another_job(job, 1);
+        job.release(fence);
+        assert_eq!((job.store().records.len(), job.excuse()), (2, Some("excused: two jobs met in an emptied store")));
+    });
+}
+
+#[test]
+fn a_fence_that_is_put_back_as_another_job_is_created_is_a_known_limit() {
+    Setup { takeover_wait: secs(60), ..with_a_store() }.play(|job| {
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_steps(2);
+        hold_records(job, 0);
+        job.run_for(ms(100));
+        job.damage_store(|store| store.records.clear());
+        let fence =
+            job.hold(|it| matches!(it, Request::Store { coordinator: 0, request: StoreRequest::CreateRecord { .. } }));
+        job.run_until("the fence is being put back", |job| job.is_holding(fence));
+        create_another_job(job, 1);
+        job.release(fence);
+        assert_eq!((job.store().records.len(), job.excuse()), (2, Some("excused: two jobs met in an emptied store")));
+    });
+}
+
+#[test]
+fn a_damaged_record_of_another_job_in_the_place_of_our_fence_is_a_known_limit() {
+    Setup { takeover_wait: secs(60), ..with_a_store() }.play(|job| {
+        hold_records(job, 0);
+        let read = job.hold(|it| matches!(it, Request::Store { coordinator: 0, request: StoreRequest::GetRecord(1) }));
+        job.run_until("the scrub reads the fence", |job| job.is_holding(read));
+        create_another_job(job, 1);
+        job.damage_record(1);
+        job.release(read);
+        job.run_until("it is replaced", |job| job.count("commit records repaired") > 0);
+    });
+}
