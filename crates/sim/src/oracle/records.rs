@@ -13,6 +13,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::ledger::LedgerId;
 use crate::storage::StoreId;
 
+const BEFORE_ANY_HOST: &str = "excused: a ledger rolled back to before any host, and none there";
+
 /// The place whose records say what is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Authority {
@@ -274,6 +276,11 @@ impl Records {
         missed: &Landing,
         tells: impl Fn(&CommitRecord) -> bool,
     ) -> Option<&'static str> {
+        if self.has_begun_with_hosts_after(ballot, missed)
+            && !self.takeovers[&ballot].evidence.iter().any(|it| tells(it))
+        {
+            return Some(BEFORE_ANY_HOST);
+        }
         let own_terms = self.takeovers.get(&ballot)?.lineage.iter().filter(|it| !self.descends(missed.ballot, **it));
         own_terms.filter_map(|ballot| self.takeovers.get(ballot)).find_map(|takeover| {
             if !takeover.had_quorum || takeover.evidence.iter().any(|record| tells(record)) {
@@ -294,9 +301,27 @@ impl Records {
                 Authority::Ledger(_) if fence.ledger != missed.ledger => Some("excused: two ledgers and a partition"),
                 Authority::Ledger(_) if !was_rolled_back => None,
                 Authority::Ledger(_) if has_witnesses => Some("excused: a ledger rolled back, and a stale quorum"),
-                Authority::Ledger(_) => Some("excused: a ledger rolled back to before any host, and none there"),
+                Authority::Ledger(_) => Some(BEFORE_ANY_HOST),
             }
         })
+    }
+
+    /// Whether the term of `ballot` rests on a leader that got the job's first witnesses only after a successor had
+    /// written `missed`, and their ledger had lost that. Such a leader needs no takeover, since it has nobody to ask.
+    fn has_begun_with_hosts_after(&self, ballot: Ballot, missed: &Landing) -> bool {
+        let later = || self.landings.iter().skip_while(|it| !std::ptr::eq(*it, missed));
+        let is_oblivious = |term: &Ballot| {
+            let first = self.landings.iter().find(|it| self.descends(*term, it.ballot) && !it.witnesses.is_empty());
+            self.descends(missed.ballot, *term)
+                && first.is_some_and(|first| {
+                    (first.ballot, first.authority) == (*term, missed.authority)
+                        && later().any(|it| std::ptr::eq(it, first))
+                })
+        };
+        matches!(missed.authority, Authority::Ledger(_))
+            && missed.is_lost
+            && !self.descends(ballot, missed.ballot)
+            && self.takeovers.get(&ballot).is_some_and(|takeover| takeover.lineage.iter().any(is_oblivious))
     }
 
     /// The terms that opened an attempt or committed it.
