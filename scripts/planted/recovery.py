@@ -6,11 +6,22 @@ ACCEPT = "protocol/src/coordinator/recovery/accept.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
 JOB = "protocol/src/coordinator/recovery/job.rs"
 MODULE = "protocol/src/coordinator/recovery/mod.rs"
+STATE_CHECKS = "protocol/src/host/state_checks.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 REFUSALS = "protocol/src/host/refusals.rs"
 SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
 
 RECOVERY = [
+    scripted(
+        "other-job-superseded",
+        [Edit(JOB, ".filter(|(ours, theirs)| ours != theirs)", ".filter(|(ours, theirs)| ours != theirs && false)")],
+        "a_leader_that_has_seen_another_job_in_its_emptied_store_puts_nothing_there",
+    ),
+    scripted(
+        "follower-never-hashes",
+        [Edit(STATE_CHECKS, "is_none_or(is_affordable)", "is_none_or(|last| is_affordable(last) && false)")],
+        "a_learner_that_is_up_to_date_finds_its_drift_in_time",
+    ),
     scripted(
         "rival-below-the-fence",
         [Edit(MODULE, "nth_back(1) > start.listed", "nth_back(1) > start.listed.max(Some(u64::MAX))")],

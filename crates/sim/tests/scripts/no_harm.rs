@@ -29,6 +29,26 @@ fn a_step_whose_object_is_lost_after_it_was_found_is_reported_although_its_spare
 }
 
 #[test]
+fn a_new_jobs_leader_that_wakes_to_a_restored_ledger_and_a_new_host_is_a_known_limit() {
+    Setup { coordinators: 2, cold: true, hosts: 1, ..Setup::default() }.play(|job| {
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let (created, pause) = (job.back_up_ledger(), job.pause_coordinator(0));
+        job.start_coordinator(1);
+        job.start_host(0);
+        job.run_steps(2);
+        job.kill_coordinator(1);
+        job.lose_disk(0);
+        job.restore_ledger(created);
+        job.allow_excused_fork();
+        job.end(pause);
+        job.start_host(0);
+        job.run_until("the first step is committed again", |job| job.excuse().is_some());
+        assert_eq!(job.excuse(), Some("excused: a ledger rolled back to before any host, and none there"));
+    });
+}
+
+#[test]
 fn a_large_state_takes_its_time_to_get_another_copy() {
     let setup = Setup { hosts: 1, late_hosts: 1, state_bytes: 15 << 30, disk_delay: ms(100), ..Setup::default() };
     Setup { timings: 1, ..setup }.play(|job| {
@@ -47,6 +67,16 @@ fn a_learner_that_is_behind_finds_its_drift_at_the_newest_step() {
         job.end(pause);
         job.run_until("it has loaded the state again", |job| job.count("drifts healed") > 0);
         job.settle();
+    });
+}
+
+/// The counterpart of the last script. Only the oracle objects if the spare takes too long.
+#[test]
+fn a_learner_that_is_up_to_date_finds_its_drift_in_time() {
+    Setup { spares: 1, state_bytes: 32, ..Setup::default() }.play(|job| {
+        job.run_steps(10);
+        job.make_drift(3, 0);
+        job.run_steps(15);
     });
 }
 

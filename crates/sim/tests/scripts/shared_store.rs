@@ -133,6 +133,17 @@ fn the_records_of_a_job_that_was_created_in_an_emptied_store_are_not_deleted() {
 }
 
 #[test]
+fn a_leader_that_has_seen_another_job_in_its_emptied_store_puts_nothing_there() {
+    with_a_store().play(|job| {
+        job.kill_coordinator(0);
+        create_another_job(job, 1);
+        job.start_coordinator(0);
+        job.run_for(secs(10));
+        assert!(job.status_of(0).is_some_and(|status| status.recovering));
+    });
+}
+
+#[test]
 fn a_fence_that_is_on_its_way_as_another_job_is_created_is_a_known_limit() {
     with_a_store().play(|job| {
         job.kill_coordinator(0);
