@@ -32,7 +32,7 @@ enum Put {
     Written(HostId),
     /// The leader is looking for the object in its own store.
     Sought(HostId),
-    Found,
+    Found(HostId),
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +56,10 @@ impl Slice {
     fn change_copy(&mut self, host: HostId, from: Copy, to: Copy) -> bool {
         let holder = self.holders.iter_mut().find(|holder| **holder == (host, from));
         holder.map(|(_, copy)| *copy = to).is_some()
+    }
+
+    fn is_found(&self) -> bool {
+        matches!(self.put, Some(Put::Found(_)))
     }
 
     fn holders_with(&self, wanted: Copy) -> impl Iterator<Item = HostId> {
@@ -140,13 +144,18 @@ impl Slices {
     }
 
     /// Returns the written objects that the leader is to look for, unless it is still looking for the last ones.
+    ///
+    /// The last lookup is for every slice. A snapshot may take minutes, and the store may have lost its first slices since.
     pub fn seek(&mut self) -> Vec<u32> {
         if self.slices.iter().any(|slice| matches!(slice.put, Some(Put::Sought(_)))) {
             return Vec::new();
         }
+        let is_written = |slice: &Slice| matches!(slice.put, Some(Put::Written(_)));
+        let is_last =
+            self.slices.iter().any(is_written) && self.slices.iter().all(|slice| is_written(slice) || slice.is_found());
         let mut objects = Vec::new();
-        for slice in &mut self.slices {
-            if let Some(Put::Written(writer)) = slice.put {
+        for slice in self.slices.iter_mut().filter(|slice| is_last || is_written(slice)) {
+            if let Some(Put::Written(writer) | Put::Found(writer)) = slice.put {
                 slice.put = Some(Put::Sought(writer));
                 objects.push(slice.object);
             }
@@ -158,7 +167,7 @@ impl Slices {
     pub fn handle_sought(&mut self, object: u32, is_found: bool) -> Option<HostId> {
         let slice = self.of_object(object)?;
         let Some(Put::Sought(writer)) = slice.put else { return None };
-        slice.put = Some(if is_found { Put::Found } else { Put::Unassigned });
+        slice.put = Some(if is_found { Put::Found(writer) } else { Put::Unassigned });
         Some(writer)
     }
 
@@ -198,7 +207,7 @@ impl Slices {
         let has_hope = |index: usize, host: HostId| match self.slices[index].put {
             None => self.part(index).all(|slice| is_usable(host, slice)),
             Some(Put::Unassigned | Put::Running(_)) => is_usable(host, &self.slices[index]),
-            Some(Put::Written(_) | Put::Sought(_) | Put::Found) => true,
+            Some(Put::Written(_) | Put::Sought(_) | Put::Found(_)) => true,
         };
         let holders = |index: usize| self.slices[index].holders.iter().map(|(host, _)| *host);
         let examined = if self.sink == Sink::Disk { self.parts } else { self.slices.len() };
@@ -217,7 +226,7 @@ impl Slices {
             None => slice.holders_with(Copy::InMemory).any(|host| !lost.contains(&host)),
             Some(Put::Running(writer)) => slice.copy_of(writer) == Some(Copy::InMemory) && !lost.contains(&writer),
             Some(Put::Written(_) | Put::Sought(_)) => true,
-            Some(Put::Unassigned | Put::Found) => false,
+            Some(Put::Unassigned | Put::Found(_)) => false,
         })
     }
 
@@ -241,7 +250,7 @@ impl Slices {
         };
         let is_saved = match self.sink {
             Sink::Disk => (0..self.parts).all(|part| keepers(part).iter().any(|host| !lost.contains(host))),
-            Sink::Store => self.slices.iter().all(|slice| slice.put == Some(Put::Found)),
+            Sink::Store => self.slices.iter().all(Slice::is_found),
         };
         if !is_saved {
             return None;
