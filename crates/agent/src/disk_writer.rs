@@ -205,7 +205,11 @@ impl Lane {
     }
 
     fn write(&self, batch: &[QueuedWrite]) {
-        let pieces = batch.iter().flat_map(|write| &write.pieces);
+        // A host that has restarted is told to copy pieces that its disk may still have. Each time would take more room.
+        let is_new = |write: &QueuedWrite, piece: &Piece| {
+            !matches!(write.id, WriteId::Copy(_)) || !self.disk.read(piece.key).is_ok_and(|it| it.is_some())
+        };
+        let pieces = batch.iter().flat_map(|write| write.pieces.iter().filter(|piece| is_new(write, piece)));
         let pieces: Vec<_> = pieces.map(|piece| (piece.key, &piece.bytes[..])).collect();
         let meter = |bytes| {
             *lock(&self.lagging_since) = Some(Instant::now());
@@ -230,6 +234,23 @@ mod tests {
     use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
 
     use super::*;
+
+    #[test]
+    fn a_copy_of_a_piece_that_the_disk_has_takes_no_more_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, mut events) = Desk::new();
+        let disk = Arc::new(Disk::open(dir.path()).unwrap());
+        let traffic = Traffic::default();
+        let writer = DiskWriter::new(disk, Arc::default(), desk, traffic.clone()).unwrap();
+        let key = PieceKey { kind: PieceKind::Slice, ..ObjectName::default().probe_key() };
+        let id = WriteId::Copy(instep_protocol::message::CopyId { kind: key.kind, of: 1, part: 0 });
+        let written = [(); 2].map(|()| {
+            writer.write(id, vec![Piece { key, bytes: vec![1; 1 << 20].into(), hash: None }]);
+            assert!(matches!(events.blocking_recv(), Some(Event::Written(_, Sink::Disk, Ok(())))));
+            traffic.moved()[Flow::Disk]
+        });
+        assert!(written[0] > 0 && written[0] == written[1], "{written:?}");
+    }
 
     #[test]
     fn a_lane_that_is_far_behind_refuses_writes_and_holds_up_nothing_else() {

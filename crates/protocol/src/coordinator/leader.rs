@@ -141,9 +141,7 @@ impl Leader {
             ToLeader::Missing { failure, tries } => {
                 // The first tries may only lack an address, or have raced with a newer snapshot.
                 if tries >= 3 {
-                    if !failure.is_only_slow() {
-                        self.snapshots.missing = Some((failure.what.clone(), cx.now));
-                    }
+                    self.snapshots.handle_missing(cx, &failure);
                     self.failed_downloads.handle_report(cx, host, failure);
                 }
                 cx.send(host, ToHost::Directory(cx.fleet.directory()));

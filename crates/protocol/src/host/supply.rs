@@ -219,7 +219,8 @@ impl Supply {
         match held.filter(|held| serves(held) && (held.id == newest.id || !is_unreadable)) {
             Some(held) if cx.now >= self.retry_at && self.image_failure.is_some() => {
                 self.image_failure = None;
-                self.fetch(cx, Wanted::Snapshot(held));
+                // The newest record may name further copies of the same snapshot.
+                self.fetch(cx, Wanted::Snapshot(if held.id == newest.id { newest.clone() } else { held }));
             }
             Some(_) => {}
             None => {

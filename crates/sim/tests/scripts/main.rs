@@ -7,6 +7,7 @@ mod learners;
 mod membership;
 mod no_harm;
 mod recover;
+mod repairs;
 mod retention;
 mod shared_store;
 mod snapshots;

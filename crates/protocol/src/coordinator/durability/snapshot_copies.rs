@@ -29,7 +29,8 @@ const UNREADABLE: Duration = ms(3_000);
 
 #[derive(Clone, Debug)]
 struct Spreading {
-    snapshot: u64,
+    /// With the copies that it had at first.
+    snapshot: Arc<Manifest>,
     copies: DiskCopies,
     /// When each host first failed to fetch each part.
     failures: BTreeMap<(HostId, u32), Time>,
@@ -48,7 +49,7 @@ impl SnapshotCopies {
             self.0 = None;
             return;
         };
-        self.0.take_if(|spreading| spreading.snapshot != manifest.id);
+        self.0.take_if(|spreading| !Arc::ptr_eq(&spreading.snapshot, manifest));
         let spreading = self.0.get_or_insert_with(|| Spreading::begin(cx, manifest));
         let is_there = |host| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < SILENT);
         if spreading.copies.has_lost_a_part(is_there) {
@@ -64,7 +65,7 @@ impl SnapshotCopies {
     pub fn complete(&self, cx: &Context, mut new: NewSnapshot) -> Option<NewSnapshot> {
         if cx.sink() == Sink::Disk {
             // A snapshot that its own writers gave enough copies doesn't wait for the next `advance`.
-            let begun = self.0.as_ref().filter(|spreading| spreading.snapshot == new.manifest.id);
+            let begun = self.0.as_ref().filter(|spreading| Arc::ptr_eq(&spreading.snapshot, &new.manifest));
             let copies = match begun {
                 Some(spreading) => &spreading.copies,
                 None => &Spreading::begin(cx, &new.manifest).copies,
@@ -86,7 +87,7 @@ impl SnapshotCopies {
     }
 
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
-        let Some(spreading) = self.0.as_mut().filter(|spreading| spreading.snapshot == id.of) else { return };
+        let Some(spreading) = self.0.as_mut().filter(|spreading| spreading.snapshot.id == id.of) else { return };
         spreading.copies.handle_answer(cx, host, id.part, error.as_ref());
         let Some(CopyError::Fetch(missing)) = error else { return };
         if cx.fleet.get(host).is_none_or(|peer| copies::is_cut_off(cx, peer)) {
@@ -98,10 +99,10 @@ impl SnapshotCopies {
 }
 
 impl Spreading {
-    fn begin(cx: &Context, manifest: &Manifest) -> Self {
+    fn begin(cx: &Context, manifest: &Arc<Manifest>) -> Self {
         let parts = (0..).zip(manifest.replicas.iter().cloned());
         let copies = DiskCopies::new(cx.now, parts, LATE.0 + ms(manifest.bytes / LATE.1), manifest.id);
-        Self { snapshot: manifest.id, copies, failures: BTreeMap::new(), damage: None }
+        Self { snapshot: manifest.clone(), copies, failures: BTreeMap::new(), damage: None }
     }
 
     fn order_copies(&mut self, cx: &mut Context, manifest: &Manifest) {

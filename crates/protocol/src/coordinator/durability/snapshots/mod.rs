@@ -1,12 +1,14 @@
 //! When a snapshot is taken, and what follows when one is given up.
 //!
 //! `sources` chooses the workers, `taking` sees one snapshot through, and `slices` keeps track of its slices.
-//! Whether it counts is decided in [`super::proof`].
+//! Whether it counts is decided in [`super::proof`]. `recopying` says when the last one is copied again in its place.
 
+mod recopying;
 mod slices;
 mod sources;
 mod taking;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use self::sources::{Sources, is_checking_stores, lacks_newest};
@@ -21,7 +23,7 @@ use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::SnapshotReport;
 use crate::saved::Manifest;
-use crate::transfer::STALL;
+use crate::transfer::{FetchFailure, STALL};
 use crate::{HostId, Step, Time};
 
 /// A snapshot is due when the log is twice the state and this old, which keeps a learner's replay short...
@@ -41,6 +43,8 @@ const FAILING: (u32, Duration) = (3, ms(1_000));
 #[derive(Clone, Debug, Default)]
 pub struct Snapshots {
     taking: Option<Taking>,
+    /// The job's present snapshot, while it is being given further copies in place of a new one.
+    recopying: Option<Arc<Manifest>>,
     next_review: Time,
     /// When the last one was saved or given up.
     ended: Time,
@@ -59,6 +63,8 @@ pub struct Snapshots {
     pub finding: Option<Finding>,
     /// What a learner could get from nobody, and when it last said so.
     pub missing: Option<(String, Time)>,
+    /// The step of the last snapshot that was saved after such a report.
+    saved_for_learner: Option<Step>,
 }
 
 impl Snapshots {
@@ -71,7 +77,7 @@ impl Snapshots {
     }
 
     pub fn is_taking(&self) -> bool {
-        self.taking.is_some()
+        self.taking.is_some() || self.recopying.is_some()
     }
 
     /// The id in the names of the objects that are being written.
@@ -98,6 +104,15 @@ impl Snapshots {
             || protection.is_log_too_long()
             || retention::needs_snapshot(cx)
             || self.missing.as_ref().is_some_and(|(_, at)| *at > self.ended + 10 * BREATHER)
+    }
+
+    /// A learner's download keeps failing, which a new snapshot may cure. After errors and silence that is tried once for
+    /// each step, since the fault may be the learner's own, and snapshots of one step don't release each other.
+    pub fn handle_missing(&mut self, cx: &Context, failure: &FetchFailure) {
+        let is_lost = failure.shows_loss(|host| cx.fleet.is_heard(cx.now, host));
+        if !failure.is_only_slow() && (is_lost || self.saved_for_learner != Some(cx.record.agreed)) {
+            self.missing = Some((failure.what.clone(), cx.now));
+        }
     }
 
     /// Called when a step is agreed, before it is announced, so that workers copy their slices while they compute.
@@ -139,6 +154,10 @@ impl Snapshots {
 
     /// Orders a snapshot of the newest step, unless one is being taken or has just failed.
     pub fn order_from_members(&mut self, cx: &mut Context) {
+        // After a failure or a learner's report, the copies that are left may be unreadable.
+        if !self.is_taking() && self.failures == 0 && self.missing.is_none() {
+            self.recopying = recopying::remains(cx);
+        }
         self.order(cx, Comparison::of(cx));
     }
 
@@ -236,8 +255,8 @@ impl Snapshots {
     }
 
     pub fn give_up(&mut self, cx: &mut Context, why: String) {
-        if let Some(taking) = &self.taking {
-            cx.note(format!("gave up the snapshot of step {}: {why}", taking.manifest.step));
+        if let Some(step) = self.step() {
+            cx.note(format!("gave up the snapshot of step {step}: {why}"));
             (self.ended, self.failures, self.last_failure) = (cx.now, self.failures + 1, Some(why));
         }
         self.cancel(cx);
@@ -246,11 +265,16 @@ impl Snapshots {
     /// Drops the snapshot that is being taken, without counting that as a failure.
     pub fn cancel(&mut self, cx: &mut Context) {
         self.taking.take().inspect(|taking| taking.end(cx));
+        self.recopying = None;
+    }
+
+    fn step(&self) -> Option<Step> {
+        self.taking.as_ref().map(|taking| &taking.manifest).or(self.recopying.as_deref()).map(|manifest| manifest.step)
     }
 
     /// The snapshot that is being taken, once it is saved and proved.
-    pub fn saved(&self) -> Option<&Manifest> {
-        self.taking.as_ref()?.saved.as_deref()
+    pub fn saved(&self) -> Option<&Arc<Manifest>> {
+        self.taking.as_ref().and_then(|taking| taking.saved.as_ref()).or(self.recopying.as_ref())
     }
 
     /// Whether a snapshot is saved and proved, and may be named by a record that commits the steps up to `step`.
@@ -259,7 +283,7 @@ impl Snapshots {
     }
 
     pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
-        let manifest = self.taking.as_ref().filter(|_| self.is_ready(step))?.saved.clone()?;
+        let manifest = self.saved().filter(|_| self.is_ready(step))?.clone();
         // The next step may have been agreed since the snapshot was last looked at.
         let next = cx.record.step(manifest.step.next());
         if next.is_some_and(|next| next.state_hash != manifest.state_hash) {
@@ -272,8 +296,11 @@ impl Snapshots {
     pub fn handle_recorded(&mut self, cx: &mut Context) {
         let recorded = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
         // Another may have been ordered while the record was on its way. It is of use only if its step is later.
-        if self.taking.as_ref().map(|taking| taking.manifest.step) <= recorded {
+        if self.step() <= recorded {
             self.cancel(cx);
+        }
+        if self.missing.is_some() {
+            self.saved_for_learner = recorded;
         }
         (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
         (self.last_failure, self.missing, self.gathering) = (None, None, None);

@@ -1,0 +1,96 @@
+//! Repairs that meet a snapshot in progress, and repairs of a job that takes no step.
+
+use std::collections::BTreeSet;
+
+use instep_protocol::local::Finish;
+use instep_protocol::piece::{ObjectName, PieceKind};
+use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+
+/// The first slice of a snapshot has the number of the first part of a segment.
+fn is_later_slice(request: Request) -> bool {
+    matches!(request, Request::Put { name, .. } if name.index > 0)
+}
+
+fn is_in_store(job: &Script) -> bool {
+    job.ledger().commit.needed().all(|location| job.store().objects.contains_key(&location.object))
+}
+
+fn lose_object(job: &mut Script, object: ObjectName) {
+    job.damage_store(|store| drop(store.objects.remove(&object)));
+}
+
+/// How many snapshots have slices on a host's disk.
+fn snapshots_on(job: &Script, host: usize) -> usize {
+    let slices = job.disk(host).pieces.keys().filter(|key| key.kind == PieceKind::Slice);
+    BTreeSet::from_iter(slices.map(|key| key.origin)).len()
+}
+
+/// Leaves the job below `--min-workers`, with a snapshot of its newest step.
+fn lose_a_member(job: &mut Script) {
+    job.run_steps(3);
+    job.kill_host(0);
+    job.run_for(secs(5));
+}
+
+#[test]
+fn a_snapshot_from_before_a_lost_part_of_the_log_lets_no_step_be_committed() {
+    Setup { store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        let puts = job.hold(is_later_slice);
+        job.expect_within(secs(70), "a snapshot is being put", |job| job.is_holding(puts));
+        job.run_steps(10);
+        lose_object(job, job.ledger().commit.needed().last().unwrap().object);
+        job.run_until("the loss is found", |job| job.has_logged("are lost"));
+        job.run_for(secs(1));
+        let step = job.ledger().commit.step;
+        job.release(puts);
+        job.run_until("a further step is committed", |job| job.ledger().commit.step > step);
+        assert!(is_in_store(job));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_slice_that_is_lost_while_the_last_snapshot_is_being_saved_is_put_again() {
+    Setup { store: true, last_step: Some(20), ..Setup::default() }.play(|job| {
+        let is_last = |name: &ObjectName, index| name.step.0 == 20 && name.index == index;
+        let put = job.intercept("a slice", move |it| matches!(it, Request::Put { name, .. } if is_last(&name, 2)));
+        job.run_for(secs(1));
+        lose_object(job, *job.store().objects.keys().find(|name| is_last(name, 1)).unwrap());
+        job.release(put);
+        job.run_until("it has finished", |job| job.status().finished);
+        job.run_for(secs(5));
+        assert!(is_in_store(job));
+    });
+}
+
+#[test]
+fn hosts_that_come_and_go_while_the_job_waits_do_not_fill_the_disks() {
+    Setup { hosts: 4, min_workers: 4, ..Setup::default() }.play(|job| {
+        lose_a_member(job);
+        let before = snapshots_on(job, 1);
+        for _ in 0..5 {
+            job.lose_disk(3);
+            job.run_for(ms(500));
+            job.start_host(3);
+            job.run_for(secs(4));
+            assert_eq!(job.status().copies, 3);
+        }
+        assert_eq!(snapshots_on(job, 1), before);
+        job.black_out();
+        job.lose_disk(1);
+        job.settle_with_operator();
+    });
+}
+
+#[test]
+fn a_learner_that_reaches_no_other_host_does_not_fill_the_disks_while_the_job_waits() {
+    Setup { hosts: 4, late_hosts: 1, min_workers: 4, ..Setup::default() }.play(|job| {
+        lose_a_member(job);
+        let before = snapshots_on(job, 1);
+        job.cut(&[Node::Host(4)], &[1, 2, 3].map(Node::Host));
+        job.start_host(4);
+        job.run_for(secs(90));
+        assert!(snapshots_on(job, 1) <= before + 1, "{} snapshots", snapshots_on(job, 1));
+        job.settle();
+    });
+}
