@@ -259,3 +259,21 @@ fn an_object_of_another_leader_with_the_same_term_is_not_taken_for_abandoned() {
         job.settle();
     });
 }
+
+#[test]
+fn a_store_that_is_slow_to_delete_is_given_no_second_deletion_meanwhile() {
+    small_state().play(|job| {
+        let usual = most(job, secs(10), stored);
+        let is_deletion = |it: Request, of_records: bool| match it {
+            Request::Store { request: StoreRequest::Delete { records, .. }, .. } => records.is_empty() != of_records,
+            _ => false,
+        };
+        let first = [false, true].map(|of_records| job.intercept("a deletion", move |it| is_deletion(it, of_records)));
+        let second = job.hold(move |it| is_deletion(it, false) || is_deletion(it, true));
+        job.expect_throughout(secs(5), "there is no other", |job| !job.is_holding(second));
+        job.release(second);
+        first.into_iter().for_each(|deletion| job.release(deletion));
+        job.expect_within(secs(1), "it has caught up", |job| stored(job) < usual * 3 / 2);
+        job.settle();
+    });
+}

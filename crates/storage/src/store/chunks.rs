@@ -63,7 +63,7 @@ pub fn read(mut file: impl Read, bytes: &mut Vec<u8>, progress: Option<&Progress
 }
 
 /// A thread can't be cancelled, so it stops by itself once another copy of its request has won, or the request has stalled.
-fn report(progress: Option<&Progress>, bytes: usize) -> io::Result<()> {
+pub fn report(progress: Option<&Progress>, bytes: usize) -> io::Result<()> {
     match progress {
         Some(progress) if progress.is_over() => return Err(io::Error::other("the request is over")),
         Some(progress) => progress.moved(bytes as u64),

@@ -125,6 +125,7 @@ impl Directory {
     }
 
     pub async fn list(&self, folder: &'static str) -> Answer<Option<Vec<Listed>>> {
+        let progress = Progress::current();
         self.run(move |root| {
             let dir = root.join(folder);
             if !dir.try_exists().doing("list", &dir)? {
@@ -136,22 +137,27 @@ impl Directory {
             sync_if_writable(&dir)?;
             delete_old_drafts(&dir, &names);
             delete_old_drafts(root, &files::names(root).unwrap_or_default());
-            with_sizes(&dir, names).map(Some)
+            with_sizes(&dir, names, progress.as_ref()).map(Some)
         })
         .await
     }
 
+    /// Each file counts as progress, so that a long deletion is neither doubled nor given up.
     pub async fn delete(&self, folder: &'static str, names: Vec<String>) -> Answer<()> {
+        let progress = Progress::current();
         self.run(move |root| {
             let dir = root.join(folder);
             fs::metadata(&dir).doing("open", &dir)?;
             if folder == RECORDS {
                 mark_deletion(root)?;
             }
-            names.iter().map(|name| dir.join(name)).try_for_each(|path| match fs::remove_file(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-                other => other.doing("delete", &path),
-            })
+            for path in names.iter().map(|name| dir.join(name)) {
+                match chunks::report(progress.as_ref(), 0).and_then(|()| fs::remove_file(&path)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    other => other.doing("delete", &path)?,
+                }
+            }
+            Ok(())
         })
         .await
     }
@@ -171,8 +177,9 @@ impl Directory {
 }
 
 /// A file that has been deleted since it was listed is kept, with no bytes. [`list_records`] relies on that.
-fn with_sizes(dir: &Path, names: Vec<String>) -> Result<Vec<Listed>> {
-    let listed = |name: String| match fs::symlink_metadata(dir.join(&name)) {
+fn with_sizes(dir: &Path, names: Vec<String>, progress: Option<&Progress>) -> Result<Vec<Listed>> {
+    let look_up = |name: &str| chunks::report(progress, 0).and_then(|()| fs::symlink_metadata(dir.join(name)));
+    let listed = |name: String| match look_up(&name) {
         Ok(metadata) => Ok(Listed { name, bytes: metadata.len() }),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Listed { name, bytes: 0 }),
         Err(error) => Err(error).doing("list", dir),
@@ -291,6 +298,28 @@ pub fn delay(url: &Url) -> Result<Duration, String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn listing_and_deleting_are_seen_to_move_and_stop_when_they_are_given_up() {
+        use instep_protocol::transfer::{Kind, Timing};
+
+        let root = tempfile::tempdir().unwrap();
+        let directory = Directory::new(root.path().into(), Duration::ZERO);
+        directory.create_folders().await.unwrap();
+        ["a", "b"].iter().for_each(|name| fs::write(root.path().join(DATA).join(name), "").unwrap());
+        let origin = tokio::time::Instant::now() - Duration::from_secs(1);
+        let begin = || Progress::new(Timing::new(Kind::Upkeep).begin(Duration::ZERO), origin, None);
+
+        let (listing, deletion) = (begin(), begin());
+        listing.scope(directory.list(DATA)).await.unwrap();
+        deletion.scope(directory.delete(DATA, vec!["a".into()])).await.unwrap();
+        for progress in [&listing, &deletion] {
+            assert!(progress.transfer().stalls_at() > begin().transfer().stalls_at());
+        }
+        deletion.end();
+        assert!(deletion.scope(directory.delete(DATA, vec!["b".into()])).await.is_err());
+        assert_eq!(files::names(&root.path().join(DATA)).unwrap(), ["b"]);
+    }
 
     /// The reader is paused in the middle of each of its first listings. Meanwhile the newest record, which it has yet
     /// to reach, is replaced by one in the part of the directory that it has passed.

@@ -2,6 +2,9 @@
 //!
 //! What a record releases is deleted by name, so no listing of the data has to keep up with the job. The scrub's listings
 //! find the rest: probes, the remains of failed writes, and whatever an earlier leader or a failed deletion has left.
+//!
+//! One deletion of objects and one of records is under way at a time. Otherwise, in a store that is slow to delete, each
+//! listing would ask for the same ones again, and those requests would crowd out the commit records.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -45,6 +48,8 @@ pub struct Deleter {
     unchecked: BTreeSet<ObjectName>,
     /// Those for which that listing is in progress.
     checking: Option<BTreeSet<ObjectName>>,
+    /// Objects that go once the deletion in progress has ended.
+    queued: BTreeSet<ObjectName>,
     next_hold_listing: Time,
     /// `None` while a measurement is in progress.
     next_measurement: Option<Time>,
@@ -69,6 +74,7 @@ impl Deleter {
             issued: BTreeMap::new(),
             unchecked: BTreeSet::new(),
             checking: None,
+            queued: BTreeSet::new(),
             next_hold_listing: cx.now,
             next_measurement: Some(cx.now),
             has_snapshot: false,
@@ -167,6 +173,9 @@ impl Deleter {
             }
             _ => {}
         }
+        if matches!(request, StoreRequest::Delete { .. }) {
+            self.delete_queued(cx);
+        }
     }
 
     fn handle_records(&mut self, cx: &mut Context, url: &str, listed: &[u64]) {
@@ -177,6 +186,9 @@ impl Deleter {
         }
         let Some(newest_then) = self.listing_records.take() else { return };
         self.next_record_listing = cx.now + LIST_EVERY;
+        if cx.store_calls.is_pending(|it| matches!(it, StoreRequest::Delete { records, .. } if !records.is_empty())) {
+            return;
+        }
         let records = self.records.choose(listed, newest_then, newest);
         self.read_oldest(cx, url, records);
     }
@@ -234,10 +246,20 @@ impl Deleter {
         self.unchecked.extend(objects.filter(|object| retained.lets_go(object)));
     }
 
-    fn delete(&self, cx: &mut Context, objects: impl Iterator<Item = ObjectName>, saving: &[u64]) {
+    fn delete(&mut self, cx: &mut Context, objects: impl Iterator<Item = ObjectName>, saving: &[u64]) {
         let retained = self.retained(cx, saving);
-        let objects: Vec<_> = objects.filter(|object| retained.lets_go(object)).collect();
-        if let Some(url) = cx.config.store.clone().filter(|_| !objects.is_empty()) {
+        self.queued.extend(objects.filter(|object| retained.lets_go(object)));
+        self.delete_queued(cx);
+    }
+
+    fn delete_queued(&mut self, cx: &mut Context) {
+        let is_of_objects =
+            |it: &StoreRequest| matches!(it, StoreRequest::Delete { objects, .. } if !objects.is_empty());
+        if !self.queued.is_empty()
+            && !cx.store_calls.is_pending(is_of_objects)
+            && let Some(url) = cx.config.store.clone()
+        {
+            let objects = std::mem::take(&mut self.queued).into_iter().collect();
             cx.call_store(&url, StoreRequest::Delete { records: Vec::new(), objects });
         }
     }
