@@ -114,8 +114,9 @@ impl Uploader {
 
     pub fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>) {
         let (store, desk, traffic) = (self.store.clone(), self.desk.clone(), self.traffic.clone());
+        let queued = Instant::now();
         self.data.spawn(async move {
-            let outcome = async { store?.put(id, object, pieces, traffic).await }.await;
+            let outcome = async { store?.put(id, object, pieces, traffic, queued).await }.await;
             desk.post(Event::Written(id, Sink::Store, outcome));
         });
     }
@@ -144,9 +145,15 @@ impl Destination {
         }
     }
 
-    async fn put(&self, id: WriteId, object: ObjectName, pieces: Vec<Piece>, traffic: Traffic) -> Result<(), Failure> {
+    async fn put(
+        &self,
+        id: WriteId,
+        object: ObjectName,
+        pieces: Vec<Piece>,
+        traffic: Traffic,
+        queued: Instant,
+    ) -> Result<(), Failure> {
         let permits = if id.is_log() { &self.part_permits } else { &self.slice_permits };
-        let queued = Instant::now();
         let permit = permits.acquire().await;
         // A failure also fails the puts that waited behind it, or an outage would make the queue grow without bound.
         if let Some(failure) = lock(&self.last_failure).as_ref().filter(|failure| failure.at > queued) {
