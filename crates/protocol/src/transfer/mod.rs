@@ -7,7 +7,7 @@
 //! | When has a request stalled, and when is it hedged? | [`Transfer`], with the [`Timing`] of its kind |
 //! | When is a request that failed sent again? | [`Retries`] |
 //! | How many requests may be in flight after a SlowDown? | [`Throttle`] |
-//! | When does the leader give a put to a second host? | [`PutWatch`] |
+//! | When does the leader give a put to a second host? | [`PutWatch`], [`is_straggler`] |
 //! | When is another source asked for a piece? | [`Asked`] |
 //! | What does a failed download show? | [`FetchFailure`] |
 //! | How much is written between two signs of progress? | [`next_chunk`] |
@@ -25,7 +25,7 @@ use std::time::Duration;
 pub use self::activity::{Activity, Backlog, Flow, Moved, Progress};
 pub use self::failure::{Failure, FailureKind, FetchFailure};
 pub use self::latency::Latency;
-pub use self::puts::{PutWatch, Puts};
+pub use self::puts::{PutWatch, Puts, is_straggler};
 pub use self::slowing::{Retries, Throttle, backoff};
 pub use self::sources::Asked;
 pub use self::timing::{Kind, Timing, Transfer, next_chunk};

@@ -2,6 +2,9 @@
 //!
 //! While any writer of a segment moves bytes, no put is doubled: on a line that they share, a second copy would only slow
 //! the first. Once all are silent, how long the leader waits depends on what the silence may mean.
+//!
+//! The exception is a straggler: a put that takes several times as long as most others did. Its host has a slow line of
+//! its own, since writers that share one end at about the same time.
 
 use std::time::Duration;
 
@@ -11,6 +14,13 @@ use crate::clock::ms;
 
 /// The least silence after which a put is doubled.
 const LEAST_SILENCE: Duration = ms(1_500);
+/// Parts differ in size by up to a shard, and a host may have several, so a smaller factor would show nothing.
+const STRAGGLER_FACTOR: u32 = 4;
+
+/// Whether a put that has been under way for so long is a straggler, if its like took `usual`.
+pub fn is_straggler(waited: Duration, usual: Duration) -> bool {
+    waited >= (usual * STRAGGLER_FACTOR).max(LEAST_SILENCE)
+}
 
 /// What the leader knows about the puts of one segment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,6 +31,8 @@ pub struct Puts {
     /// When the segment began, a part was finished, or a host with an unfinished part last moved bytes to the store.
     pub last_moved: Time,
     pub has_finished_part: bool,
+    /// How long it took until half of the parts were finished, once they are.
+    pub half_took: Option<Duration>,
     /// The store has told one of those hosts to slow down.
     pub is_throttled: bool,
 }
@@ -60,7 +72,9 @@ impl PutWatch {
             Puts { .. } => STALL,
         };
         // Each further host waits longer, so that a store which is slow from load is not given ever more.
+        let straggles = |half_took| is_straggler(now.saturating_sub(since) / writers.max(1), half_took);
         now.saturating_sub(puts.last_moved.max(since)) >= patience * writers
+            || (!puts.is_throttled && puts.half_took.is_some_and(straggles))
     }
 
     /// A later writer of a part has finished first. So the silence says nothing about the line.
@@ -97,6 +111,21 @@ mod tests {
         for (puts, writers, silence) in rows {
             let wants = |now| PutWatch::default().wants_another_writer(now, puts, writers, Time::ZERO);
             assert!(!wants(puts.last_moved + silence - ms(1)) && wants(puts.last_moved + silence), "{puts:?}");
+        }
+    }
+
+    #[test]
+    fn a_put_that_moves_is_doubled_only_once_it_is_far_behind_most_others() {
+        let rows = [
+            (None, false, 3_600_000, false),
+            (Some(2_000), false, 7_999, false),
+            (Some(2_000), false, 8_000, true),
+            (Some(2_000), true, 8_000, false),
+            (Some(10), false, 1_499, false),
+        ];
+        for (half_took, is_throttled, now, wants) in rows {
+            let puts = Puts { half_took: half_took.map(ms), is_throttled, last_moved: ms(now), ..Puts::default() };
+            assert_eq!(PutWatch::default().wants_another_writer(ms(now), puts, 1, Time::ZERO), wants, "{puts:?}");
         }
     }
 

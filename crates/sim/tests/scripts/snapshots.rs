@@ -224,3 +224,15 @@ fn a_repair_below_the_minimum_does_not_wait_for_the_hash_of_a_member_that_died_i
         job.expect_within(secs(9), "the store is repaired", |job| job.snapshot() > Some(0));
     });
 }
+
+#[test]
+fn the_slices_of_a_writer_that_is_far_behind_the_others_go_to_another_holder() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let put = job.hold(|it| matches!(it, Request::Put { name, .. } if name.index == 1));
+        job.expect_within(secs(70), "a snapshot is being put", |job| job.is_holding(put));
+        job.expect_within(secs(3), "it is saved", |job| job.snapshot() > Some(0));
+        assert!(!has_given_up(job));
+        job.release(put);
+        job.settle();
+    });
+}

@@ -17,7 +17,7 @@ use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, SaveOrder, Sink, ToHost};
 use crate::piece::{PieceKind, Replicas};
 use crate::saved::{AgreedStep, MOST_PARTS, Segment};
-use crate::transfer::{Failure, Flow, PutWatch, Puts};
+use crate::transfer::{Failure, Flow, PutWatch, Puts, is_straggler};
 use crate::{HostId, Step, Time};
 
 /// Smaller parts would cost more requests than their parallel writing gains, and larger ones take too long to repeat.
@@ -385,7 +385,10 @@ impl Writing {
                 puts.is_throttled |= activity.last_moved(Flow::SlowDowns) > write.since;
             }
         }
-        Puts { moving_for: puts.last_moved - began, ..puts }
+        let mut ends = Vec::from_iter(self.parts.values().filter_map(|it| it.iter().find_map(|write| write.finished)));
+        ends.sort_unstable();
+        let half_took = ends.get(self.parts.len().saturating_sub(1) / 2).map(|end| end.saturating_sub(began));
+        Puts { moving_for: puts.last_moved - began, half_took, ..puts }
     }
 
     /// One put of a part is enough. [`PutWatch`] says when another host is added. Returns how many are wanted.
@@ -393,8 +396,12 @@ impl Writing {
         if let Some(winner) = writes.iter().find(|write| write.finished.is_some()).copied() {
             // Only a later put that finishes first shows that it was the host, and not the store.
             let is_overtaken = |write: &&PartWrite| write.finished.is_none() && write.since < winner.since;
-            let was_quick = winner.finished.is_some_and(|at| at.saturating_sub(winner.since) < self.late_after / 2);
-            writes.iter().filter(is_overtaken).filter(|_| was_quick).for_each(|write| shun(cx, write.host));
+            let took = winner.finished.unwrap_or(cx.now).saturating_sub(winner.since);
+            for write in writes.iter().filter(is_overtaken) {
+                if took < self.late_after / 2 || is_straggler(cx.since(write.since), took) {
+                    shun(cx, write.host);
+                }
+            }
             if writes.iter().any(|write| is_overtaken(&write)) {
                 watch.handle_overtaken();
             }

@@ -171,6 +171,29 @@ impl Slices {
         Some(writer)
     }
 
+    /// Whether half of the slices have reached the store.
+    pub fn is_half_written(&self) -> bool {
+        let is_written = |slice: &&Slice| matches!(slice.put, Some(Put::Written(_) | Put::Sought(_) | Put::Found(_)));
+        2 * self.slices.iter().filter(is_written).count() >= self.slices.len()
+    }
+
+    /// Takes back the first puts that are still running, where a holder that has ended all of its own `can_put`. Returns
+    /// the hosts that are behind. A slice moves only once, so a snapshot ends even if its second writer is slow too.
+    pub fn relieve_stragglers(&mut self, can_put: impl Fn(HostId) -> bool) -> BTreeSet<HostId> {
+        let count = self.count();
+        let first_writer = |slice: &Slice| match slice.put {
+            Some(Put::Running(writer)) if slice.object < count => Some(writer),
+            _ => None,
+        };
+        let behind: BTreeSet<HostId> = self.slices.iter().filter_map(first_writer).collect();
+        for slice in self.slices.iter_mut().filter(|slice| first_writer(slice).is_some()) {
+            if slice.holders_with(Copy::InMemory).any(|host| !behind.contains(&host) && can_put(host)) {
+                slice.put = Some(Put::Unassigned);
+            }
+        }
+        behind
+    }
+
     /// Takes back the puts that will never end, and gives every slice without a writer to the least busy of its
     /// holders that `can_put`. Returns the new puts by host.
     pub fn assign(&mut self, lost: &Lost, can_put: impl Fn(HostId) -> bool) -> BTreeMap<HostId, Vec<u32>> {

@@ -17,7 +17,7 @@ use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
 use crate::saved::{MOST_PARTS, Manifest, slice_range};
-use crate::transfer::STALL;
+use crate::transfer::{STALL, is_straggler};
 use crate::{HostId, Time, WorkerId};
 
 const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
@@ -62,6 +62,9 @@ pub struct Taking {
     proof: Proof,
     /// Two workers have copied from states of different sizes.
     do_sizes_differ: bool,
+    began: Time,
+    /// How long it took until half of its slices had reached the store, once they have.
+    half_took: Option<Duration>,
     /// When it last made progress.
     moved: Time,
     /// The last write that failed, unless a slice has been saved since.
@@ -112,6 +115,8 @@ impl Taking {
             slices,
             proof: Proof::new(comparison, hashers.into_keys()),
             do_sizes_differ: false,
+            began: cx.now,
+            half_took: None,
             moved: cx.now,
             write_failure: None,
         };
@@ -256,7 +261,7 @@ impl Taking {
         }
     }
 
-    /// Gives the slices of lost and failed writers to other holders, and looks for what has been put.
+    /// Gives the slices of lost, failed and straggling writers to other holders, and looks for what has been put.
     fn keep_writing(&mut self, cx: &mut Context, lost: &Lost) -> Result<(), Failure> {
         if let Some(holders) = self.slices.beyond_saving(lost) {
             let name = |host: &HostId| cx.fleet.name(*host);
@@ -268,7 +273,11 @@ impl Taking {
         }
         let Some(url) = cx.config.store.clone() else { return Ok(()) };
         let may_retry = self.write_failure.as_ref().is_none_or(|failure| cx.since(failure.last) >= RETRY_AFTER);
-        for (host, objects) in self.slices.assign(lost, |host| may_retry && can_write(cx, host)) {
+        let can_put = |host| may_retry && !lost.contains(&host) && can_write(cx, host);
+        self.half_took = self.half_took.or_else(|| self.slices.is_half_written().then(|| cx.since(self.began)));
+        let is_overdue = self.half_took.is_some_and(|took| is_straggler(cx.since(self.began), took));
+        let behind = if is_overdue { self.slices.relieve_stragglers(can_put) } else { BTreeSet::new() };
+        for (host, objects) in self.slices.assign(lost, |host| can_put(host) && !behind.contains(&host)) {
             cx.send(host, ToHost::PutSlices { snapshot: self.manifest.id, objects });
         }
         let Manifest { owner, step, id, .. } = self.manifest;
