@@ -353,6 +353,7 @@ impl Leader {
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
         self.snapshots.state_bytes = negotiation.audit.state_bytes();
+        cx.room.handle_state_size(self.snapshots.state_bytes);
         if !self.durability.may_agree(cx, &step) || Self::is_short_of_hosts(cx) {
             return None;
         }

@@ -23,6 +23,8 @@ pub struct Room {
     free: Option<u64>,
     /// What has been committed since the measurement in progress was asked for.
     committed_meanwhile: u64,
+    /// The size of the members' state. It may have outgrown the last snapshot, as when an optimizer has made its buffers.
+    state_bytes: u64,
 }
 
 /// The bytes that the job is about to write.
@@ -37,7 +39,7 @@ pub struct Demand {
 impl Demand {
     pub fn of(cx: &Context) -> Self {
         Self {
-            snapshot: cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes),
+            snapshot: cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes).max(cx.room.state_bytes),
             pending: cx.record.pending.iter().map(|step| step.bytes()).fold(0, u64::saturating_add),
             next_step: cx.record.step_bytes().unwrap_or(0),
         }
@@ -85,6 +87,11 @@ impl Room {
     /// The store has refused a write for lack of room.
     pub fn handle_refused(&mut self, now: Time) {
         self.refused_at = Some(now);
+    }
+
+    /// The members have said how large their state is.
+    pub fn handle_state_size(&mut self, bytes: u64) {
+        self.state_bytes = bytes;
     }
 
     pub fn handle_measuring(&mut self) {
@@ -143,6 +150,16 @@ mod tests {
         room.handle_committed(5 * GB);
         let said = room.shortage(Time::ZERO, || DEMAND).unwrap().describe(DEMAND);
         assert!(said.contains("it has 25000 MB free, and 26323 MB must be free"), "{said}");
+    }
+
+    #[test]
+    fn the_reserve_is_for_the_state_as_it_is_now() {
+        let mut cx = crate::coordinator::Coordinator::new(Default::default()).cx;
+        let first = crate::saved::Manifest { bytes: 5 * GB, ..Default::default() };
+        std::sync::Arc::make_mut(&mut cx.record.commit).snapshot = Some(first.into());
+        assert_eq!(Demand::of(&cx).snapshot, 5 * GB);
+        cx.room.handle_state_size(15 * GB);
+        assert_eq!(Demand::of(&cx).snapshot, 15 * GB);
     }
 
     #[test]
