@@ -23,6 +23,8 @@ impl Coordinator {
         let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
         let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
         let cursor = record.step(committed).map_or_else(|| record.commit.position().cursor, |step| step.cursor.clone());
+        // The ledger names a snapshot a moment before it is committed and `instep export` can have it.
+        let snapshot = leader.and(self.cx.committed.snapshot.as_ref()).or(record.commit.snapshot.as_ref());
         let is_exchanging = self.cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
         Status {
             job: record.job.map(|job| job.to_string()),
@@ -57,7 +59,7 @@ impl Coordinator {
                 Some(_) => Phase::Compute,
             },
             snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
-            snapshot: record.commit.snapshot.as_ref().map(|snapshot| snapshot.step),
+            snapshot: snapshot.map(|snapshot| snapshot.step),
             failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
             snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
             samples: cursor.next.saturating_sub(cursor.owed.len()),

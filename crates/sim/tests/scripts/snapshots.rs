@@ -236,3 +236,16 @@ fn the_slices_of_a_writer_that_is_far_behind_the_others_go_to_another_holder() {
         job.settle();
     });
 }
+
+#[test]
+fn status_shows_a_snapshot_only_once_it_is_committed() {
+    Setup { state_bytes: SMALL, ..Setup::default() }.play(|job| {
+        let sync = job.intercept("the record of a later snapshot", |request| match request {
+            Request::WriteRecord { record, .. } => record.snapshot.as_ref().is_some_and(|it| it.step.0 > 0),
+            _ => false,
+        });
+        assert_eq!(job.status().snapshot.map(|step| step.0), Some(0));
+        job.release(sync);
+        job.expect_within(secs(1), "it is shown", |job| job.status().snapshot.is_some_and(|step| step.0 > 0));
+    });
+}
