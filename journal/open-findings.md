@@ -55,6 +55,22 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - While a slow learner holds the log, the snapshots that pass are kept too, although only one is read. They count against the bound.
 - Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
 
+## The review of the saved data
+The first two were reproduced in the simulator, and the rest were found by reading ([review-saved-data.md](review-saved-data.md)).
+- Without a store, a restart of every host that has some slice still costs a new snapshot of the same step, since a restarted host's copies
+  don't count. None is deleted until a later step has a snapshot. So a single machine that keeps restarting before its next step fills its disk.
+- A store that is filled to its last byte by an unfinished snapshot has no room for a new leader's fence, and that leader deletes nothing of
+  the snapshot. The job waits for "the store, to take the fence".
+- With a store, snapshots that replace damaged ones of the same step are all kept until a later step has one.
+- While a job takes steps, one learner that can't download still causes a snapshot every 2 s.
+- A put that is given up, or given to another host, runs to its end on the first host. A step of one part has no others to be compared with,
+  so it waits for a slow host whose bytes keep moving.
+- A snapshot's slices that are already written are counted twice against the free space. So holds are dropped, and steps wait, during every
+  snapshot in a store with room for less than two more.
+- A store that deletes more slowly than the job writes grows, and nothing says so.
+- An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
+- With small steps, a learner that needs more than six snapshot intervals (6 minutes) for its download begins again for ever.
+
 ## Transfers
 - A store on which one commit record takes more than about three quarters of `--takeover-wait` stops the job: the leader
   can't rule out a takeover, and begins a new term after each record. Raising the flag ends it. `status` doesn't say so.

@@ -1,0 +1,51 @@
+# An independent review of the saved data
+
+The five rules for snapshots and the log were written by several people at once. A reviewer who wrote none of them read
+`coordinator/durability/`, the host's saving, copying and fetching, the transfer rules, the store and the export. Each assumption that
+was found was then broken with the most ordinary fault that could break it. The sweeps had found none of what follows.
+
+Paths are under `crates/protocol/src/coordinator/durability/` unless they name a crate. Line numbers are those before the fixes.
+
+## What did not hold
+| the assumption | where | what broke it | what happened |
+| --- | --- | --- | --- |
+| A record with a new snapshot needs nothing older | `mod.rs:350` | a part of the log is lost while a snapshot of an earlier step is being saved | steps were committed that the store could not rebuild, although the loss was known |
+| A slice that was found stays there until the snapshot ends | `snapshots/slices.rs:143` | the store loses one while others are still being put | the job finished with a last snapshot that lacked a slice, and deleted the one before |
+| Every snapshot releases the one before | `retention/holds.rs:98`, `host/mod.rs:333` | hosts restart while the job takes no step | a further snapshot of the same step each time, and none deleted: 60 to 200 MB in 8 restarts, for a state of 20 MB |
+| A learner that can't download needs a new snapshot | `snapshots/mod.rs:100` | one learner is behind a firewall, below `--min-workers` | 37 snapshots of one step in 90 s, all kept |
+| A deletion ends before the next listing | `retention/deleter.rs:212`, `storage`'s `directory.rs:144` | a directory in which deleting a file takes 60 ms | repeated and hedged deletions took all 64 threads. No step for 60 s, and `status` suggested leaving the store |
+| Writers that move bytes share one line | `transfer/puts.rs:3` | one host of four has 1.5 MB/s to the store, with steps of 64 MB | 3 steps in 40 s, against 45. With a slower line and smaller steps, no snapshot ended in 40 s |
+| The next snapshot is as large as the last | `retention/room.rs:40` | an optimizer makes its buffers in the first step | the reserve was a third of what it should be (found by reading) |
+| The ledger's snapshot is the committed one | `coordinator/explain.rs:60` | an export straight after `status` | it got the snapshot before the one that was shown |
+
+The first four were reproduced with simulator scripts (`repairs.rs`). The third, fifth and sixth were reproduced on real processes, each
+with a control that passed. The last made a test fail once under load.
+
+## The fixes
+- **Only a snapshot that replaces the whole committed log excuses the check.** An older one is still committed, but by itself.
+- **The last lookup of a snapshot is for all of its slices.** It costs one more request for each slice, and no further round.
+- **A snapshot of the newest step gets further copies, and is not taken again** (`snapshots/recopying.rs`). The other option was to
+  delete snapshots of the same step by their ids. But a host doesn't know which of them a learner is reading. With a loss every 10 s and a
+  download of 16 s or more, the very learners that a waiting job needs would lose theirs. Copying keeps the id, and moves only the lost
+  parts. If a copy can't be read, a new snapshot is taken as before. The disks now stay at 40 MB through the 8 restarts.
+- **Errors and silence earn a learner one new snapshot for each step.** Answers that show a loss still earn any number. A growing pause
+  was considered instead, but doubling from 2 s still takes 11 snapshots in the first hour.
+- **One deletion is under way at a time, and each file counts as progress.** The same directory now gives 72 to 108 steps in every 10 s
+  (78 to 107 in the control), on 6 threads.
+- **A put that takes four times as long as half of the others did gets a second writer.** Writers that share a line end at about the same
+  time, so a thin line still carries each put once. The slow host now costs 43 steps against 45.
+
+## What held
+By reading, and in sweeps of 19,200 seeds, and of 20,000 with only faults of disks, hosts and stores:
+- Nothing that a record in flight names can be deleted. `proposed` covers a snapshot that is cancelled meanwhile, an id is never used
+  again, and a new term treats what it can't place as unknown.
+- A put that was given up can't overwrite its successor, since each has its own name.
+- A store that is left for none leaves no stale measurement of free space behind.
+- A takeover keeps an export's snapshot: the new leader deletes nothing before its own first snapshot, and lists the holds first.
+
+In a script, `instep store` got a job out of a store that had no room for another snapshot.
+
+A wrong guess: the first try at a slow host, with 50 kB/s and parts of 2 MB, did no harm. Such a put looks silent and is doubled.
+Only a line that is fast enough to be seen moving held the job up.
+
+What is left is in [open-findings.md](open-findings.md#the-review-of-the-saved-data).
