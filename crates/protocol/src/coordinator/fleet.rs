@@ -20,6 +20,8 @@ pub struct Peer {
     pub hello: Hello,
     pub connected: Time,
     pub heard: Time,
+    /// When it connected, or its last silence ended.
+    pub heard_since: Time,
     pub beat: Heartbeat,
     /// When that came.
     pub beaten: Time,
@@ -110,6 +112,7 @@ impl Fleet {
             hello,
             connected: now,
             heard: now,
+            heard_since: now,
             beat: Heartbeat::default(),
             beaten: now,
             activity: Activity::default(),
@@ -131,7 +134,11 @@ impl Fleet {
 
     /// Notes a sign of life, and returns how long the silence before it was.
     pub fn hear(&mut self, now: Time, host: HostId) -> Option<Duration> {
+        let was_silent = !self.is_heard(now, host);
         let peer = self.peers.get_mut(&host)?;
+        if was_silent {
+            peer.heard_since = now;
+        }
         Some(now.saturating_sub(std::mem::replace(&mut peer.heard, now)))
     }
 

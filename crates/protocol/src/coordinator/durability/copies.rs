@@ -29,6 +29,8 @@ use crate::{HostId, Step, encoded_len};
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
 /// A host whose workers have not started takes part after this long. One in a crash loop never does.
 const SETTLED: Duration = ms(2_000);
+/// Nobody could reach a host while it was away. This long after its return, the others have tried again and said so.
+const PROBED_AGAIN: Duration = ms(1_000);
 
 /// Whether a host has a part in the job, so that it keeps copies and is a witness of commit records.
 pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
@@ -53,7 +55,9 @@ pub fn replica_hosts(cx: &Context) -> impl Iterator<Item = &Peer> {
 
 /// Whether a host that is no member can't reach hosts which are alive. A member's links are tested by every step.
 pub fn is_cut_off(cx: &Context, peer: &Peer) -> bool {
-    let has_missed_a_live_host = peer.beat.unreached.iter().any(|host| cx.fleet.is_heard(cx.now, *host));
+    let has_had_time = |other: &Peer| cx.since(other.heard_since) >= PROBED_AGAIN;
+    let is_alive = |host: &HostId| cx.fleet.is_heard(cx.now, *host) && cx.fleet.get(*host).is_some_and(has_had_time);
+    let has_missed_a_live_host = peer.beat.unreached.iter().any(is_alive);
     has_missed_a_live_host && cx.record.membership.crew(peer.info().id).is_none()
 }
 

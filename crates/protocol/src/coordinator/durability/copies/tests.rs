@@ -18,6 +18,7 @@ fn job(hosts: DiskId) -> Context {
     let info = |disk| HostInfo { id: host(disk), ..HostInfo::default() };
     for disk in 1..=hosts {
         cx.fleet.connect(cx.now, Hello { host: info(disk), job: None, has_unknown_data: false });
+        cx.fleet.get_mut(host(disk)).unwrap().heard_since = ms(0);
         cx.fleet.get_mut(host(disk)).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
     let crews = vec![Crew { host: info(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
