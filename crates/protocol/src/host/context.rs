@@ -23,6 +23,8 @@ pub struct Context {
     /// The newest commit record that is known to be committed.
     pub committed: Arc<CommitRecord>,
     pub leader: Option<Link>,
+    /// The host has told a starting leader which steps it holds, and has heard from no leader since.
+    pub has_answered_inquiry: bool,
     pub disk: DiskHealth,
     /// When this host last moved bytes.
     pub activity: Activity,

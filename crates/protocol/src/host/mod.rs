@@ -164,7 +164,7 @@ impl Host {
         self.cx.now = self.clock.advance(now);
         let leads = self.cx.leader == Some(link);
         if leads {
-            self.last_heard = self.cx.now;
+            (self.last_heard, self.cx.has_answered_inquiry) = (self.cx.now, false);
         }
         match message {
             ToHost::Welcome { record, store } => self.handle_welcome(link, *record, store),
@@ -290,6 +290,7 @@ impl Host {
     }
 
     fn answer_inquiry(&mut self, link: Link, inquiry: &Inquiry) {
+        self.cx.has_answered_inquiry = true;
         let record = &self.cx.record;
         let is_known = record.attempt == inquiry.attempt || record.attempt.index < inquiry.attempt.index;
         let inventory = Inventory {
@@ -324,6 +325,7 @@ impl Host {
             self.cx.committed = Arc::default();
         }
         (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
+        self.cx.has_answered_inquiry = false;
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());

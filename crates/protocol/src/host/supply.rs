@@ -139,7 +139,7 @@ impl Supply {
         match replays {
             Some(state) if state >= released => None,
             // A starting leader may give up a step that arrived after this host told it what it holds.
-            Some(state) if state >= cx.committed.step && cx.leader.is_none() => None,
+            Some(state) if state >= cx.committed.step && cx.has_answered_inquiry => None,
             Some(state) => {
                 self.steps.get(&state.next()).filter(|(_, here)| *here).map(|(commit, _)| Feed::Apply(commit.clone()))
             }
