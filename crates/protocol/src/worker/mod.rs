@@ -245,6 +245,8 @@ impl<B> Worker<B> {
         let done = is_the_jobs && until.is_some_and(|until| self.applied() >= until);
         if let Some(ending) = self.ending.or(done.then_some(Ending::Finished)) {
             if self.poll_committed(process)?.is_pending() {
+                // It applies nothing more, and so must not be admitted.
+                self.report_notice(process)?;
                 return Ok(Next::Pending);
             }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
