@@ -266,7 +266,10 @@ impl Liveness {
         let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
         let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
         let spare = members.len().saturating_sub(proposal.leave.len() + record.limits.min_workers as usize);
-        let may_go = |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none();
+        // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
+        let began_apart = record.step(record.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
+        let may_go =
+            |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none() && !began_apart;
         let Some((slow, absence)) = self.laggards.judge(&members, most).filter(may_go) else { return };
         let first = record.membership.whereabouts(slow[0]);
         proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
