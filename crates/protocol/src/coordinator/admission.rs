@@ -81,7 +81,8 @@ impl Admission {
                 }
                 self.evict.extend(workers);
             }
-            Change::Stop => self.stop = true,
+            // The term may end before the ledger acknowledges the entry, and the next one must keep the stop.
+            Change::Stop => (self.stop, cx.has_led_stopped_job) = (true, true),
         }
         self.asked.get_or_insert(cx.now);
         Answer::Pending(demand)
