@@ -132,7 +132,8 @@ impl Search {
                 }
             }
             (_, StoreAnswer::Record(record)) => self.older.push(record.clone()),
-            (_, StoreAnswer::Failed(_)) if read.tries + 1 < MOST_TRIES => {
+            // After one read has failed for good, nothing will be given up, and the operator should soon hear why.
+            (_, StoreAnswer::Failed(_)) if read.tries + 1 < MOST_TRIES && self.failure.is_none() => {
                 self.queued.push_back(Read { tries: read.tries + 1, due: now + RETRY_AFTER, ..read });
             }
             (request, StoreAnswer::Failed(failure)) => {
