@@ -25,13 +25,20 @@ pub struct CopyFetch {
     unanswered: usize,
 }
 
+/// How long a cut or a pause holds up what one machine sends to another, unless the fetch is given up before it ends.
+/// A connection loses nothing meanwhile.
+fn held_up(world: &World, from: usize, to: usize) -> Option<Duration> {
+    let until = world.machines[to].paused_until.max(world.net.cut_until(from, to));
+    Some(until.saturating_sub(world.now)).filter(|time| *time < GIVE_UP)
+}
+
 impl Agent {
     pub(super) fn fetch_copy(&mut self, world: &mut World, id: CopyId, locations: Vec<Location>, peers: &[HostInfo]) {
         self.writes += 1;
         let (number, keys) = (self.writes, Vec::from_iter(locations.iter().map(|location| location.key)));
         for peer in peers.iter().map(|peer| peer.id) {
-            if world.machine_of(peer).is_some_and(|machine| world.answers(self.machine, machine)) {
-                let delay = world.about(world.scenario.latency);
+            if let Some(held_up) = world.machine_of(peer).and_then(|machine| held_up(world, self.machine, machine)) {
+                let delay = held_up + world.about(world.scenario.latency);
                 world.after(delay, Event::Agent(peer.boot as Pid, Input::CopyAsked(self.id, number, keys.clone())));
             }
         }
@@ -71,8 +78,9 @@ impl Agent {
             keys.iter().zip(in_memory).filter_map(|(key, piece)| Some((*key, piece.or_else(|| on_disk(key))?)));
         let answer = Input::CopyServed(number, Some(pieces.collect()));
         let asker = asker.boot as Pid;
-        if !hangs && world.net.cut_until(self.machine, world.homes[asker]) < world.now {
-            let delay = world.about(2 * world.scenario.latency);
+        let reading = if hangs { disk.hung_until - world.now } else { Duration::ZERO };
+        if let Some(held_up) = held_up(world, self.machine, world.homes[asker]).filter(|_| reading < GIVE_UP) {
+            let delay = held_up.max(reading) + world.about(2 * world.scenario.latency);
             world.after(delay, Event::Agent(asker, answer));
         }
     }
