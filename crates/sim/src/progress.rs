@@ -169,6 +169,14 @@ impl Cluster {
         Ok(())
     }
 
+    /// Whether the job has members, and all of them run. The newest reported steps don't say, since a learner may
+    /// report them long after their members have died.
+    pub fn has_live_members(&self) -> bool {
+        let members = &self.world.ledgers[LedgerId::FLEET.0].state.membership;
+        let alive = self.workers.iter().flatten().filter(|worker| members.contains(worker.id)).count();
+        alive > 0 && alive == members.len()
+    }
+
     /// Whether the job has no store, or one that could by itself rebuild the newest step.
     fn is_store_whole(&self) -> bool {
         let store = StoreId::of(&self.world.ledgers[LedgerId::FLEET.0].state.commit);
@@ -194,6 +202,7 @@ impl Cluster {
         let recent = oracle.log().last_chunk::<STEADY>();
         let steady = recent
             .is_some_and(|[first, .., last]| first.at > calm && first.epoch == last.epoch && last.members == staff);
+        let steady = steady && self.has_live_members();
         let drifting = self.workers.iter().flatten().any(|worker| worker.user.drifts || worker.user.drifted.is_some());
         let ends = scenario.ends() || self.world.operator.has_stopped;
         let has_all_copies = self.check_lost_copies(steady && !ends)?;

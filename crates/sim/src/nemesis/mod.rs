@@ -353,6 +353,7 @@ impl Cluster {
         let pid = self.any_worker()?;
         let undisturbed =
             self.workers.iter().flatten().all(|worker| worker.user.whim.is_none() && !worker.user.noticed);
+        let undisturbed = undisturbed && self.has_live_members();
         let (world, worker) = (&mut self.world, self.workers[pid].as_mut()?);
         let name = worker::name(&worker.id);
         match fault {
