@@ -97,6 +97,16 @@ impl Oracle {
             [&|it| has_stayed(&it.id), &|it| before.members.contains(&it.id), &|it| it.epochs.is_none()];
         let mut successors = choices.into_iter().map(|is_one| Vec::from_iter(entrants().filter(is_one)));
         let successors = successors.find(|all| !all.is_empty()).unwrap_or_default();
+        // If nobody has surely stayed, the workers of any one host may be the only ones who have.
+        let is_lone_predecessor = |host| {
+            let came_before =
+                |it: &&Entrant| successors.iter().all(|later| later.id.host != host || it.came_before(later));
+            entrants().filter(came_before).map(|it| it.id).eq([culprit])
+        };
+        let is_unsure = successors.iter().all(|it| before.members.contains(&it.id) && !has_stayed(&it.id));
+        if is_unsure && successors.iter().any(|it| is_lone_predecessor(it.id.host)) {
+            return false;
+        }
         if successors.iter().all(|it| it.id.host == successors[0].id.host) {
             let predecessors = entrants().filter(|it| successors.iter().all(|later| it.came_before(later)));
             match Vec::from_iter(predecessors.map(|it| it.id))[..] {
