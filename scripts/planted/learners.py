@@ -3,10 +3,12 @@
 from .edits import Edit, scripted
 
 AGREED = "protocol/src/coordinator/recovery/agreed.rs"
+COPIES = "protocol/src/coordinator/durability/copies.rs"
 LEADER = "protocol/src/coordinator/leader.rs"
 LIVENESS = "protocol/src/coordinator/liveness.rs"
 MOVING = "protocol/src/coordinator/moving.rs"
 SUPPLY = "protocol/src/host/supply.rs"
+WORKER = "protocol/src/worker/mod.rs"
 
 DOWNLOADED_AGAIN = [Edit(SUPPLY, "asked.append(&mut self.blocked);", "asked.append(&mut BTreeSet::new());")]
 
@@ -28,7 +30,7 @@ LEARNERS = [
     ),
     scripted(
         "unreported-step-applied",
-        [Edit(SUPPLY, "state >= cx.committed.step && cx.leader.is_none()", "state >= cx.committed.step && false")],
+        [Edit(SUPPLY, "&& cx.has_answered_inquiry", "&& cx.has_answered_inquiry && false")],
         "a_learner_is_not_given_a_step_that_arrives_after_its_host_has_told_a_starting_leader_what_it_holds",
     ),
     scripted(
@@ -40,6 +42,21 @@ LEARNERS = [
         "host-lingers-in-vain",
         [Edit(LEADER, "&& !is_in_vain", "&& (true || !is_in_vain)")],
         "a_host_does_not_linger_for_a_learner_that_needs_what_no_host_has",
+    ),
+    scripted(
+        "learner-hides-its-notice",
+        [Edit(WORKER, "admitted.\n                self.report_notice(process)?;", "admitted.")],
+        "a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted",
+    ),
+    scripted(
+        "cut-off-by-an-old-report",
+        [Edit(COPIES, "const PROBED_AGAIN: Duration = ms(1_000);", "const PROBED_AGAIN: Duration = ms(0);")],
+        "a_spare_that_could_not_reach_a_paused_host_counts_as_soon_as_that_host_returns",
+    ),
+    scripted(
+        "straggler-for-committing",
+        [Edit(LIVENESS, "&& !began_apart", "&& (true || !began_apart)")],
+        "members_that_wait_for_each_commit_are_no_stragglers_beside_members_that_advance",
     ),
     scripted(
         "straggler-for-one-hiccup",

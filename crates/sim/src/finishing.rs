@@ -57,6 +57,11 @@ impl Finishing {
         Self { advancing, flush_one_in: None, drop_one_in: None, store_delay, disk_delay, rng: Rng::with_seed(!seed) }
     }
 
+    /// The same, but every fourth worker calls `commit` and the others `advance`.
+    pub fn mixed(self) -> Self {
+        Self { advancing: Advancing::SomeWorkers, ..self }
+    }
+
     /// How this worker ends its next step.
     pub fn next_finish(&mut self, worker: Pid) -> Finish {
         let advances = match self.advancing {

@@ -43,6 +43,8 @@ pub struct Setup {
     pub copies: u32,
     /// How every worker ends its steps.
     pub finish: Finish,
+    /// In place of that, every fourth worker calls `commit` and the others `advance`.
+    pub mixes_finishes: bool,
     /// The job's last step, if it has one.
     pub last_step: Option<u64>,
     /// The `samples` of `join`.
@@ -81,6 +83,7 @@ impl Default for Setup {
             store: false,
             copies: 3,
             finish: Finish::Commit,
+            mixes_finishes: false,
             last_step: None,
             samples: None,
             first_loop: None,
@@ -117,6 +120,7 @@ impl Setup {
         let is_verbose = std::env::var_os("INSTEP_SIM_MESSAGES").is_some();
         let verbosity = if is_verbose { Verbosity::Messages } else { Verbosity::Story };
         let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);
+        let finishing = if self.mixes_finishes { finishing.mixed() } else { finishing };
         let mut world = World::with(self.scenario(), finishing, Rng::with_seed(seed), verbosity);
         world.after(ms(100), Event::Inspect);
         Script { cluster: Cluster::of(world), faults: Default::default(), holds: Vec::new(), may_fork: false }

@@ -3,7 +3,7 @@
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToHost;
 use instep_protocol::piece::PieceKind;
-use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, Node, Request, Script, Setup, ms, secs};
 
 /// The fewest disks, among those of these hosts, that have a piece which the newest commit record needs.
 fn fewest_copies(job: &Script, hosts: impl Iterator<Item = usize> + Clone) -> usize {
@@ -133,6 +133,31 @@ fn a_lost_copy_is_replaced_although_a_member_that_nobody_can_replace_dies_while_
         job.power_off_host(2);
         job.release(writes);
         job.expect_within(secs(8), "the last member has saved a snapshot", |job| job.snapshot() > old);
+        job.settle();
+    });
+}
+
+/// Runs until the spare is told to copy a step from the only member's host, and keeps that order back.
+fn intercept_the_spares_copy(job: &mut Script) -> Hold {
+    job.intercept("the spare is told to copy", |request| {
+        matches!(request, Request::ToHost { host: 1, message: ToHost::Copy(order), .. } if order.id.kind == PieceKind::Shard)
+    })
+}
+
+#[test]
+fn a_spare_that_could_not_reach_a_paused_host_counts_as_soon_as_that_host_returns() {
+    Setup { hosts: 1, spares: 1, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        // The spare must not take the member's place.
+        job.pause_worker(1, 0);
+        let order = intercept_the_spares_copy(job);
+        let pause = job.pause_host(0);
+        job.release(order);
+        job.run_for(ms(2_700));
+        job.end(pause);
+        let last = job.committed();
+        job.expect_throughout(secs(3), "every piece has both copies", |job| fewest_copies(job, 0..2) == 2);
+        assert!(job.committed() > last);
         job.settle();
     });
 }

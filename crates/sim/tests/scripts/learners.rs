@@ -102,6 +102,23 @@ fn a_starting_leader_waits_for_a_learner_that_holds_agreed_steps_and_is_no_witne
 }
 
 #[test]
+fn a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted() {
+    advancing_with_a_spare().play(|job| {
+        run_until_the_spare_follows(job);
+        job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("the spare has applied unsaved steps", |job| {
+            job.ledger().pending.len() > 2 && job.applied_on(1) == [job.ledger().agreed]
+        });
+        job.give_worker_notice(1, 0);
+        job.run_for(ms(10));
+        job.kill_host(0);
+        job.expect_throughout(secs(1), "it is no member", |job| {
+            job.ledger().membership.crews.iter().all(|crew| crew.host.id.disk != job.disk_id(1))
+        });
+    });
+}
+
+#[test]
 fn a_host_does_not_linger_for_a_learner_that_needs_what_no_host_has() {
     Setup { last_step: Some(10), ..Setup::default() }.play(|job| {
         job.run_until("the job has finished", |job| job.ledger().finished);

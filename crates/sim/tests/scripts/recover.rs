@@ -1,6 +1,7 @@
 //! `instep recover`: what it finds, what it gives up, and that it ends.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_protocol::piece::ObjectName;
 use instep_protocol::record::{Body, Item};
@@ -288,5 +289,48 @@ fn a_job_stays_stopped_when_its_coordinator_begins_another_term() {
         let term = job.ledger().term;
         assert!(recover(job, true).is_ok());
         assert!(job.ledger().term > term && job.ledger().stopped);
+    });
+}
+
+#[test]
+fn a_job_stays_stopped_when_its_leader_steps_down_before_the_ledger_has_acknowledged_the_stop() {
+    Setup { hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("steps wait to be saved", |job| job.ledger().pending.len() > 2);
+        job.kill_host(0);
+        job.discard(puts);
+        job.run_until("the member is removed", |job| job.ledger().membership.is_empty());
+        job.run_for(secs(4));
+        let appends = job.hold(|request| matches!(request, Request::Append { .. }));
+        job.command(Command::Stop);
+        job.start_host(0);
+        job.run_until("the leader steps down", |job| job.has_logged("every host that had it is gone"));
+        let term = job.ledger().term;
+        job.release(appends);
+        // After a pause, the leader no longer takes the new term for a continuation of its own.
+        job.run_until("it recovers", |job| job.status().recovering);
+        let pause = job.pause_coordinator(0);
+        job.run_for(secs(5));
+        job.end(pause);
+        job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        assert!(job.ledger().stopped);
+    });
+}
+
+#[test]
+fn recover_does_not_repeat_further_reads_once_one_has_failed_for_good() {
+    Setup { store: true, state_bytes: 32, ..Setup::default() }.play(|job| {
+        let old = object_of(job, job.snapshot().unwrap());
+        let deletions =
+            job.hold(|request| matches!(request, Request::Store { request: StoreRequest::Delete { .. }, .. }));
+        job.run_until("there is a newer snapshot", |job| job.snapshot() > Some(old.step.0));
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(1));
+        job.discard(deletions);
+        let new = object_of(job, job.snapshot().unwrap());
+        [old, new].into_iter().for_each(|object| job.make_unreadable(object));
+        let began = job.now();
+        let why = recover(job, true).unwrap_err();
+        assert!(why.contains("is unreadable") && job.now() < began + secs(7), "{why}");
     });
 }

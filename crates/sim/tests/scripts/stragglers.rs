@@ -33,3 +33,12 @@ fn a_member_that_is_slow_again_in_its_first_step_is_removed_at_once() {
         assert!(job.has_logged(REMOVED_AS_STRAGGLER));
     });
 }
+
+#[test]
+fn members_that_wait_for_each_commit_are_no_stragglers_beside_members_that_advance() {
+    let fleet = Setup { hosts: 4, workers_per_host: 4, compute: ms(10), ..Setup::default() };
+    Setup { store: true, store_delay: ms(200), mixes_finishes: true, ..fleet }.play(|job| {
+        job.run_steps(30);
+        assert!(!job.has_logged(REMOVED_AS_STRAGGLER));
+    });
+}
