@@ -61,7 +61,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-second-listing",
-        [Edit(RECOVERY, "if numbers.last() == Some(&start.state.commit.id.sequence)", "if !numbers.is_empty()")],
+        [Edit(RECOVERY, "if numbers.last() == Some(&start.state.commit.id.sequence) &&", "if !numbers.is_empty() ||")],
         "a_fence_that_fills_a_deleted_number_does_not_count",
     ),
     scripted(
