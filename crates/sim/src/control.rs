@@ -206,7 +206,10 @@ impl Control {
         let job = self.machine.record().job.or(stored.map(|slot| slot.record.job));
         let mut machines = hosts.iter().filter_map(|host| world.machine_of(*host));
         let has_it = machines.any(|machine| job.is_some() && world.storage.disks[machine].contents.job() == job);
-        if has_it {
+        // The store may have had another job when it was read.
+        let has_read_another = self.machine.record().job.is_none()
+            && world.knowledge[self.pid].read.iter().any(|record| Some(record.job) != job);
+        if has_it && !has_read_another {
             world.check(broken_as(
                 Promise::Saved,
                 Harm::Hang,

@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::message::ToLeader;
-use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -140,6 +140,23 @@ fn a_leader_that_has_seen_another_job_in_its_emptied_store_puts_nothing_there() 
         job.start_coordinator(0);
         job.run_for(secs(10));
         assert!(job.status_of(0).is_some_and(|status| status.recovering));
+    });
+}
+
+#[test]
+fn a_leader_with_an_empty_ledger_turns_hosts_away_by_the_job_that_it_has_read() {
+    with_a_store().play(|job| {
+        let ours = job.back_up_store();
+        job.black_out();
+        job.run_for(ms(500));
+        create_another_job(job, 1);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("another leader to stop");
+        job.hold(|it| matches!(it, Request::Store { request: StoreRequest::ListRecords, .. }));
+        job.restore_store(&ours);
+        job.start_host(0);
+        job.run_until("the host is turned away", |job| job.has_logged("turned away"));
     });
 }
 
