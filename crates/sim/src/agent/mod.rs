@@ -335,6 +335,7 @@ impl Agent {
         let on_disk = world.storage.disks[self.machine].contents.record.clone();
         HostKnowledge {
             has_left: false,
+            has_workers: false,
             attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),
             records: followed.into_iter().chain(on_disk).collect(),
@@ -345,8 +346,11 @@ impl Agent {
         if matches!(message, ToLeader::Inventory(_) | ToLeader::Pieces(_) | ToLeader::Snapshot(..)) {
             world.check_size("a message to a leader", encode(&message).len());
         }
-        let packet = match message {
-            ToLeader::Inventory(_) => Packet::Inventory(message, Box::new(self.knowledge(world))),
+        let packet = match &message {
+            ToLeader::Inventory(inventory) => {
+                let knowledge = HostKnowledge { has_workers: inventory.has_workers, ..self.knowledge(world) };
+                Packet::Inventory(message, Box::new(knowledge))
+            }
             _ => Packet::Message(message),
         };
         world.send_up(connection, packet);

@@ -89,6 +89,8 @@ pub struct Oracle {
     /// States that the job had after steps that an operator has given up. A host may not have heard of that yet.
     given_up: Vec<(Step, State)>,
     pub steps_given_up: u64,
+    /// A worker's state has indeed been wrong three times, so its host gives it up.
+    pub has_given_a_worker_up: bool,
     /// The job has two histories, for this reason that no design could have avoided.
     pub fork: Option<&'static str>,
     /// The last steps of the histories other than the one in `log`.

@@ -27,6 +27,8 @@ pub struct HostKnowledge {
     pub has_followed: bool,
     /// The index of the attempt that was open with that leader.
     pub attempt: u64,
+    /// It had a worker, or was starting one.
+    pub has_workers: bool,
     /// Its link has closed since, or the leader has turned it away.
     pub has_left: bool,
 }
@@ -234,8 +236,8 @@ impl World {
         };
         let disks = || self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents);
         let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
-        // Of two histories, the operator keeps one.
-        // If nothing is left of the ledger's, the fence may have only the initial state of the other.
+        // Of two histories, the operator keeps one. If nothing is left of the ledger's, the fence may have the initial
+        // state of the other.
         let in_ledger = self.ledgers[self.knowledge[control].ledger.0].newest_record().filter(|record| {
             let is_left = record.step > Step(0) && fence.lineage.shared_with(&record.lineage) == Shared::UpTo(None);
             self.oracle.fork.is_some() && record.job == known.job && is_left && fence.state() == Some(Step(0))
@@ -253,7 +255,16 @@ impl World {
         let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
         let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());
         let reported = || self.oracle.last_reported(Position::of(newest)).map(|last| last.step);
-        rebuildable(newest, &pieces).min(if self.oracle.fork.is_some() { reported() } else { applied })
+        let whole = rebuildable(newest, &pieces).min(if self.oracle.fork.is_some() { reported() } else { applied });
+        self.last_replayable(control, newest).map_or(whole, |last| whole.min(Some(last)))
+    }
+
+    /// How far the log could be replayed, if a worker has been given up for failing to, and no host had another to try.
+    fn last_replayable(&self, control: Pid, record: &CommitRecord) -> Option<Step> {
+        let leader = &self.knowledge[control];
+        let limit = self.ledgers[leader.ledger.0].state.replay_limit.filter(|limit| limit.applies_to(record))?;
+        let has_workers = leader.heard_at_fence.values().any(|host| host.has_workers && !host.has_left);
+        (self.oracle.has_given_a_worker_up && !has_workers).then_some(limit.step)
     }
 
     /// Only a coordinator whose ledger has no job may adopt the foreign one: from its store, or without a store from

@@ -129,6 +129,7 @@ impl Process for Simulated<'_> {
             ToAgent::Drifted { .. } => {
                 self.user.unanswered_reports += 1;
                 self.user.reported_drifts += 1;
+                self.world.oracle.has_given_a_worker_up |= self.user.is_wrong_for_the_third_time();
             }
             _ => {}
         }
