@@ -93,7 +93,8 @@ impl Cluster {
         }
         let ledger = &self.world.ledgers[LedgerId::FLEET.0].state;
         // A stray run may have created another job, whose steps the oracle then follows.
-        let is_finished = ledger.finished && ledger.job == self.world.job;
+        let is_finished =
+            ledger.finished && ledger.job == self.world.job && !self.world.oracle.is_on_another_job(ledger.job);
         let World { now, oracle, scenario, .. } = &self.world;
         let may_be_finished = self.world.is_over()
             || oracle.steps_given_up > 0

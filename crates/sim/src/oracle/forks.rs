@@ -65,6 +65,11 @@ impl Oracle {
         }
     }
 
+    /// Whether the log has the steps of another job than this one.
+    pub fn is_on_another_job(&self, job: Option<JobId>) -> bool {
+        self.tip().is_some_and(|tip| Some(self.records.origin(tip.attempt).job) != job)
+    }
+
     /// Makes the log this job's, after another job has had steps.
     pub fn turn_to_job(&mut self, job: JobId) {
         let is_ours = |tip: &Position| self.records.origin(tip.attempt).job == job;
