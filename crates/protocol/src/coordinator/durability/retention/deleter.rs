@@ -37,8 +37,6 @@ pub struct Deleter {
     /// The sequence number of the newest record when the listing of records in progress began.
     listing_records: Option<u64>,
     next_record_listing: Time,
-    /// The old records that are deleted once the first of them has been read.
-    unread: Vec<u64>,
     fence_witnesses: Witnesses,
     /// The ids in the record that is on its way.
     proposed: Vec<u64>,
@@ -68,7 +66,6 @@ impl Deleter {
             records: OldRecords::new(fence.id.sequence, last_fence.saturating_add(1)..=adopted),
             listing_records: None,
             next_record_listing: cx.now,
-            unread: Vec::new(),
             fence_witnesses: fence.quorums.all().flatten().copied().collect(),
             proposed: Vec::new(),
             issued: BTreeMap::new(),
@@ -129,7 +126,8 @@ impl Deleter {
             self.let_go(cx, &committed, &replaced);
         }
         self.was_short_of_room = is_short;
-        if self.listing_records.is_none() && self.unread.is_empty() && cx.now >= self.next_record_listing {
+        if self.listing_records.is_none() && self.records.next_to_read().is_none() && cx.now >= self.next_record_listing
+        {
             self.listing_records = Some(cx.record.commit.id.sequence);
             cx.call_store(&url, StoreRequest::ListRecords);
         }
@@ -154,8 +152,8 @@ impl Deleter {
             }
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.handle_records(cx, url, numbers),
             (StoreRequest::ListRecords, _) => self.handle_records(cx, url, &[]),
-            (StoreRequest::GetRecord(number), answer) if self.unread.first() == Some(number) => {
-                self.handle_oldest(cx, url, answer);
+            (StoreRequest::GetRecord(number), answer) if self.records.next_to_read() == Some(*number) => {
+                self.handle_old_record(cx, url, answer);
             }
             (StoreRequest::ListHolds, StoreAnswer::Holds(holds)) => self.handle_holds(cx, url, holds, saving),
             // The job must not grow for an export's sake. One that loses its snapshot starts again.
@@ -190,28 +188,29 @@ impl Deleter {
             return;
         }
         let records = self.records.choose(listed, newest_then, newest);
-        self.read_oldest(cx, url, records);
+        self.records.begin_reading(records);
+        self.read_or_delete(cx, url);
     }
 
-    /// A job that was created in this store while it was empty has the lowest numbers, and ours may follow without a gap.
-    /// So old records are deleted only from the first that is read and found to be ours.
-    fn read_oldest(&mut self, cx: &mut Context, url: &str, records: Vec<u64>) {
-        if let Some(oldest) = records.first() {
-            cx.call_store_once(url, StoreRequest::GetRecord(*oldest));
+    /// Reads the next old record to see whose it is, or deletes those that are known to be ours.
+    fn read_or_delete(&mut self, cx: &mut Context, url: &str) {
+        if let Some(number) = self.records.next_to_read() {
+            cx.call_store_once(url, StoreRequest::GetRecord(number));
+            return;
         }
-        self.unread = records;
+        let records = self.records.take_ours();
+        if !records.is_empty() {
+            cx.call_store(url, StoreRequest::Delete { records, objects: Vec::new() });
+        }
     }
 
-    fn handle_oldest(&mut self, cx: &mut Context, url: &str, answer: &StoreAnswer) {
-        let records = std::mem::take(&mut self.unread);
+    fn handle_old_record(&mut self, cx: &mut Context, url: &str, answer: &StoreAnswer) {
         match answer {
-            StoreAnswer::Record(record) if record.job == cx.record.commit.job => {
-                cx.call_store(url, StoreRequest::Delete { records, objects: Vec::new() });
-            }
-            // An error says nothing, and a record that is left behind a gap is not chosen again by itself.
-            StoreAnswer::Failed(_) => self.records.handle_undeleted(&records),
-            _ => self.read_oldest(cx, url, records.into_iter().skip(1).collect()),
+            StoreAnswer::Record(record) => self.records.handle_read(record.job == cx.record.commit.job),
+            StoreAnswer::Failed(_) => self.records.put_off(),
+            _ => self.records.handle_read(false),
         }
+        self.read_or_delete(cx, url);
     }
 
     fn handle_holds(&mut self, cx: &mut Context, url: &str, listed: &[ExportHold], saving: &[u64]) {

@@ -2,7 +2,11 @@
 //!
 //! A record's name doesn't say whose it is, so records are deleted only after a listing has shown the store to be ours.
 //! Each listing is judged by what was committed when it began, and so takes away all before that, however slow it is.
+//!
+//! Two jobs may have met in a store that was emptied, and their numbers then make one run. So each record of the last term
+//! is read before it is deleted, and this term's are read until one is found to be ours.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 /// The newest records are kept, so that a listing that is under way can't miss them all.
@@ -16,15 +20,20 @@ pub struct OldRecords {
     inherited: RangeInclusive<u64>,
     /// Those of a deletion that failed. It may have left gaps, which would hide them from later listings.
     undeleted: Vec<u64>,
+    /// Of those that were chosen last, the ones that are yet to be read, and the ones that are known to be ours.
+    unread: VecDeque<u64>,
+    ours: Vec<u64>,
 }
 
 impl OldRecords {
     pub fn new(fence: u64, inherited: RangeInclusive<u64>) -> Self {
-        Self { fence, inherited, undeleted: Vec::new() }
+        Self { fence, inherited, undeleted: Vec::new(), unread: VecDeque::new(), ours: Vec::new() }
     }
 
     pub fn handle_undeleted(&mut self, numbers: &[u64]) {
-        self.undeleted = numbers.to_vec();
+        self.undeleted.extend(numbers);
+        self.undeleted.sort_unstable();
+        self.undeleted.dedup();
     }
 
     /// The records to delete, of those in a listing that began when `newest_then` was the newest.
@@ -43,6 +52,33 @@ impl OldRecords {
         let is_plain = |number: u64| number > self.fence || self.inherited.contains(&number);
         old.extend(run.iter().filter(|number| is_plain(**number) && number.saturating_add(KEPT_RECORDS) < newest_now));
         old
+    }
+
+    pub fn begin_reading(&mut self, chosen: Vec<u64>) {
+        self.unread = chosen.into();
+    }
+
+    pub fn next_to_read(&self) -> Option<u64> {
+        self.unread.front().copied()
+    }
+
+    /// That record has been read. One that is damaged may be anybody's, and stays.
+    pub fn handle_read(&mut self, is_ours: bool) {
+        let Some(number) = self.unread.pop_front().filter(|_| is_ours) else { return };
+        self.ours.push(number);
+        if number > self.fence {
+            self.ours.extend(self.unread.drain(..));
+        }
+    }
+
+    /// The read has failed. A later listing chooses that record again, and the rest go on.
+    pub fn put_off(&mut self) {
+        self.undeleted.extend(self.unread.pop_front());
+    }
+
+    /// The records to delete, once there is none left to read.
+    pub fn take_ours(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.ours)
     }
 }
 
@@ -68,6 +104,17 @@ mod tests {
         for (listed, newest_now, expected) in rows {
             assert_eq!(OldRecords::new(10, 6..=9).choose(&listed, 40, newest_now), expected, "{listed:?}");
         }
+    }
+
+    #[test]
+    fn every_record_of_the_last_term_is_read_and_this_terms_until_one_is_ours() {
+        let (mut records, mut read) = (OldRecords::new(10, 6..=9), Vec::new());
+        records.begin_reading(numbers([6..=9, 11..=20]));
+        while let Some(number) = records.next_to_read() {
+            read.push(number);
+            records.handle_read(![7, 11].contains(&number));
+        }
+        assert_eq!((read, records.take_ours()), (numbers([6..=9, 11..=12]), numbers([6..=6, 8..=9, 12..=20])));
     }
 
     #[test]
