@@ -3,6 +3,7 @@
 from .edits import Edit, never, scripted
 
 ACCEPT = "protocol/src/coordinator/recovery/accept.rs"
+FENCE = "protocol/src/coordinator/recovery/fence.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
 JOB = "protocol/src/coordinator/recovery/job.rs"
 MODULE = "protocol/src/coordinator/recovery/mod.rs"
@@ -12,6 +13,11 @@ REFUSALS = "protocol/src/host/refusals.rs"
 SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
 
 RECOVERY = [
+    scripted(
+        "lost-fence-not-skipped",
+        [Edit(FENCE, "listing.map_or(0, Listing::unread)", "listing.map_or(0, Listing::unread).min(1)")],
+        "the_epochs_of_a_fence_that_is_lost_below_a_damaged_record_are_not_used_again",
+    ),
     scripted(
         "other-job-superseded",
         [Edit(JOB, ".filter(|(ours, theirs)| ours != theirs)", ".filter(|(ours, theirs)| ours != theirs && false)")],

@@ -23,10 +23,15 @@ pub struct Listing {
     /// The record before that one, if the ledger lacks that one. A put that was late may have landed above another
     /// leader's records, in a store that had lost its own.
     pub previous: Option<Arc<CommitRecord>>,
-    /// How many newer records than that are damaged.
-    pub damaged: u64,
     /// For how long the listings have shown the same highest number.
     pub unchanged_for: Duration,
+}
+
+impl Listing {
+    /// How many records the store has had after the newest that can be read. They are damaged, or lost below a damaged one.
+    pub fn unread(&self) -> u64 {
+        self.highest.unwrap_or(0).saturating_sub(self.record.as_ref().map_or(0, |record| record.id.sequence))
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -49,8 +54,6 @@ pub struct StoreScan {
     asked: Time,
     is_prepared: bool,
     highest: Option<u64>,
-    /// How many records of the listing in progress have been found damaged.
-    damaged: u64,
     /// When the highest number was first seen.
     highest_since: Option<Time>,
     result: Option<Listing>,
@@ -65,7 +68,6 @@ impl StoreScan {
             asked: cx.now,
             is_prepared: false,
             highest: None,
-            damaged: 0,
             highest_since: None,
             result: None,
         };
@@ -94,7 +96,7 @@ impl StoreScan {
     }
 
     fn list(&mut self, cx: &mut Context) {
-        (self.progress, self.asked, self.damaged) = (Progress::Listing, cx.now, 0);
+        (self.progress, self.asked) = (Progress::Listing, cx.now);
         cx.call_store(&self.url, StoreRequest::ListRecords);
     }
 
@@ -125,7 +127,6 @@ impl StoreScan {
                 StoreAnswer::Absent => self.list(cx),
                 _ => {
                     let left = std::mem::take(left);
-                    self.damaged += 1;
                     self.read_next(cx, left);
                 }
             },
@@ -146,14 +147,8 @@ impl StoreScan {
 
     fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>, previous: Option<Arc<CommitRecord>>) {
         let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));
-        self.result = Some(Listing {
-            is_prepared: self.is_prepared,
-            highest: self.highest,
-            record,
-            previous,
-            damaged: self.damaged,
-            unchanged_for,
-        });
+        self.result =
+            Some(Listing { is_prepared: self.is_prepared, highest: self.highest, record, previous, unchanged_for });
         self.progress = Progress::Idle(cx.now);
     }
 }

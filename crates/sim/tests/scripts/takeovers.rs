@@ -1,7 +1,7 @@
 //! Takeovers during which the store or the ledger loses something.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
-use instep_protocol::message::ToLeader;
+use instep_protocol::message::{DecisionKind, ToLeader};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
@@ -132,6 +132,37 @@ fn the_epochs_of_a_fence_that_is_damaged_are_not_used_again() {
         job.discard(records);
         job.damage_record(ours);
         job.settle();
+    });
+}
+
+#[test]
+fn the_epochs_of_a_fence_that_is_lost_below_a_damaged_record_are_not_used_again() {
+    Setup { store: true, cold: true, ..Setup::default() }.play(|job| {
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let (store, created) = (job.back_up_store(), job.back_up_ledger());
+        job.kill_coordinator(0);
+
+        // A leader that finds the first record damaged skips ahead, and its members compute a step.
+        job.damage_record(1);
+        let agreement = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_all();
+        job.run_until("a step is computed", |job| job.is_holding(agreement));
+        job.black_out();
+        job.discard(agreement);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_for(ms(500));
+
+        let newest = newest_number(job);
+        job.damage_record(newest);
+        job.damage_store(|now| {
+            now.records.retain(|number, _| *number == newest);
+            now.records.extend(store.contents().records.clone());
+        });
+        job.restore_ledger(created);
+        job.settle_with_operator();
     });
 }
 

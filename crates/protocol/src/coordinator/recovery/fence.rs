@@ -55,7 +55,7 @@ impl Recovery {
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
         let has_lost_records = is_new_generation && commit.id != RecordId::default();
-        let next_epoch = skip_epochs(next_epoch, has_lost_records, listing.map_or(0, |it| it.damaged));
+        let next_epoch = skip_epochs(next_epoch, has_lost_records, listing.map_or(0, Listing::unread));
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
         let generation = if is_new_generation { generation.next() } else { generation };
         let listed = listing.and_then(|listing| listing.highest);
@@ -125,6 +125,18 @@ fn skip_epochs(next: Epoch, has_lost_records: bool, damaged: u64) -> Epoch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn epochs_skip_past_a_fence_that_is_lost_below_a_damaged_record() {
+        let skip = |highest, readable: Option<u64>| {
+            let id = |sequence| RecordId { sequence, ..RecordId::default() };
+            let record = readable.map(|it| Arc::new(CommitRecord { id: id(it), ..CommitRecord::default() }));
+            skip_epochs(Epoch(200), false, Listing { highest: Some(highest), record, ..Listing::default() }.unread())
+        };
+        // The second record is a fence that was made while the first was damaged, and only the third is left of its term.
+        assert!(skip(3, Some(1)) > epoch_limit(skip(1, None)));
+        assert_eq!(skip(3, Some(3)), Epoch(200));
+    }
 
     #[test]
     fn epochs_skip_past_whatever_a_damaged_fence_may_have_skipped_to() {
