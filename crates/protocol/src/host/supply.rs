@@ -283,7 +283,11 @@ impl Supply {
         let last = cx.record.finished;
         if starting && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
             self.prefetched = true;
-            let stale = self.image.as_ref().is_some_and(|(held, _)| !cx.committed.replays_from(held.step));
+            // An image that has arrived and been replaced would hold the log, although no worker is there to apply it.
+            let is_replaced = |held: &Manifest| cx.committed.snapshot.as_ref().is_some_and(|it| it.step > held.step);
+            let stale = self.image.as_ref().is_some_and(|(held, here)| {
+                !cx.committed.replays_from(held.step) || (*here && self.asked.is_empty() && is_replaced(held))
+            });
             if !stale || last {
                 self.next(cx, None);
             }
