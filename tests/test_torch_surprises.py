@@ -274,3 +274,16 @@ def join_three_times():
 def test_a_second_model_or_optimizer_can_not_join_the_job_that_the_first_has_finished(cluster):
     cluster.finish(cluster.host(join_three_times))
     assert [event.applied for event in cluster.events("joined")] == [2]
+
+
+def test_a_loop_may_use_its_list_of_samples_up():
+    plain, model = network(), network()
+    backward(plain)
+    torch.optim.SGD(plain.parameters(), lr=0.1).step()
+    with join(model) as job:
+        for step in job.steps(until=1):
+            while step.samples:
+                step.samples.pop()
+                backward(model)
+            step.advance()
+    assert weights(model) == weights(plain)

@@ -36,7 +36,8 @@ class Step:
         self._submitted = False
         self._aborted = False
         self.number = step.number
-        self.samples = step.samples
+        # A copy, since a loop may use it up, and a worker with no samples submits zeros.
+        self.samples = list(step.samples)
         self.submit = step.submit
         self.submit_group = step.submit_group
         self.buffer = step.buffer
