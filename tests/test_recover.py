@@ -2,8 +2,9 @@
 
 import pytest
 
+import instep
 from chronicle import kill, restart
-from harness import wait_until
+from harness import log, wait_until
 from scenario import (
     advance,
     assert_goes_on,
@@ -98,3 +99,26 @@ def test_a_directory_without_a_job_is_refused_and_given_none(cluster):
     refused = cluster.command("recover", "--accept-data-loss", "--dir", cluster.dir / "typo")
     assert refused.returncode == 1 and "no job" in refused.stderr
     assert not (cluster.dir / "typo").exists()
+
+
+def count_unless_the_update_is_bad(bad_step):
+    state = {"count": 0}
+
+    def apply(update):
+        assert update["good"]
+        state["count"] += 1
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until=8):
+            step.submit("good", int(step.number != bad_step))
+            step.commit()
+    log("counted", count=state["count"])
+
+
+def test_a_logged_step_on_which_apply_always_raises_can_be_given_up(cluster):
+    cluster.coordinator(store=cluster.store())
+    assert cluster.host(count_unless_the_update_is_bad, args={"bad_step": 5}, restarts=2).wait() == 1
+    assert "Committed steps 5 to 5 would be lost" in cluster.operate("recover")
+    cluster.operate("recover", "--accept-data-loss")
+    cluster.finish(cluster.host(count_unless_the_update_is_bad, args={"bad_step": None}))
+    assert [event.count for event in cluster.events("counted")] == [8]

@@ -69,6 +69,8 @@ pub enum ToAgent {
     },
     /// Its loop goes further than the finished job did, so it waits for the state.
     Resume,
+    /// `apply` has raised an error in the replay of this step, and the worker drops out.
+    ReplayFailed(Step),
 }
 
 /// How a worker ends a step.

@@ -132,6 +132,10 @@ impl<R: Replica> Process for RealProcess<R> {
             read_round(&self.link.heap, round.span, |_, tensor| tensors.push(tensor))?;
         }
         let applied = self.state.get_mut().apply(&Update { step, epoch, replayed, tensors });
+        if applied.is_err() && replayed {
+            // The user's own error matters more than a lost agent.
+            self.send(ToAgent::ReplayFailed(step)).ok();
+        }
         // After a failure the state may be half changed, so this worker can take no further part.
         applied.inspect_err(|_| self.link.close()).map_err(Error::User)
     }

@@ -12,6 +12,7 @@ mod catch_up;
 mod context;
 mod copying;
 mod disk;
+mod failed_replays;
 mod missed_end;
 mod refusals;
 mod saving;
@@ -88,6 +89,7 @@ pub struct Host {
     gathering: Option<Time>,
     /// The attempt of the step at which a worker last reached the end of its last loop, and exited.
     finished_by: Option<AttemptId>,
+    failed_replays: failed_replays::FailedReplays,
     roster_sent: Option<Roster>,
     last_heartbeat: Time,
     last_chores: Time,
@@ -121,6 +123,7 @@ impl Host {
             must_reach: Vec::new(),
             gathering: None,
             finished_by: None,
+            failed_replays: Default::default(),
             roster_sent: None,
             last_heartbeat: Time::ZERO,
             last_chores: Time::ZERO,

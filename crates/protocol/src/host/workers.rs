@@ -270,7 +270,9 @@ impl Host {
                 worker.stop_resting();
                 (worker.reached, worker.present) = (step, true);
                 worker.catch_up.handle_reached(cx, step);
+                self.failed_replays.handle_reached(step);
             }
+            ToAgent::ReplayFailed(step) => self.failed_replays.handle_failure(&cx.committed, step),
             ToAgent::Resume => {
                 worker.stop_resting();
                 worker.missed_end.handle_resume();
@@ -624,7 +626,7 @@ impl Host {
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
         Roster {
-            replay_limit: replay_limits.max_by_key(|limit| limit.step),
+            replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
