@@ -93,8 +93,19 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - A sample that makes every worker give its step up is dealt again after each removal. A large job then limps on without it, and no worker may ever give up ten times in a row.
 - On a line that breaks a write at least every 30 s, no write counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.
 - `crates/check` still weighs a mismatch by the last step's members alone. It would report a false violation if the culprit were the only worker to return to a job that one host had run by itself.
+- An `apply` that raises on a logged step counts only once two workers of one host have failed there. So with one worker and fewer than two `--restarts`, `instep recover` may still offer that step.
+- Without a store, a dry run of `instep recover` on a finished job whose hosts have left waits for a host.
+- A program that joins again with another model is refused only if its loop had finished. After a `break` it gets the job's state.
 
 ## PyTorch
+- A GAN whose generator's loss reaches the discriminator gets only a warning, and so does a `backward` after `advance` in a job that has trained. Both may be meant. There is no
+  warning if the generator's loss comes first and the discriminator's gradient is not cleared after it.
+- A loop that freezes or thaws only once is noticed by a joiner only while a worker that ran that step is a member. After a restart of all workers it is lost, as on resuming in plain PyTorch.
+  A joiner whose first step is the first with the new flags may take that one step before it is refused.
+- A change between steps is dropped in silence if steps change that buffer too. So `swa_utils.update_bn` between two loops has no lasting effect.
+- What a module's `get_extra_state` returns is not guarded. A forward pass that changes it is found only by the hashes.
+- The scaler is set up at `join`, so a loop that gives one and forgets `scaler.scale(loss)` gets no error, which plain PyTorch would raise.
+- An optimizer's wrapper that doesn't call `Optimizer.__init__` is loaded by its own `load_state_dict` alone, and references to its groups may go stale.
 - The adapter can't see a `GradScaler` that the loop uses and `join` was not given. The optimizer then gets scaled gradients, as it
   would in plain PyTorch without `scaler.step`.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
