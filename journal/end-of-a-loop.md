@@ -58,3 +58,15 @@ without a store gives no reason to wait at all, until a worker wants further ste
 In the simulator one program in five has two loops, and a third of the workers answer a notice by leaving their loop. The oracle judges every outcome.
 `make planted` has `spare-finishes` (114 of 1,000 seeds), `leaving-finishes` (37), `no-missed-end` and `no-last-check`, and a scripted test catches each.
 The oracle at first excused a false finish after any `instep recover`. With `spare-finishes` planted, a sweep then never ended, since one such job was started again for ever. That excuse is gone.
+
+## A notice while the commit record can't be synced
+`test_notice_is_obeyed_while_nothing_can_be_saved[full disks]` once waited 30 s in vain. A step that members wait for in `commit` is
+saved before it is agreed, so we had thought that aborting the attempt always frees them. But the disks can fill between the agreement
+and the sync of the commit record. The attempt can then no longer be aborted.
+
+| option | why not |
+| --- | --- |
+| Return `None` from `commit`, and end the loop | It reports a refusal of a step that is committed as soon as a disk works. |
+| Give the step up in a new term | The ledger has its record already, and no fence can be synced either. |
+| Raise `Unreachable` | It is true, but the process fails, and its host starts another. |
+| Leave without a verdict, by `SystemExit(0)` | Chosen. To the job it is a worker that died, which the promises allow at any moment. |

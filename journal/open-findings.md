@@ -4,9 +4,6 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 [simulator.md](simulator.md#open). A finding leaves this page only with a test that fails without its fix.
 
 ## Snapshots
-- `test_notice_is_obeyed_while_nothing_can_be_saved[full disks]` timed out once on `6386242`. A script shows one way to that hang, with no
-  snapshot in it: every disk fills after a step is agreed and before its commit record is synced. Workers that wait in `commit` for
-  that step then don't obey their notice. That this is what the test met is not confirmed.
 - Seed 103053 on `195b9e5` hangs. After an accepted loss the only members have lost their states and the store lacks the snapshot, so
   a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
 - A slice that loses a holder gets no new one while it waits for the store. So a snapshot is still lost with all three holders of one
@@ -88,6 +85,7 @@ The first two were reproduced in the simulator, and the rest were found by readi
 ## The user's loop
 - A `break` ends only that worker's part. If all members stop early that way, a spare goes on, or waits for `--min-workers` until its `timeout`, and a worker that was
   away waits for a state that has left with the others. There is no call by which a program ends the job.
+- A worker with notice that has used `advance` waits for the commit of its steps until its `timeout`, since its host may be needed to save them.
 - If every member reaches the end of a first loop and is then lost before it takes a step of the second, `status` calls the job finished until a worker returns.
 - A worker that was away learns of the job's end only from a leader. One that is restarted after the last hosts have left, without a store, waits for their quorum, and names `instep recover`.
 - A sample that makes every worker give its step up is dealt again after each removal. A large job then limps on without it, and no worker may ever give up ten times in a row.

@@ -9,7 +9,7 @@ import exact_sums
 import instep
 from harness import INSTEP, await_flag, log, wait_until
 from harness.cluster import command_for
-from harness.obstacles import fill_disk, survive_full_disks
+from harness.obstacles import fill_disk, frozen_thread, survive_full_disks
 
 
 @pytest.mark.parametrize("obstacle", ["full disks", "no store"])
@@ -39,6 +39,23 @@ def test_notice_is_obeyed_while_nothing_can_be_saved(cluster, obstacle):
     obstruct(False)
     cluster.host(exact_sums.train)
     cluster.wait_committed(stuck["committed"] + 5)
+    cluster.flag("stop")
+    cluster.finish()
+    exact_sums.check(cluster)
+
+
+def test_notice_is_obeyed_while_the_commit_record_of_an_agreed_step_cannot_be_synced(cluster):
+    cluster.coordinator()
+    host = cluster.host(exact_sums.train, workers=2)
+    cluster.wait_committed(cluster.wait_members(2)["committed"] + 5)
+    with frozen_thread(host.pid, "instep-witness"):
+        cluster.wait_status(lambda status: status["since_commit_ms"] > 500, "the job to stall")
+        leaver, stayer = host.children()
+        os.kill(leaver, signal.SIGTERM)
+        wait_until(lambda: host.children() == [stayer], "the worker to end", timeout=30)
+    assert "without the verdict" in host.output()
+    cluster.wait_committed(cluster.wait_members(1)["committed"] + 5)
+    assert host.children() == [stayer], "it has exited with an error, and was started again"
     cluster.flag("stop")
     cluster.finish()
     exact_sums.check(cluster)

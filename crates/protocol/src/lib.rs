@@ -17,6 +17,7 @@ pub mod loss;
 pub mod membership;
 pub mod message;
 pub mod mismatch;
+mod notice;
 pub mod piece;
 pub mod plan;
 pub mod record;

@@ -1,6 +1,7 @@
 //! The worker's errors as the exceptions of `instep._errors`.
 
 use instep_worker::{Error, Refusal};
+use pyo3::exceptions::PySystemExit;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 
@@ -37,6 +38,8 @@ pub fn exception(py: Python<'_>, error: Error) -> PyErr {
         Error::Refused(_) => class::Refused::new_err(message),
         Error::StateMismatch(_) => class::StateMismatch::new_err(message),
         Error::Unreachable(_) => class::Unreachable::new_err(message),
+        // Any value that the call could return would claim a verdict.
+        Error::Preempted(_) => PySystemExit::new_err(0),
         Error::DataLost(_) => class::DataLost::new_err(message),
         Error::Misuse(_) => misuse(message),
         Error::System(_) => class::HostError::new_err(message),

@@ -92,6 +92,7 @@ impl Trainer<'_> {
                 self.record(Record::RefusedForMismatch(describe(&error)))?;
             }
             Err(Error::Refused(_)) => return self.record(Record::Refused).map(|()| true),
+            Err(Error::Preempted(_)) => return Ok(false),
             Err(error) => return Err(error),
         }
         self.mismatches_made = in_play.unwrap_or(self.mismatches_made);

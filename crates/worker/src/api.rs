@@ -143,6 +143,10 @@ pub enum Error {
     StateMismatch(String),
     #[error("{0}")]
     Unreachable(String),
+    /// From `advance` or `commit`: the worker has left the job on a notice, without the verdict. The process should
+    /// exit with 0.
+    #[error("{0}")]
+    Preempted(String),
     #[error("{0}")]
     DataLost(String),
     #[error("{0}")]
@@ -159,6 +163,7 @@ impl From<worker::Error> for Error {
             worker::Error::Refused(refusal) => Self::Refused(refusal),
             worker::Error::Mismatch(mismatch) => Self::Mismatch(mismatch),
             worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
+            worker::Error::LeftWithoutVerdict(_) => Self::Preempted(error.to_string()),
             worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
             worker::Error::NoAttempt
             | worker::Error::KeptGivingUp { .. }

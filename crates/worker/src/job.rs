@@ -268,6 +268,10 @@ impl<R: Replica> Job<R> {
         loop {
             let polled = poll(self);
             self.process.link.release(&self.machine);
+            if let Err(Error::Preempted(why)) = &polled {
+                tell_user(&format!("warning: {why}"));
+                self.process.link.close();
+            }
             match polled? {
                 Poll::Ready(value) => return Ok(value),
                 Poll::Pending => self.block(&mut wait)?,

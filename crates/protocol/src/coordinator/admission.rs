@@ -19,8 +19,6 @@ const GATHERING: Duration = ms(3_000);
 const GATHERING_EMBEDDED: Duration = ms(60_000);
 /// How long an operator's proposal waits for a commit before it voids the attempt.
 const OPERATOR_WAIT: Duration = ms(2_000);
-/// How long members with notice wait for a step that is computed and can't be saved.
-const NOTICE_WAIT: Duration = ms(3_000);
 /// How long no member's host may be able to save anything before a learner is admitted for that alone.
 const WRITER_WAIT: Duration = ms(2_000);
 
@@ -203,7 +201,7 @@ impl Admission {
         }
         self.detained.take_if(|(step, _)| *step != record.agreed);
         let (_, since) = *self.detained.get_or_insert((record.agreed, cx.now));
-        (cx.since(since) >= NOTICE_WAIT.max(ms(record.typical_ms.into()) * 3)).then(|| {
+        (cx.since(since) >= crate::notice::patience(record)).then(|| {
             let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
             Proposal { changes: record.epoch(), leave, reason, ..Proposal::default() }
         })

@@ -65,6 +65,8 @@ pub struct Worker {
     /// It is to leave at the next boundary; and has been told to end its loop.
     pub going: bool,
     ended: bool,
+    /// Since when it has been due to leave, and held by a verdict that waits for a commit record.
+    detained_since: Option<Time>,
     missed_end: MissedEnd,
     /// It has been told that it has drifted too often.
     pub given_up: bool,
@@ -178,6 +180,21 @@ impl Worker {
     fn stop_resting(&mut self) {
         if self.rest.take().is_some() {
             (self.released, self.ended, self.finished_by) = (false, false, None);
+        }
+    }
+
+    /// A worker that is due to leave doesn't wait for ever for a commit record. See [`crate::notice`].
+    fn release_if_detained(&mut self, cx: &mut Context, serial: Serial) {
+        let awaited = self.awaited.as_ref().map(|awaited| awaited.step.attempt);
+        let attempt = awaited.or(self.dropped.and(self.opened)).filter(|_| self.going);
+        self.detained_since = attempt.map(|_| self.detained_since.unwrap_or(cx.now));
+        if let Some((attempt, since)) = attempt.zip(self.detained_since)
+            && cx.since(since) >= crate::notice::patience(&cx.record)
+        {
+            (self.opened, self.awaited, self.dropped, self.present) = (None, None, None, false);
+            self.ended = true;
+            cx.tell(serial, ToWorker::End(Ending::Preempted));
+            cx.tell(serial, ToWorker::Forgotten(attempt));
         }
     }
 
@@ -459,6 +476,7 @@ impl Host {
             let member = self.crew.0.contains(&serial);
             self.settle_dropped(serial, worker, member);
             self.feed(serial, worker, member);
+            worker.release_if_detained(&mut self.cx, serial);
             self.offer(serial, worker, &mut crews);
             self.see_off(serial, worker, member);
         }

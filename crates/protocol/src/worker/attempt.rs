@@ -298,6 +298,9 @@ impl<B> Worker<B> {
                 Ok(Ok(receipt))
             }
             Some(Outcome::Aborted(refusal)) => Ok(Err(refusal)),
+            Some(Outcome::Forgotten) if closed && self.ending == Some(Ending::Preempted) => {
+                Err(Error::LeftWithoutVerdict(start.step).into())
+            }
             // An attempt that this worker never closed can't have been committed.
             Some(Outcome::Forgotten) if closed => Err(Error::OutcomeUnknown(start.step).into()),
             Some(Outcome::Forgotten) | None => Ok(Err(Refusal::ByJob)),

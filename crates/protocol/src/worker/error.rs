@@ -34,6 +34,8 @@ pub enum Error {
     Mismatch(Box<Mismatch>),
     /// The worker had called `advance` or `commit` for this step, and nobody remembers whether the attempt was agreed.
     OutcomeUnknown(Step),
+    /// The worker is due to leave, and this step can't be committed for now. That is no failure of the process.
+    LeftWithoutVerdict(Step),
     /// The job can't use this worker, for the given reason.
     Incompatible(String),
     /// The worker has given up this many attempts in a row.
@@ -58,6 +60,10 @@ impl fmt::Display for Error {
             Self::OutcomeUnknown(step) => {
                 write!(f, "this worker was away so long that the verdict on step {step} is unknown")
             }
+            Self::LeftWithoutVerdict(step) => write!(
+                f,
+                "this worker was told to leave, and does so without the verdict on step {step}, which can't be saved now"
+            ),
             Self::Incompatible(why) => f.write_str(why),
             Self::KeptGivingUp { times } => write!(
                 f,

@@ -326,6 +326,11 @@ impl Worker {
     fn fail(&mut self, world: &mut World, error: Error) {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
+            Error::LeftWithoutVerdict(_) => {
+                world.count("verdicts not waited for");
+                self.exit = Some(false);
+                return;
+            }
             Error::KeptGivingUp { .. } if self.user.given_up >= 10 => world.count("workers that kept giving up"),
             Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
             Error::Incompatible(why) if why.contains("drifted") && self.user.is_wrong_for_the_third_time() => {

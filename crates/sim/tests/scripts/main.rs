@@ -6,6 +6,7 @@ mod failover;
 mod learners;
 mod membership;
 mod no_harm;
+mod notice;
 mod recover;
 mod repairs;
 mod retention;

@@ -1,0 +1,16 @@
+//! How long a worker that has been told to leave stays for a step that can't be saved.
+//!
+//! | the step | after [`patience`] | the worker's call |
+//! | --- | --- | --- |
+//! | is not agreed | the leader removes the worker, which aborts the attempt | is refused, and its loop ends |
+//! | is agreed, so that it may yet be committed | its host lets it go without a verdict | ends the process |
+
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::record::Record;
+
+/// A few seconds, or three steps' time if that is longer.
+pub fn patience(record: &Record) -> Duration {
+    ms(3_000).max(ms(record.typical_ms.into()) * 3)
+}
