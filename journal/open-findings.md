@@ -113,8 +113,7 @@ The first two were reproduced in the simulator, and the rest were found by readi
   that fence. If the first leader was never out of touch for 0.55 s, it puts its record of the step in the fence's place and in its
   ledger, and the next leader commits the refused attempt. A record in both the ledger and the store may have receipts, so we
   don't drop it. A script showed this; no sweep has yet.
-- A dry run that a running leader answers with "Nothing is lost" binds no later command. Nor does one whose ledger is then lost.
-  `instep store --accept-data-loss` has no dry run.
+- A dry run binds no later command if its ledger is then lost. `instep store --accept-data-loss` has no dry run.
 - `instep recover` learns only which pieces a host could read. A piece that gives a read error on a disk counts as lost there.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - The simulator's oracle doesn't know that `instep recover` may give up steps that can't be replayed. A seed in which three replays

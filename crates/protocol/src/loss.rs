@@ -49,7 +49,8 @@ impl Loss {
     }
 }
 
-/// A loss that an operator has been shown. It holds until the job agrees another step.
+/// A loss that an operator has been shown. It holds until the job agrees another step, unless it
+/// [outlasts steps](Self::outlasts_steps).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Forecast {
     /// What was printed.
@@ -59,6 +60,11 @@ pub struct Forecast {
 }
 
 impl Forecast {
+    /// A dry run that found nothing lost is usually of a running job. It holds until the next `instep recover`.
+    pub fn outlasts_steps(&self) -> bool {
+        self.command.is_none() && self.loss.is_nothing()
+    }
+
     /// Whether the command with this id may give up no more than this.
     pub fn binds(&self, command: u64) -> bool {
         self.command.is_none_or(|own| own == command)

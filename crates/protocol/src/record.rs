@@ -289,7 +289,8 @@ impl Record {
         self.newcomers.clear();
         self.deal.hands.clear();
         self.finished = false;
-        (self.forecast, self.replay_limit) = (None, None);
+        self.forecast.take_if(|forecast| !forecast.outlasts_steps());
+        self.replay_limit = None;
     }
 
     /// Opens the attempt that is named after the newest entry.

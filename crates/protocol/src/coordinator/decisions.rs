@@ -5,10 +5,11 @@
 use std::time::Duration;
 
 use super::durability::Protection;
-use super::{Coordinator, Restart, Role};
+use super::{Context, Coordinator, Leader, Restart, Role};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::store_name;
+use crate::loss::{Forecast, Loss};
 use crate::message::{Answer, Decision, DecisionKind};
 
 /// The client repeats its command several times a second.
@@ -66,6 +67,30 @@ impl Decisions {
     }
 }
 
+/// The id of the dry run of `instep recover` that is under way, if one is.
+fn dry_run(cx: &Context) -> Option<u64> {
+    cx.decisions.current().filter(|it| it.kind == DecisionKind::Recover && !it.accept_data_loss).map(|it| it.id)
+}
+
+/// A dry run binds the next command even if a running leader finds that nothing is lost, so the ledger is told first.
+pub fn due_forecast(cx: &Context, leader: &Leader) -> Option<Forecast> {
+    dry_run(cx).filter(|_| leader.has_all_it_needs(cx))?;
+    let state = cx.committed.state();
+    Some(Forecast { loss: Loss { had: state, kept: state, ..Loss::default() }, command: None })
+}
+
+/// The ledger has that forecast.
+pub fn handle_forecast_recorded(cx: &mut Context) {
+    if let Some(id) = dry_run(cx) {
+        cx.decisions.conclude(id, nothing_is_lost(cx));
+    }
+}
+
+fn nothing_is_lost(cx: &Context) -> Answer {
+    let step = cx.committed.step;
+    Answer::Done(format!("Nothing is lost: the job is at step {step}, and its members have the state."))
+}
+
 impl Coordinator {
     pub(super) fn handle_decision(&mut self, decision: Decision) -> Answer {
         let cx = &mut self.cx;
@@ -82,6 +107,7 @@ impl Coordinator {
         }
         let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
         let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());
+        let is_whole = leader.is_some_and(|leader| leader.has_all_it_needs(cx));
         let is_store_failing = cx.own_store_trouble().is_some();
         let mut awaited = "the leader";
         let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
@@ -108,12 +134,7 @@ impl Coordinator {
                 awaited = "running members, to save a snapshot in the new place";
                 (is_filled && !is_changing && !is_store_failing).then_some(Answer::Done(done))
             }
-            (DecisionKind::Recover, ..) if leader.is_some_and(|leader| leader.has_all_it_needs(cx)) => {
-                let step = cx.committed.step;
-                Some(Answer::Done(format!(
-                    "Nothing is lost: the job is at step {step}, and its members have the state."
-                )))
-            }
+            (DecisionKind::Recover, ..) if is_whole && decision.accept_data_loss => Some(nothing_is_lost(cx)),
             _ => None,
         };
         // The report of a decision that recovery has carried out is better than any of those.
@@ -129,7 +150,7 @@ impl Coordinator {
         if let Some(text) = announcement.and_then(|announcement| announcement.text.take()) {
             return Answer::Announced(text);
         }
-        if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out {
+        if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out && !is_whole {
             // After a mere question the job must need no more hosts than before it.
             let why = "an operator has asked what can be recovered".into();
             cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Context;
 use super::admission::{self, Admission};
 use super::culprits::{Consequences, Culprits};
+use super::decisions;
 use super::durability::{Durability, Protection, Snapshots};
 use super::finish;
 use super::fleet::Peer;
@@ -310,6 +311,9 @@ impl Leader {
         if let Some(body) = self.durability.decide(cx, &self.snapshots) {
             return Some(body);
         }
+        if let Some(forecast) = decisions::due_forecast(cx, self) {
+            return Some(Body::Forecast(forecast));
+        }
         // Almost any entry may begin an epoch, and only a committed record can reserve its number.
         if cx.record.next_epoch >= cx.committed.epoch_limit {
             return None;
@@ -475,7 +479,8 @@ impl Leader {
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
-            Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::Forecast(_) | Body::ReplayLimit(None) => {}
+            Body::Forecast(_) => decisions::handle_forecast_recorded(cx),
+            Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         if cx.record.attempt == cx.record.head {
             self.durability.segments.forget_after(cx.record.agreed);

@@ -349,3 +349,17 @@ fn recover_does_not_repeat_further_reads_once_one_has_failed_for_good() {
         assert!(why.contains("is unreadable") && job.now() < began + secs(7), "{why}");
     });
 }
+
+#[test]
+fn a_dry_run_that_finds_nothing_lost_binds_the_next_command_however_many_steps_later() {
+    with_a_long_log().play(|job| {
+        assert!(recover(job, false).unwrap().starts_with("Nothing is lost"));
+        let last = lose_every_host(job);
+        lose_step(job, 6);
+        assert!(recover(job, true).unwrap_err().contains("more would be lost"));
+        assert_eq!(job.status().committed.0, last);
+        assert!(recover(job, false).unwrap().contains(&format!("steps 6 to {last} would be lost")));
+        assert!(recover(job, true).unwrap().contains(&format!("steps 6 to {last} are given up")));
+        job.settle();
+    });
+}
