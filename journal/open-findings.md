@@ -114,7 +114,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
   ledger, and the next leader commits the refused attempt. A record in both the ledger and the store may have receipts, so we
   don't drop it. A script showed this; no sweep has yet.
 - A dry run binds no later command if its ledger is then lost. `instep store --accept-data-loss` has no dry run.
-- `instep recover` learns only which pieces a host could read. A piece that gives a read error on a disk counts as lost there.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - The simulator's oracle doesn't know that `instep recover` may give up steps that can't be replayed. A seed in which three replays
   fail, and a loss is then accepted while no worker runs, would be reported as a lost step.

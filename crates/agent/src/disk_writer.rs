@@ -161,7 +161,7 @@ fn maintain(disk: &Disk, desk: &Desk, tasks: mpsc::Receiver<Maintenance>) {
             Maintenance::Trim { before } => disk.trim(before),
             Maintenance::Probe => desk.post(Event::DiskProbed(disk.probe().is_ok())),
             Maintenance::ListPieces(link) => {
-                desk.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verified_keys()))));
+                desk.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verify()))));
             }
         }
     }

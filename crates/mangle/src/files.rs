@@ -72,7 +72,7 @@ pub fn segment(input: &[u8]) {
         assert_eq!(found, key(found.step.0 % 8));
         assert_eq!(disk.read(found).expect("it was verified").as_deref(), Some(&body(found.step.0)[..]));
     }
-    assert_eq!(disk.verified_keys(), disk.keys());
+    assert_eq!(disk.verify().sound, disk.keys());
 }
 
 /// A damaged ledger opens, as it was at some time or empty, and takes new entries.

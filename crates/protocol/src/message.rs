@@ -146,8 +146,8 @@ pub enum ToLeader {
         error: Option<String>,
     },
     Inventory(Box<Inventory>),
-    /// The pieces on its disk that pass their checksums.
-    Pieces(Vec<PieceKey>),
+    /// The answer to [`ToHost::ListPieces`].
+    Pieces(PieceList),
     /// The host refuses this leader: it has promised a later term, or knows of committed steps that the leader lacks.
     Ahead,
     /// The store has refused one of the host's writes for lack of room.
@@ -325,6 +325,15 @@ pub struct Inquiry {
     /// The newest commit record and the open attempt in its ledger. A host sends its own only if they add something.
     pub newest: RecordId,
     pub attempt: AttemptId,
+}
+
+/// What a host has found by reading every piece on its disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PieceList {
+    /// The pieces that pass their checksums.
+    pub sound: Vec<PieceKey>,
+    /// The first error of a read. Unlike a wrong checksum, it leaves open whether the disk has further pieces.
+    pub error: Option<String>,
 }
 
 /// A host's answer to an [`Inquiry`]. It comes from memory at once, and again when the promise is written.

@@ -11,7 +11,7 @@ use instep_protocol::local::{
     ARENA_TENSORS, AttemptStart, Copied, Finish, Introduction, SliceHashes, ToAgent, ToWorker,
 };
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{Rest, Sink, ToLeader};
+use instep_protocol::message::{PieceList, Rest, Sink, ToLeader};
 use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, HostId, Rank, Serial, Step, Time, encode};
@@ -153,7 +153,10 @@ impl Agent {
                 }
                 Action::Fetch { what, .. } => self.machine.handle_fetched(now, &what, Ok(())),
                 Action::FetchCopy { id, .. } => self.machine.handle_copy_fetched(id, Ok(())),
-                Action::ListPieces(_) => outbox.push(ToLeader::Pieces(self.disk.pieces.iter().copied().collect())),
+                Action::ListPieces(_) => {
+                    let sound = self.disk.pieces.iter().copied().collect();
+                    outbox.push(ToLeader::Pieces(PieceList { sound, error: None }));
+                }
                 _ => {}
             }
         }

@@ -15,7 +15,7 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Action, DiskContents, Host, Keep, Link, Wanted};
 use instep_protocol::local::{Introduction, ToAgent, ToWorker};
 use instep_protocol::membership::HostInfo;
-use instep_protocol::message::{ToHost, ToLeader};
+use instep_protocol::message::{PieceList, ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey};
 use instep_protocol::saved::AgreedStep;
 use instep_protocol::transfer::{Moved, Retries};
@@ -361,7 +361,9 @@ impl Agent {
         if world.now < disk.hung_until {
             return world.at(disk.hung_until + ms(1), Event::Agent(self.pid, Input::Listed(connection)));
         }
-        self.send(world, connection, ToLeader::Pieces(disk.contents.pieces.keys().copied().collect()));
+        let sound = disk.contents.pieces.keys().copied().collect();
+        let error = disk.has_read_errors.then(|| "Input/output error".into());
+        self.send(world, connection, ToLeader::Pieces(PieceList { sound, error }));
     }
 
     fn read_submissions(&mut self, world: &mut World) {

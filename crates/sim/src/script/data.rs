@@ -83,6 +83,11 @@ impl Script {
         self.cluster.replace_disk(host, rest);
     }
 
+    /// Whether a host's disk says that some of its files can't be read. [`Self::damage_disk`] takes their pieces away.
+    pub fn set_read_errors(&mut self, host: usize, has_errors: bool) {
+        self.cluster.world.storage.disks[host].has_read_errors = has_errors;
+    }
+
     /// Kills a host if it runs, and gives it the disk of another job, which ran on that disk alone.
     pub fn insert_foreign_disk(&mut self, host: usize) {
         self.lose_disk(host);

@@ -39,6 +39,8 @@ pub struct Disk {
     pub stuck_until: Time,
     /// Until then, reads don't return either.
     pub hung_until: Time,
+    /// Some files can't be read. Their pieces are not in `contents`.
+    pub has_read_errors: bool,
 }
 
 impl Disk {

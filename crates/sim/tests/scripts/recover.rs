@@ -363,3 +363,21 @@ fn a_dry_run_that_finds_nothing_lost_binds_the_next_command_however_many_steps_l
         job.settle();
     });
 }
+
+#[test]
+fn nothing_is_given_up_for_read_errors_of_a_disk() {
+    Setup { hosts: 1, state_bytes: 1 << 30, ..Setup::default() }.play(|job| {
+        job.run_until_committed(8);
+        job.black_out();
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step.0 != 6));
+        job.set_read_errors(0, true);
+        job.start_all();
+        job.run_until_waiting_for("instep recover");
+        for accept_data_loss in [false, true] {
+            assert!(recover(job, accept_data_loss).unwrap_err().contains("gives an error"));
+        }
+        job.set_read_errors(0, false);
+        assert!(recover(job, true).unwrap().contains("goes on after step 5."));
+        job.settle();
+    });
+}

@@ -19,6 +19,7 @@ use index::Index;
 use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
+use instep_protocol::message::PieceList;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use pins::Pins;
 use segment::{Lane, Name, Place};
@@ -39,6 +40,8 @@ pub struct Disk {
     dir: PathBuf,
     id: u32,
     index: Mutex<Index>,
+    /// The segments that gave an error when the directory was opened, so that the index may lack their pieces.
+    unread: Vec<(PathBuf, String)>,
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
     pins: Pins,
@@ -91,7 +94,7 @@ impl Disk {
         let promise = Slots::load(dir, "promise", PROMISE_SLOT_BYTES, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
-        let (mut index, mut empty) = (Index::default(), Vec::new());
+        let (mut index, mut empty, mut unread) = (Index::default(), Vec::new(), Vec::new());
         for name in segments {
             let path = dir.join(name.file());
             let salvage = salvage(pins.open(&path, name), name, sync);
@@ -99,7 +102,11 @@ impl Disk {
                 tracing::warn!("left out {} torn or corrupt pieces of {}", salvage.damaged, path.display());
             }
             match salvage.error {
-                Some(error) => tracing::warn!("cannot read all of {}: {error}", path.display()),
+                Some(error) => {
+                    let error = format!("cannot read all of {}: {error}", path.display());
+                    tracing::warn!("{error}");
+                    unread.push((path, format!("{error}. The host tries again only when it is restarted")));
+                }
                 None if salvage.pieces.is_empty() => empty.push(name),
                 None => {}
             }
@@ -112,6 +119,7 @@ impl Disk {
             dir: dir.into(),
             id,
             index: Mutex::new(index),
+            unread,
             writers: None,
             pins,
             claim: Mutex::default(),
@@ -205,10 +213,17 @@ impl Disk {
     }
 
     /// Reads every piece, and returns those that pass their checksums, in order.
-    pub fn verified_keys(&self) -> Vec<PieceKey> {
-        let mut keys = self.keys();
-        keys.retain(|key| self.read(*key).is_ok_and(|body| body.is_some()));
-        keys
+    pub fn verify(&self) -> PieceList {
+        let unread = self.unread.iter().find(|(path, _)| !matches!(path.try_exists(), Ok(false)));
+        let mut list = PieceList { sound: Vec::new(), error: unread.map(|(_, error)| error.clone()) };
+        for key in self.keys() {
+            match self.read(key) {
+                Ok(Some(_)) => list.sound.push(key),
+                Ok(None) | Err(Error::Corrupt { .. }) => {}
+                Err(error) => list.error = list.error.or(Some(error.to_string())),
+            }
+        }
+        list
     }
 
     /// Lets go of the pieces of steps before `before`. Their space comes back a segment at a time, and those that share

@@ -101,7 +101,26 @@ fn a_listing_of_verified_pieces_leaves_out_one_that_has_rotted() {
     let dir = tempfile::tempdir().unwrap();
     let disk = ten_shards(dir.path());
     edit(&files(dir.path(), "log-")[0], |bytes| bytes[4 * STRIDE + 5000] ^= 1);
-    assert_eq!(disk.verified_keys(), [0, 1, 2, 3, 5, 6, 7, 8, 9].map(shard));
+    let list = disk.verify();
+    assert_eq!(list.sound, [0, 1, 2, 3, 5, 6, 7, 8, 9].map(shard));
+    assert_eq!(list.error, None);
+}
+
+#[test]
+fn a_listing_of_verified_pieces_reports_a_read_error_until_the_file_is_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = ten_shards(dir.path());
+    let path = files(dir.path(), "log-").remove(0);
+    // Reading a directory fails, even for root.
+    std::fs::remove_file(&path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    let name = path.file_name().unwrap().to_str().unwrap();
+    assert!(disk.verify().error.unwrap().contains(name));
+    drop(disk);
+    let disk = Disk::open(dir.path()).unwrap();
+    assert!(disk.verify().error.unwrap().contains(name));
+    std::fs::remove_dir(&path).unwrap();
+    assert_eq!(disk.verify().error, None);
 }
 
 #[test]

@@ -106,7 +106,7 @@ fn pipes_in_place_of_files_are_errors_and_never_hang() {
         mkfifoat(CWD, &path, Mode::RWXU).unwrap();
     }
     assert!(disk.read(shard(1)).is_err() && disk.save_record(&record(2, 0)).is_err());
-    assert_eq!(disk.verified_keys(), []);
+    assert_eq!(disk.verify().sound, []);
     drop(disk);
 
     let disk = Disk::open(dir.path()).unwrap();

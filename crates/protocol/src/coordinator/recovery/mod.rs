@@ -30,8 +30,7 @@ use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
-use crate::message::{Holdup, Inquiry, Inventory, Promise, ToHost};
-use crate::piece::PieceKey;
+use crate::message::{Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
 use crate::record::{Body, Record};
 use crate::{AttemptId, HostId, JobId, Step, Time};
 
@@ -193,7 +192,7 @@ impl Recovery {
         (self.is_trusted, self.was_out_of_touch) = (false, true);
     }
 
-    pub fn handle_pieces(&mut self, host: HostId, pieces: Vec<PieceKey>) {
+    pub fn handle_pieces(&mut self, host: HostId, pieces: PieceList) {
         if let Some(search) = &mut self.search {
             search.handle_host(host, pieces);
         }

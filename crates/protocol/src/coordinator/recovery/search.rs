@@ -5,7 +5,7 @@
 //! | says that it is absent or damaged | is lost there |
 //! | is a host that is away | is lost there. That is what the operator is asked to accept |
 //! | is a store that is slow, or says SlowDown | is waited for |
-//! | is a store that keeps answering with errors, or a live host whose disk doesn't answer | is unknown, and the search ends with an [`obstacle`](Search::obstacle) |
+//! | is a store that keeps answering with errors, or a live host whose disk gives an error or doesn't answer | is unknown, and the search ends with an [`obstacle`](Search::obstacle) |
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,8 +17,8 @@ use crate::commit::CommitRecord;
 use crate::coordinator::explain::some_of;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
-use crate::message::ToHost;
-use crate::piece::{ObjectName, PieceKey};
+use crate::message::{PieceList, ToHost};
+use crate::piece::ObjectName;
 use crate::{HostId, Time};
 
 /// Hosts that are still starting get this long to connect before anything is given up.
@@ -55,6 +55,7 @@ pub struct Search {
     deadline: Time,
     asked: BTreeSet<HostId>,
     unanswered: BTreeSet<HostId>,
+    disk_errors: BTreeMap<HostId, String>,
     sought: BTreeSet<ObjectName>,
     seeks_older: bool,
     queued: VecDeque<Read>,
@@ -77,6 +78,7 @@ impl Search {
             deadline: cx.now + READING.0 + ms(bytes / READING.1),
             asked: BTreeSet::new(),
             unanswered: BTreeSet::new(),
+            disk_errors: BTreeMap::new(),
             sought: BTreeSet::new(),
             seeks_older: false,
             queued: VecDeque::new(),
@@ -107,9 +109,10 @@ impl Search {
         }
     }
 
-    pub fn handle_host(&mut self, host: HostId, pieces: Vec<PieceKey>) {
+    pub fn handle_host(&mut self, host: HostId, pieces: PieceList) {
         self.unanswered.remove(&host);
-        self.found.on_disks.extend(pieces);
+        self.found.on_disks.extend(pieces.sound);
+        self.disk_errors.extend(pieces.error.map(|error| (host, error)));
     }
 
     /// The question or its answer may have been lost with the host's old link.
@@ -180,6 +183,13 @@ impl Search {
             return Some(format!(
                 "{failure}\nhint: try again once it can be read. If it never will be, delete it from the store, and it \
                  will count as lost"
+            ));
+        }
+        if let Some((host, error)) = self.disk_errors.first_key_value() {
+            return Some(format!(
+                "the disk of {} gives an error: {error}\nhint: try again once it can be read. If it never will be, delete \
+                 that file or stop that host, and what it holds will count as lost",
+                cx.fleet.name(*host)
             ));
         }
         let names: Vec<String> = self.unanswered.iter().map(|host| cx.fleet.name(*host)).collect();
