@@ -69,8 +69,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - With small steps, a learner that needs more than six snapshot intervals (6 minutes) for its download begins again for ever.
 
 ## Transfers
-- A store on which one commit record takes more than about three quarters of `--takeover-wait` stops the job: the leader
-  can't rule out a takeover, and begins a new term after each record. Raising the flag ends it. `status` doesn't say so.
 - Through an HTTP proxy (`HTTPS_PROXY`, `aws_proxy_url`), or with certificate checks off, an upload's progress can't be seen.
   It gets 10 s, doubling to 160 s, and the leader may give it to a second host meanwhile.
 - A put that fits in the socket's buffers, about half a megabyte, shows no progress either. On a thin line it is sent twice

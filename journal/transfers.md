@@ -72,3 +72,13 @@ that were on their way from that host.
 A step of 5.26 GB over 32 hosts is 164 MB each, in parts of up to 64 MiB, so none is hedged. A host that is lost is replaced
 as soon as it is not heard. One that only can't reach the store costs the time in which the others finish, and up to 10 s.
 The old rule waited 9.7 s there, and doubled every put on a line slower than 20 MB/s a host.
+
+## A record that takes longer than the takeover wait
+A leader whose last record was `--takeover-wait` ago may have been fenced, and the store may have lost that fence. So it began a new
+term. With requests of 4 s and a wait of 3 s, every term ended at its first record, and a script committed no five steps in 240 s.
+
+What the new term did for safety was to list the store and to ask the hosts. The leader now makes the same listing without leaving
+office, and reads its own record back, before the record goes into the ledger. Its hosts are connected all along, and one that knows of
+a later term deposes it at once. A leader whose process or ledger stood still begins a new term as before, since its hosts may have left.
+On such a store each commit takes three requests in place of one. A stray run can still take it over, since it does stand still for
+that long, so raise `--takeover-wait` there.

@@ -264,3 +264,21 @@ fn a_store_that_lacks_the_ledgers_record_is_not_believed() {
         job.settle();
     });
 }
+
+#[test]
+fn a_slow_record_that_lands_in_the_place_of_a_lost_fence_is_not_committed() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(2);
+        let late = hold_records_after_fence(job, 0);
+        job.run_until("a record is on its way", |job| job.is_holding(late));
+        let (fence, last) = (newest_number(job) + 1, job.ledger().commit.id);
+        job.start_stray_run();
+        job.run_until("the stray run has put further records", |job| newest_number(job) > fence + 1);
+        job.kill_host(job.stray_host());
+        job.damage_store(|store| drop(store.records.remove(&fence)));
+        job.release(late);
+        let is_uncommitted = |job: &Script| job.ledger().commit.id == last || job.ledger().commit.id.term > last.term;
+        job.expect_throughout(secs(2), "the late record is not committed", is_uncommitted);
+        job.settle();
+    });
+}

@@ -129,3 +129,15 @@ fn slow_down_is_answered_with_few_requests() {
         job.settle();
     });
 }
+
+#[test]
+fn steps_are_committed_although_each_record_takes_longer_than_the_takeover_wait() {
+    Setup { store: true, takeover_wait: secs(3), timings: 2, ..Setup::default() }.play(|job| {
+        let term = job.status().term;
+        let line = job.make_line_thin(Route::Store, 1 << 20, secs(4));
+        run_calmly(job, 5, secs(240));
+        assert_eq!(job.status().term, term);
+        job.end(line);
+        job.settle();
+    });
+}

@@ -1,4 +1,5 @@
-//! Reading the store back, after a leader was out of touch for as long as a standby waits.
+//! Reading the store back, after a leader was out of touch for as long as a standby waits, or the store went for
+//! `--takeover-wait` without a record of its.
 //!
 //! A successor is normally noticed twice over: its claim is in the ledger, and its fence has the next record's number.
 //! But the ledger may have been restored, and the store may have lost a record. So such a leader commits nothing more
@@ -56,7 +57,7 @@ impl ReadBack {
             }
             StoreAnswer::Record(record) if record.id == expected => *self = Self::Passed,
             _ => {
-                let why = "it was out of touch, and the newest record in the store is no longer its own".into();
+                let why = "the newest record in the store is no longer its own".into();
                 cx.restart = Some(Restart { why, is_trusted: false });
             }
         }

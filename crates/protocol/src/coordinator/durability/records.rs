@@ -66,6 +66,8 @@ pub struct RecordWriter {
     /// The sets of witnesses that may be the last to have committed a record. A new set must overlap each.
     last_sets: Vec<Witnesses>,
     last_committed: Time,
+    /// When the store took this leader's last record. A leader on another ledger counts its wait from then.
+    last_stored: Time,
     /// This leader was out of touch for long enough to have been replaced, and has not begun a record since.
     was_out_of_touch: bool,
     /// The record in flight will show that it has not been replaced.
@@ -83,6 +85,7 @@ impl RecordWriter {
             flight: Flight::Appending,
             last_sets: cx.record.commit.quorums.all().cloned().collect(),
             last_committed: cx.now,
+            last_stored: cx.now,
             was_out_of_touch: false,
             is_proving: false,
             read_back: ReadBack::Passed,
@@ -260,11 +263,15 @@ impl RecordWriter {
         let Flight::Storing(update) = std::mem::replace(&mut self.flight, Flight::Appending) else { return };
         if *answer != StoreAnswer::Done {
             cx.restart = Some(Restart { why: "another leader has fenced the store".into(), is_trusted: false });
-        } else if self.was_out_of_touch || cx.since(self.last_committed) >= takeover_wait(cx) {
-            // The number may have been free only because the store has lost another leader's fence.
-            let why = "the store was out of reach for longer than a takeover takes".into();
+        } else if self.was_out_of_touch {
+            let why = "it was out of touch for longer than a takeover takes".into();
             cx.restart = Some(Restart { why, is_trusted: false });
         } else {
+            // After so long, the number may have been free only because the store has lost another leader's fence.
+            if cx.since(self.last_stored) >= takeover_wait(cx) {
+                self.read_back = ReadBack::Due(self.last_stored);
+            }
+            self.last_stored = cx.now;
             self.flight = Flight::Stored(update);
         }
     }
