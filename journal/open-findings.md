@@ -115,7 +115,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - The simulator's oracle doesn't know that `instep recover` may give up steps that can't be replayed. A seed in which three replays
   fail, and a loss is then accepted while no worker runs, would be reported as a lost step.
-- `instep stop` is undone if a standby takes over after the members have left. It can't tell that from a restart of the coordinators.
 - A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. If the only other
   holder dies, the step is given up, and a learner reloads needlessly.
 

@@ -80,7 +80,7 @@ impl Admission {
                 self.evict.extend(workers);
             }
             // The term may end before the ledger acknowledges the entry, and the next one must keep the stop.
-            Change::Stop => (self.stop, cx.has_led_stopped_job) = (true, true),
+            Change::Stop => (self.stop, cx.has_seen_stop) = (true, true),
         }
         self.asked.get_or_insert(cx.now);
         Answer::Pending(demand)

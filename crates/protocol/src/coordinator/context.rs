@@ -35,8 +35,9 @@ pub struct Context {
     /// The nonce of the last fence that this process sent to a store, which a ledger may have lost.
     pub last_fence: Option<u64>,
     pub decisions: Decisions,
-    /// This process has led the job while it was stopped. A stop is lifted only by starting the coordinators again.
-    pub has_led_stopped_job: bool,
+    /// This process has led the stopped job, or stood by while another did. A stop is lifted only by starting all the
+    /// coordinators again.
+    pub has_seen_stop: bool,
     pub fleet: Fleet,
     /// Set by any part of the leader that finds that this term can't go on.
     pub restart: Option<Restart>,

@@ -316,7 +316,7 @@ impl Coordinator {
                     Role::Recovering(Box::new(Recovery::begin(&mut self.cx, self.remembered.clone(), is_trusted)));
             }
             Role::Leading(leader) => {
-                self.cx.has_led_stopped_job |= self.cx.record.stopped;
+                self.cx.has_seen_stop |= self.cx.record.stopped;
                 leader.enact(&mut self.cx, entry);
             }
             Role::Standby(_) | Role::Recovering(_) => {}

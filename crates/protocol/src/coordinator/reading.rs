@@ -92,6 +92,8 @@ impl Coordinator {
         let seen = watch.pulse.replace(page.pulse);
         if seen != Some(page.pulse) || !page.items.is_empty() {
             (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
+            // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
+            self.cx.has_seen_stop |= from > 0 && self.cx.record.stopped && !self.cx.record.recovering;
         } else {
             watch.quiet_reads += 1;
         }

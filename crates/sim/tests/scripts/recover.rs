@@ -381,3 +381,19 @@ fn nothing_is_given_up_for_read_errors_of_a_disk() {
         job.settle();
     });
 }
+
+#[test]
+fn a_job_stays_stopped_when_a_standby_takes_over() {
+    Setup { store: true, coordinators: 2, ..Setup::default() }.play(|job| {
+        job.command(Command::Stop);
+        job.run_until("the members have left", |job| job.ledger().stopped && job.ledger().membership.is_empty());
+        let (first, term) = (job.leader().unwrap(), job.ledger().term);
+        job.kill_coordinator(first);
+        job.run_until("the standby leads", |job| job.ledger().term > term && !job.ledger().recovering);
+        assert!(job.ledger().stopped);
+
+        job.black_out();
+        job.start_all();
+        job.run_until("starting everything again has lifted the stop", |job| !job.ledger().stopped);
+    });
+}

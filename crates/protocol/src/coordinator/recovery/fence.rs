@@ -98,7 +98,7 @@ impl Recovery {
         // Giving steps up removes the members too, and must not undo an operator's stop.
         let is_same_run = |known: &Record| {
             self.is_trusted
-                || cx.has_led_stopped_job
+                || cx.has_seen_stop
                 || known.membership.crews.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
         };
         state.stopped |= known.is_some_and(|known| known.stopped && is_same_run(known));
