@@ -168,6 +168,11 @@ SCRIPTED = [
         "a_learner_that_seldom_hashes_does_so_when_it_is_admitted",
     ),
     scripted(
+        "recover-keeps-the-other-history",
+        [Edit(PLAN, "fork.0.record", "fork.1.record")],
+        "a_witness_of_a_longer_history_stops_the_job",
+    ),
+    scripted(
         "strayed-members-kept",
         [Edit(FENCE, "crews.iter().any(has_strayed)", "false && crews.iter().any(has_strayed)")],
         "members_that_followed_the_history_that_is_given_up_are_removed",

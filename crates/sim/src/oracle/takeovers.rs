@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::records::{Answers, Takeover};
 use super::{Authority, Position, Violation, demand};
 use crate::ledger::LedgerId;
-use crate::storage::{FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
+use crate::storage::{DiskContents, FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
 use crate::world::{Pid, World, ms, trace};
 
 /// How long a machine must have been left alone to count as reachable. A link may take 2.6 s to come back.
@@ -171,6 +171,11 @@ impl World {
         let present = leader.heard_at_fence.values().filter(|host| !host.has_left).flat_map(|host| &host.records);
         let knew_a_job = in_ledger.into_iter().chain(in_store).chain(present).any(|known| known.job != FOREIGN_JOB);
 
+        // The ledger's record, unless a later loss has replaced it.
+        let is_replaced = |own: &CommitRecord| {
+            evidence.iter().any(|known| known.job == own.job && known.last_loss > own.id.generation)
+        };
+        let own = in_ledger.filter(|own| own.job == record.job && !is_replaced(own)).cloned();
         let stored_nothing = stored.is_some_and(|it| it.newest().is_none());
         let is_overtaken = leader.claimed < self.job_created && knew_a_job;
 
@@ -208,6 +213,13 @@ impl World {
             let possible = self.reachable_state(control, since, newest, record);
             let kept = record.state();
             demand!(kept >= possible, Saved, "steps after {kept:?} are given up, though {possible:?} can be rebuilt");
+            // Of two histories it is the ledger's that is kept, even if the other is longer.
+            if let Some(own) = own {
+                let step = self.state_from(control, since, &own, record).unwrap_or_default();
+                let [ours, kept] = [&*own, record].map(|it| self.oracle.ancestor(Position::of(it), step));
+                let is_kept = ours == kept || !ours.is_some_and(|it| self.oracle.is_reported(it.attempt));
+                demand!(is_kept, Saved, "the ledger's step {step} is given up, though it can be rebuilt");
+            }
             self.oracle.may_give_up(record);
         } else {
             self.oracle.may_drop_carried_steps(record);
@@ -217,16 +229,9 @@ impl World {
         Ok(())
     }
 
-    /// The newest receipt that could be rebuilt from the store, and from machines that no fault has touched since a
-    /// while before the operator's decision.
-    fn reachable_state(
-        &self,
-        control: Pid,
-        since: Time,
-        known: Arc<CommitRecord>,
-        fence: &CommitRecord,
-    ) -> Option<Step> {
-        let is_reachable = |machine: &usize| {
+    /// The disks of the machines that no fault has touched since a while before the operator's decision.
+    fn reachable_disks(&self, control: Pid, since: Time) -> impl Iterator<Item = &DiskContents> {
+        let is_reachable = move |machine: &usize| {
             let node = self.machines[*machine];
             let has_answered = self.knowledge[control].heard_at_fence.contains_key(&self.storage.disks[*machine].id);
             let is_settled = |until: Time| until + SETTLED < since;
@@ -234,8 +239,19 @@ impl World {
                 && is_settled(node.troubled_until)
                 && (has_answered || is_settled(self.unsettled_until))
         };
-        let disks = || self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents);
-        let on_disks = disks().filter_map(|disk| disk.record.as_ref()).filter(|record| record.job == known.job);
+        self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents)
+    }
+
+    /// The newest receipt that could be rebuilt from the store and those disks.
+    fn reachable_state(
+        &self,
+        control: Pid,
+        since: Time,
+        known: Arc<CommitRecord>,
+        fence: &CommitRecord,
+    ) -> Option<Step> {
+        let on_disks = self.reachable_disks(control, since).filter_map(|disk| disk.record.as_ref());
+        let on_disks = on_disks.filter(|record| record.job == known.job);
         // Of two histories, the operator keeps one. If nothing is left of the ledger's, the fence may have the initial
         // state of the other.
         let in_ledger = self.ledgers[self.knowledge[control].ledger.0].newest_record().filter(|record| {
@@ -247,6 +263,12 @@ impl World {
             self.oracle.fork.is_none() || self.oracle.records.descends(chosen, record.ballot())
         };
         let newest = on_disks.chain([&known]).chain(in_ledger).filter(is_chosen).max_by_key(|record| record.id)?;
+        self.state_from(control, since, newest, fence)
+    }
+
+    /// The same, by one record.
+    fn state_from(&self, control: Pid, since: Time, newest: &CommitRecord, fence: &CommitRecord) -> Option<Step> {
+        let disks = || self.reachable_disks(control, since);
         let store = StoreId::of(newest).filter(|old| Some(*old) == StoreId::of(fence));
         // The leader may have read the store before a restore brought a piece back.
         let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
