@@ -92,6 +92,8 @@ pub struct WorkerHistory {
     has_left_loop: bool,
     /// The attempts whose tie has already excused a load.
     ties: FxHashSet<AttemptId>,
+    /// And those whose unknown result has.
+    unknown_results: FxHashSet<AttemptId>,
 }
 
 impl WorkerHistory {
@@ -289,6 +291,11 @@ impl Oracle {
         used.len() > before
     }
 
+    /// Whether nothing was left to compare the worker's state after this attempt with. That excuses one load.
+    fn take_unknown_result(&mut self, worker: WorkerId, attempt: AttemptId) -> bool {
+        self.records.has_unknown_result(attempt) && self.history(worker).unknown_results.insert(attempt)
+    }
+
     /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
     pub fn worker_loads(
         &mut self,
@@ -306,7 +313,7 @@ impl Oracle {
             let sending = self.history(worker).sending.filter(|_| !took_part);
             let is_unchecked = sending.is_some_and(|Sending { term, is_checked, .. }| {
                 self.records.has_new_term_after(had.step, term)
-                    || (!is_checked && self.records.has_unknown_result(had.attempt))
+                    || (!is_checked && self.take_unknown_result(worker, had.attempt))
             });
             let has_cause =
                 is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.take_tie(worker, had.step);
