@@ -57,7 +57,13 @@ impl Worker {
                     has_reached(world.oracle.applied()) || world.is_over() || world.oracle.steps_given_up > 0;
                 demand!(has_no_step_left, Progress, "{who} stops at step {applied}, and its loop has steps to compute");
             }
-            Some(Ending::Preempted) | None => {}
+            Some(Ending::Preempted) | None => {
+                demand!(
+                    rest != Rest::Ended,
+                    Saved as WrongAnswer,
+                    "{who} tells its host of an end that it has not reached"
+                );
+            }
         }
         Ok(())
     }
