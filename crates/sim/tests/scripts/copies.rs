@@ -79,7 +79,7 @@ fn a_lost_copy_is_replaced_on_a_spare_while_steps_go_on_and_the_old_snapshot_sta
         job.lose_disk(spare);
         job.expect_within(secs(1), "a new snapshot is being copied", |job| job.is_holding(of_snapshot));
         let before = job.committed();
-        job.run_until("steps go on", |job| {
+        job.expect_within(secs(5), "steps go on", |job| {
             assert_eq!(job.snapshot(), Some(snapshot.step.0), "the old snapshot is released");
             job.committed() > before + 20
         });

@@ -101,6 +101,7 @@ fn unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader() {
         job.end(slow_dial);
         job.run_until_committed(step.step.0);
         assert_eq!(job.ledger().commit.logged(step.step).map(|it| it.attempt), Some(step.attempt));
+        assert_eq!(job.count("turns refused") + job.count("reloads after steps were given up"), 0);
         job.settle();
     });
 }

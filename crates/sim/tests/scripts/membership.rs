@@ -27,6 +27,19 @@ fn a_spare_takes_the_place_of_a_host_that_is_cut_off() {
     });
 }
 
+#[test]
+fn a_job_goes_on_with_a_spares_disk_when_the_only_members_is_full() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { hosts: 1, spares: 1, copies: 1, finish, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            job.fill_disk(0);
+            let last = job.committed();
+            job.expect_within(secs(20), "the job goes on", |job| job.committed() > last + 10);
+            job.settle();
+        });
+    }
+}
+
 /// The only member's host comes back without the share that holds the store, and the spare is down.
 fn unshare_the_only_members_store(job: &mut Script) {
     job.run_steps(3);

@@ -142,18 +142,19 @@ fn a_job_does_not_finish_until_its_last_snapshot_is_saved() {
 
 #[test]
 fn a_job_that_lost_its_last_snapshot_makes_one_when_it_is_run_again() {
-    for store in [false, true] {
-        // With no samples left, nobody is admitted again.
-        Setup { store, samples: Some(100), ..Setup::default() }.play(|job| {
+    // With no samples left, nobody is admitted again.
+    let ends = [(Some(20), None), (None, Some(100))];
+    for (store, (last_step, samples)) in [false, true].into_iter().flat_map(|store| ends.map(|end| (store, end))) {
+        Setup { store, last_step, samples, ..Setup::default() }.play(|job| {
             job.run_until("the last step is committed", |job| {
-                job.ledger().is_over() && job.committed() == job.ledger().agreed.0
+                Some(job.committed()) == last_step.or(job.ledger().is_over().then_some(job.ledger().agreed.0))
             });
             let last = job.committed();
             job.black_out();
             assert_eq!(job.snapshot(), Some(0));
             job.start_all();
             job.run_until("the last step has a snapshot", |job| job.leader().is_some() && job.snapshot() == Some(last));
-            assert!(job.count("steps replayed") >= last);
+            assert!(job.has_logged(&format!("going on after step {last}")) && job.count("steps replayed") >= last);
         });
     }
 }
