@@ -128,6 +128,17 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - A host that gets an agreed step just after it has answered a starting leader doesn't count as holding it. If the only other
   holder dies then, the step is given up and a learner reloads needlessly.
 
+## Second readings
+- One returning worker outweighs a host that has had the job to itself, however many new hosts agree with that host. The oracle excuses it,
+  and the limits list it, but those hosts are evidence that is not used.
+- The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
+  longer damages a snapshot that no host's disk has while members run on.
+- Three of 12,000 seeds fail on `b722fd3` with
+  `--faults LedgerBack,StoreBack,StoreDamage,SecondLedger,StrayRun,NewFleet,Isolate,KillMachine,DiskLoss,PausedRestore,SwapDisk,AcceptLoss`:
+  - 4660 is the oracle's error. It still compares a finished job with the steps of a stray run's job, since `World::job` stays the first.
+  - In 481 a leader puts its lost fence back into an emptied store, 6 ms after a stray run has created another job there.
+  - 2704 waits for a snapshot after two ledgers and a partition, and doesn't name the two histories. It has not been read further.
+
 ## Tests
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.

@@ -105,7 +105,7 @@ In a job that never calls `advance`, every `apply` still binds, so those jobs ar
 campaign's menu gained store outages, and a ledger that goes back without a store is no longer alone in its burst. Its
 seeds therefore draw other faults than they did.
 
-Three checks were changed after they had failed. None of the changes has had a second reading yet.
+Three checks were changed after they had failed. An independent review has since [read all three](second-readings.md#older-changes).
 
 | the draft | why it was wrong | now |
 | --- | --- | --- |

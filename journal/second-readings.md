@@ -1,0 +1,80 @@
+# Second readings
+
+A test or an oracle that is changed must have been wrong, and its replacement must be as strict. An independent review, which
+wrote none of the code, judged each such change from `41f3ca2` to `9fc26c2` from its diff and [the promises](../docs/promises.md).
+It found them by listing every commit that removes a line from a test, the simulator, the model or a planted bug. Earlier
+readings are in [simulator.md](simulator.md#an-independent-review-of-the-corrections) and [outside-check.md](outside-check.md).
+
+"Tightened" means that the review wrote the stricter form. Those forms pass the first 19,200 seeds and every script. They have had
+no second reading themselves, but each only adds a demand.
+
+## Excuses that were added or widened
+| commit | change | verdict |
+| --- | --- | --- |
+| `a31ef15` | `recover` may keep the ledger's side of a fork | The old check was wrong, but the excuse was **too wide.** It judged whichever side the leader had kept, so keeping the other one passed. **Tightened:** the ledger's reported steps must be kept as far as they can be rebuilt, unless a later loss has replaced them. That catches `recover-keeps-the-other-history` |
+| `d1f9e50` | A learner that nothing can check may reload | Right, since the alternative was a wrong model. But it was **too wide,** as it excused any number of loads at that step. **Tightened** to one |
+| `6dc1fff` | One load after a tie of two | Stricter than before. The oracle itself catches `every-pair-ties` |
+| `c2e1180` | The loser of a third tie is given up after its reload | Right. Three wrong calls of `apply` are still demanded, and the oracle itself catches `tie-charges-both` |
+| `c81ec32` | Returning members outweigh one host that had the job to itself | It follows the new rule. But a lone returning worker that is wrong now has all of a healthy host blamed, and **no limit listed that.** The two histories can't be told apart, so the limits now have them |
+| `a81eb01`, `807f5a2` | The foreign job's made-up snapshot is not ours | Right. The first was too broad, and the second confines it to that snapshot. It can only excuse less |
+| `b591561` | A fault, not a deletion, is blamed when the named copy is destroyed | Right: no reader finds an unnamed copy. The excuse never expires, but nor did the one beside it, and deleting what the newest record names is checked separately. `needed-object-deleted` fails 284 of 1,000 seeds |
+| `59cf90e` | The disks count while a new store has no snapshot | Right. The first step that is reported from a store still needs all of its data there |
+| `f164376` | A leader is judged by the store that it listed | Right; see [the seed](#the-known-seeds). `rolled-back-store-believed` is caught |
+| `ce69d46` | The oracle goes on after an excused fork | Stricter. All that it newly allows follows an excuse, after which nothing was judged before |
+| `88b7fe6`, `fb51c60` | Each loop's outcome is judged | Stricter, but for **one lost case:** a worker that reported an end with no outcome, or as preempted, was no longer judged. **Tightened** |
+| `00034df` | A job's finish is compared only with its own steps | No weaker, but it doesn't do all that it says: see [the open findings](open-findings.md#second-readings) |
+| `f83b8cc` | An error after ten attempts that were given up | Right: the rule is new, and the ten are counted by the oracle |
+
+## Tests whose assertions, limits or faults changed
+| commit | change | verdict |
+| --- | --- | --- |
+| `18cd23d` | A copy is replaced while steps go on | **Loosened:** four steps in 1 s became twenty in 120 s. **Tightened** to twenty in 5 s |
+| `726f76e` | A job that lost its last snapshot | **Weaker,** inside a fix's commit: the loop with a last step was replaced by one that runs out of samples, and an assertion went. **Both are back** |
+| `e2d303d`, `3fec31b`, `1e0985a` | Scripts that passed without their fixes are rewritten | The rewriting was needed. But the two scripts of a member's full disk went, as did the demands that no step is refused and nobody reloads. **They are back** |
+| `24caf7f` | The 25 pinned seeds are removed | Right, since a seed tells another story after any change. Nineteen have a script and a planted bug. Of the five that are put down to the live move, 92621 was about closing records, which remain; a unit test in `history.rs` has it. 2033576 has nothing, and is an open finding |
+| `cfcba18` | Scripts must catch `no-quorum` and `no-second-listing` | Stricter: 1 and 0 of 1,000 seeds had caught them. Both scripts fail with their bugs |
+| `43cf019` | A script must catch `spare-finishes` | **It hid an excuse that was too wide,** which was why the sweep never ended. `fb51c60` removed that, and `3b693bf` gave the bug back to the sweep |
+| `da72cf5`, `7713faa`, `715dc92` | Scripts must catch five more new bugs | Acceptable, as a script's catch is certain. A clean sweep says little about those rules |
+| `ce9ab75` | A clean exit doesn't finish the job | Right: the feature changed, and more is asserted |
+| `71fd6e6` | A job without members changes its store | Right: the wait is gone. No loss may be accepted, and the new store alone must resume the job |
+| `985393f` | A store that doesn't take the closing record | As strict, through the public entry point |
+| `0c2e1e5` | The crash comes before the last step is applied | Right: otherwise there is nothing to replay. The assertions are the same |
+| `0912865` | `recover` may keep a step that has no receipt | Right by the promises. The step must still be at or after every receipt |
+| `853f7f4` | The host that misses the end is paused | Right: a host that is awake now gets a copy. The assertions are the same |
+| `8783d72` | The export's line is thin, not blocked | Right: a transfer that stands still must fail. It asserts more |
+| `1a7be90` | The share's link turns between two steps | Right: the old fault could miss its target. A link that turns during a put is left to the sweep's `RemountedStore` |
+| `d3d02b6`, `446ceab` | Two scripts make their premises certain | Right. The limits are the same |
+| `f13c762` | A disk hangs after 5 s, not 9 | As exact as before. It is a change of the rule, though, and not a stricter test: a late disk stops counting for copies sooner |
+| `44726ce`, `2d1b11a`, `23604af`, `6445cee`, `d4fbf43`, `ef85b58`, `bd54c53`, `7f66496` | Unit tests follow new rules | As strict or stricter. Every old row is kept |
+| `46ae1ed`, `57d0fc0`, `79d5da7`, `9d02abf`, `516fd8c`, `242679b`, `5b7a5e1`, `1cb85b1`, `c3fc4e1` | Narrower excuses, and new checks | Stricter |
+| `cfd6f75`, `d4f2903`, `93a2258`, `0b60173`, `3c957fd`, `36f93f0` | New faults, and a closer model of copying | No fault is taken out, and no limit of `progress.rs` has changed |
+| `62fa4b8`, `4804abb`, `3896447`, `51bc764`, `e0620a6` | Labels, names and entry points | No condition changed |
+
+## Older changes
+| change | verdict |
+| --- | --- |
+| The campaign damages the store only after a new snapshot | The old test was wrong: it destroyed the only copy. But **it now waits in cases that were fair,** when no blackout follows or only records are damaged. That is an open finding |
+| The campaign allows `Unreachable` for a forgotten verdict | Right. It takes that message, that step and a ledger lost during that try, and tests show each. It doesn't also demand that the host was away |
+| The campaign lets a learner start over | Right by `docs/api.md`. It ends at the worker's first try, and a test shows both ends of the window |
+| `a177b45`: waiting for the status page | The page is up to 0.5 s old, so the old test was wrong. Its 5 s were generous, and have since become 3 s |
+| `a177b45`: parents are paused before their children | Right. The fault is closer to the one moment that it stands for |
+| `a177b45`: `--takeover-wait 600` before a forged record | Right. The long wait can't pass the test by itself, since status must name the damaged record, and the other case must go on |
+| `4d6514d`: an aside counts for as long as it lasts | Right. The flush before it delays it, and the excuse begins only when that has ended |
+| `4d6514d`: no drift just after a change of the members | Right, although its message doesn't mention it. Without that line, 1 of 8,000 aimed seeds made a lone member drift, which the promises exclude |
+
+## The known seeds
+| seed | verdict from its trace |
+| --- | --- |
+| 10070006 of `2c36824` | **A listed limit, confirmed.** Records 5 and 6 had step 1. Their only witness and their ledger went at 4.18 s, and the store lost both. The second stray run listed `[1, 2, 3, 4]` and twice `[1, 3, 4]`, heard only its own new host, and waited out `--takeover-wait`. Record 4 was damaged at 6.65 s, but it had read it twice before. Nothing that reached it would differ had 5 and 6 never been written |
+| 20051077 of `41f3ca2` | **Not a limit, confirmed.** The stray run had read record 4 and begun its 3 s wait. Once all four records were damaged it dropped the wait, and fenced after 0.77 s. `72cb351` keeps the wait |
+
+No other seed is claimed as a limit.
+
+## What the promises gained
+| text | verdict |
+| --- | --- |
+| Who is blamed: one host against new ones, and two that replay differently | Real pairs of histories |
+| Who is blamed: members over 2 s late in the first step | A real pair at any bound. The 2 s are a choice, and the first step is where workers differ most |
+| A host that is silent for 0.25 s doesn't count for copies, and a late witness is left out for 30 s | **Choices, not limits:** neither has two histories. Both are open findings under "Copies" |
+| `--accept-data-loss` gives up no more than its dry run printed | **It says more than holds.** The exceptions are open findings under "Recovery" |
+| A worker that missed the end may end as `"stopped"` | Right: without a store the state has left with the other hosts |
