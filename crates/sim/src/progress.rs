@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use instep_protocol::message::Command;
+use instep_protocol::message::{Answer, Command};
 use instep_protocol::status::Status;
 use instep_protocol::{Time, encode};
 
@@ -258,8 +258,10 @@ impl Cluster {
             self.progress.understaffed = now;
         }
         let deadline = moved.max(self.progress.understaffed) + RESUME_WITHIN;
-        // A job that named a necessary wait in time, and has done so ever since, waits only for the operator to act.
-        let in_time = now < deadline || (named.is_some() && since < deadline);
+        // A command that was refused has used up some of the time. The job must still name its wait before the deadline,
+        // and keep doing so until the operator acts.
+        let was_refused = matches!(self.world.operator.answer, Some(Answer::Refused(_)));
+        let in_time = now < deadline || (was_refused && named.is_some() && since < deadline);
         demand!(
             in_time,
             Progress,
