@@ -133,6 +133,7 @@ The first two were reproduced in the simulator, and the rest were found by readi
   and the limits list it, but those hosts are evidence that is not used.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.
+- `--everyday --trace 1004729` hangs on `ea5f750`, waiting for a snapshot after the store has lost committed data. It has not been read.
 - Three of 12,000 seeds fail on `b722fd3` with
   `--faults LedgerBack,StoreBack,StoreDamage,SecondLedger,StrayRun,NewFleet,Isolate,KillMachine,DiskLoss,PausedRestore,SwapDisk,AcceptLoss`:
   - 4660 is the oracle's error. It still compares a finished job with the steps of a stray run's job, since `World::job` stays the first.

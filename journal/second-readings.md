@@ -1,7 +1,7 @@
 # Second readings
 
 A test or an oracle that is changed must have been wrong, and its replacement must be as strict. An independent review, which
-wrote none of the code, judged each such change from `41f3ca2` to `9fc26c2` from its diff and [the promises](../docs/promises.md).
+wrote none of the code, judged each such change from `41f3ca2` to `ea5f750` from its diff and [the promises](../docs/promises.md).
 It found them by listing every commit that removes a line from a test, the simulator, the model or a planted bug. Earlier
 readings are in [simulator.md](simulator.md#an-independent-review-of-the-corrections) and [outside-check.md](outside-check.md).
 
@@ -23,6 +23,7 @@ no second reading themselves, but each only adds a demand.
 | `ce69d46` | The oracle goes on after an excused fork | Stricter. All that it newly allows follows an excuse, after which nothing was judged before |
 | `88b7fe6`, `fb51c60` | Each loop's outcome is judged | Stricter, but for **one lost case:** a worker that reported an end with no outcome, or as preempted, was no longer judged. **Tightened** |
 | `00034df` | A job's finish is compared only with its own steps | No weaker, but it doesn't do all that it says: see [the open findings](open-findings.md#second-readings) |
+| `c812fb3` | The operator's 4 s of watching don't count against the job | **Loosened:** every job got 20 s to name its wait, where it had 16. In its seed, 71181189 of the everyday sweep, `--takeover-wait` took 10 s and a `recover` that was then refused took 5 s, both as documented. **Tightened:** the 4 s are granted only after a refused command |
 | `f83b8cc` | An error after ten attempts that were given up | Right: the rule is new, and the ten are counted by the oracle |
 
 ## Tests whose assertions, limits or faults changed
@@ -45,7 +46,7 @@ no second reading themselves, but each only adds a demand.
 | `1a7be90` | The share's link turns between two steps | Right: the old fault could miss its target. A link that turns during a put is left to the sweep's `RemountedStore` |
 | `d3d02b6`, `446ceab` | Two scripts make their premises certain | Right. The limits are the same |
 | `f13c762` | A disk hangs after 5 s, not 9 | As exact as before. It is a change of the rule, though, and not a stricter test: a late disk stops counting for copies sooner |
-| `44726ce`, `2d1b11a`, `23604af`, `6445cee`, `d4fbf43`, `ef85b58`, `bd54c53`, `7f66496` | Unit tests follow new rules | As strict or stricter. Every old row is kept |
+| `44726ce`, `2d1b11a`, `23604af`, `6445cee`, `d4fbf43`, `ef85b58`, `bd54c53`, `7f66496`, `ea5f750` | Unit tests follow new rules | As strict or stricter. Every old row is kept |
 | `46ae1ed`, `57d0fc0`, `79d5da7`, `9d02abf`, `516fd8c`, `242679b`, `5b7a5e1`, `1cb85b1`, `c3fc4e1` | Narrower excuses, and new checks | Stricter |
 | `cfd6f75`, `d4f2903`, `93a2258`, `0b60173`, `3c957fd`, `36f93f0` | New faults, and a closer model of copying | No fault is taken out, and no limit of `progress.rs` has changed |
 | `62fa4b8`, `4804abb`, `3896447`, `51bc764`, `e0620a6` | Labels, names and entry points | No condition changed |
