@@ -1,7 +1,7 @@
 # Second readings
 
 A test or an oracle that is changed must have been wrong, and its replacement must be as strict. An independent review, which
-wrote none of the code, judged each such change from `41f3ca2` to `ea5f750` from its diff and [the promises](../docs/promises.md).
+wrote none of the code, judged each such change from `41f3ca2` to `bf49ea7` from its diff and [the promises](../docs/promises.md).
 It found them by listing every commit that removes a line from a test, the simulator, the model or a planted bug. Earlier
 readings are in [simulator.md](simulator.md#an-independent-review-of-the-corrections) and [outside-check.md](outside-check.md).
 
@@ -24,6 +24,12 @@ no second reading themselves, but each only adds a demand.
 | `88b7fe6`, `fb51c60` | Each loop's outcome is judged | Stricter, but for **one lost case:** a worker that reported an end with no outcome, or as preempted, was no longer judged. **Tightened** |
 | `00034df` | A job's finish is compared only with its own steps | No weaker, but it doesn't do all that it says: see [the open findings](open-findings.md#second-readings) |
 | `c812fb3` | The operator's 4 s of watching don't count against the job | **Loosened:** every job got 20 s to name its wait, where it had 16. In its seed, 71181189 of the everyday sweep, `--takeover-wait` took 10 s and a `recover` that was then refused took 5 s, both as documented. **Tightened:** the 4 s are granted only after a refused command |
+| `301fbb5` | A leader may put a fence beside a job that was created after it had looked | Right, and only in an emptied store with a second job that is excused already. It would also excuse a leader that listed that job's record and never read it |
+| `3305364` | A loss that keeps only the other history's initial state is judged by the ledger's | Right by `docs/recovery.md`. What can be rebuilt of the ledger's history is still demanded |
+| `f35216e` | A receipt is not unsaved if a fault took the named copy | Right, as `b591561`. Neither excuse asks whether the leader already knew of the loss |
+| `94641f5` | A lost copy may take 3 s, and the state at 500 MB/s | The old limit was impossible for 16 GB at the simulated 1 GB/s. Small states gain milliseconds |
+| `52297ba` | A learner that is behind has yet to find its drift | Right: it hashes at the newest step, and the excuse ends when it takes part in one |
+| `98fd811` | The limit of a new job's first host, for a leader that only woke up | Right; see [the seed](#the-known-seeds). The ledger must have lost the record, and a host that knew of it is still judged |
 | `f83b8cc` | An error after ten attempts that were given up | Right: the rule is new, and the ten are counted by the oracle |
 
 ## Tests whose assertions, limits or faults changed
@@ -32,6 +38,7 @@ no second reading themselves, but each only adds a demand.
 | `18cd23d` | A copy is replaced while steps go on | **Loosened:** four steps in 1 s became twenty in 120 s. **Tightened** to twenty in 5 s |
 | `726f76e` | A job that lost its last snapshot | **Weaker,** inside a fix's commit: the loop with a last step was replaced by one that runs out of samples, and an assertion went. **Both are back** |
 | `e2d303d`, `3fec31b`, `1e0985a` | Scripts that passed without their fixes are rewritten | The rewriting was needed. But the two scripts of a member's full disk went, as did the demands that no step is refused and nobody reloads. **They are back** |
+| `3c55f1f` | Tests of the PyTorch adapter, inside a fix's commit | One no longer demanded that the error names the right weight. **That is back.** Another now uses `commit` and a flag in place of `advance` and a sleep, with the same assertions |
 | `24caf7f` | The 25 pinned seeds are removed | Right, since a seed tells another story after any change. Nineteen have a script and a planted bug. Of the five that are put down to the live move, 92621 was about closing records, which remain; a unit test in `history.rs` has it. 2033576 has nothing, and is an open finding |
 | `cfcba18` | Scripts must catch `no-quorum` and `no-second-listing` | Stricter: 1 and 0 of 1,000 seeds had caught them. Both scripts fail with their bugs |
 | `43cf019` | A script must catch `spare-finishes` | **It hid an excuse that was too wide,** which was why the sweep never ended. `fb51c60` removed that, and `3b693bf` gave the bug back to the sweep |
@@ -67,6 +74,7 @@ no second reading themselves, but each only adds a demand.
 | seed | verdict from its trace |
 | --- | --- |
 | 10070006 of `2c36824` | **A listed limit, confirmed.** Records 5 and 6 had step 1. Their only witness and their ledger went at 4.18 s, and the store lost both. The second stray run listed `[1, 2, 3, 4]` and twice `[1, 3, 4]`, heard only its own new host, and waited out `--takeover-wait`. Record 4 was damaged at 6.65 s, but it had read it twice before. Nothing that reached it would differ had 5 and 6 never been written |
+| 80117629 of `bf49ea7` | **A listed limit, confirmed:** a new job's first host arrives. The first leader was paused before it had any host. Its successor committed step 1 on one host, whose disk was then lost, and the ledger was restored to just after `instep init`. The first leader woke to its own ledger and a new host |
 | 20051077 of `41f3ca2` | **Not a limit, confirmed.** The stray run had read record 4 and begun its 3 s wait. Once all four records were damaged it dropped the wait, and fenced after 0.77 s. `72cb351` keeps the wait |
 
 No other seed is claimed as a limit.
