@@ -1,7 +1,7 @@
 # Second readings
 
 A test or an oracle that is changed must have been wrong, and its replacement must be as strict. An independent review, which
-wrote none of the code, judged each such change from `41f3ca2` to `bf49ea7` from its diff and [the promises](../docs/promises.md).
+wrote none of the code, judged each such change from `41f3ca2` to `29700e8` from its diff and [the promises](../docs/promises.md).
 It found them by listing every commit that removes a line from a test, the simulator, the model or a planted bug. Earlier
 readings are in [simulator.md](simulator.md#an-independent-review-of-the-corrections) and [outside-check.md](outside-check.md).
 
