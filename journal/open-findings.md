@@ -131,12 +131,14 @@ The first two were reproduced in the simulator, and the rest were found by readi
 ## Second readings
 - One returning worker outweighs a host that has had the job to itself, however many new hosts agree with that host. The oracle excuses it,
   and the limits list it, but those hosts are evidence that is not used.
+- When `instep recover` gives up steps that could not be replayed, the oracle believes the ledger's limit. It should demand that a replay of the
+  next step really went wrong.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.
 - `--everyday --trace 1004729` hangs on `ea5f750`, waiting for a snapshot after the store has lost committed data. It has not been read, and it passes on `bf49ea7`, perhaps only by chance.
 - Three of 12,000 seeds fail on `b722fd3` with
   `--faults LedgerBack,StoreBack,StoreDamage,SecondLedger,StrayRun,NewFleet,Isolate,KillMachine,DiskLoss,PausedRestore,SwapDisk,AcceptLoss`:
-  - 4660 is the oracle's error. It still compares a finished job with the steps of a stray run's job, since `World::job` stays the first. The seed passes on `bf49ea7`, but that check is unchanged.
+  - 4660 is the oracle's error. It compared a finished job with the steps of a stray run's job, since `World::job` stays the first. `32725b2` corrects that.
   - In 481 a leader puts its lost fence back into an emptied store, 6 ms after a stray run has created another job there. `301fbb5` excuses that.
   - 2704 waits for a snapshot after two ledgers and a partition, and doesn't name the two histories. It has not been read further, and still fails on `bf49ea7`.
 

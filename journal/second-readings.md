@@ -1,7 +1,7 @@
 # Second readings
 
 A test or an oracle that is changed must have been wrong, and its replacement must be as strict. An independent review, which
-wrote none of the code, judged each such change from `41f3ca2` to `29700e8` from its diff and [the promises](../docs/promises.md).
+wrote none of the code, judged each such change from `41f3ca2` to `609dade` from its diff and [the promises](../docs/promises.md).
 It found them by listing every commit that removes a line from a test, the simulator, the model or a planted bug. Earlier
 readings are in [simulator.md](simulator.md#an-independent-review-of-the-corrections) and [outside-check.md](outside-check.md).
 
@@ -22,7 +22,7 @@ no second reading themselves, but each only adds a demand.
 | `f164376` | A leader is judged by the store that it listed | Right; see [the seed](#the-known-seeds). `rolled-back-store-believed` is caught |
 | `ce69d46` | The oracle goes on after an excused fork | Stricter. All that it newly allows follows an excuse, after which nothing was judged before |
 | `88b7fe6`, `fb51c60` | Each loop's outcome is judged | Stricter, but for **one lost case:** a worker that reported an end with no outcome, or as preempted, was no longer judged. **Tightened** |
-| `00034df` | A job's finish is compared only with its own steps | No weaker, but it doesn't do all that it says: see [the open findings](open-findings.md#second-readings) |
+| `00034df`, `32725b2` | A job's finish is compared only with its own steps | Right. The first alone missed a stray run's job, as a sweep of this review showed |
 | `c812fb3` | The operator's 4 s of watching don't count against the job | **Loosened:** every job got 20 s to name its wait, where it had 16. In its seed, 71181189 of the everyday sweep, `--takeover-wait` took 10 s and a `recover` that was then refused took 5 s, both as documented. **Tightened:** the 4 s are granted only after a refused command |
 | `301fbb5` | A leader may put a fence beside a job that was created after it had looked | Right, and only in an emptied store with a second job that is excused already. It would also excuse a leader that listed that job's record and never read it |
 | `3305364` | A loss that keeps only the other history's initial state is judged by the ledger's | Right by `docs/recovery.md`. What can be rebuilt of the ledger's history is still demanded |
@@ -30,6 +30,12 @@ no second reading themselves, but each only adds a demand.
 | `94641f5` | A lost copy may take 3 s, and the state at 500 MB/s | The old limit was impossible for 16 GB at the simulated 1 GB/s. Small states gain milliseconds |
 | `52297ba` | A learner that is behind has yet to find its drift | Right: it hashes at the newest step, and the excuse ends when it takes part in one |
 | `98fd811` | The limit of a new job's first host, for a leader that only woke up | Right; see [the seed](#the-known-seeds). The ledger must have lost the record, and a host that knew of it is still judged |
+| `575d5f9` | The oracle abstains from blame when it can't tell who has stayed | Right: it is the exception of `c81ec32`, where skipped epochs hide which host had the job |
+| `fbc3682` | Steady runs and drifts need live members | The first is stricter. The second spares a worker whose partners have died, whose drift the promises exclude |
+| `053aba8` | A short cut delays a simulated copy, and doesn't drop it | Right: TCP loses nothing, and faults of 3 s or more still fail it |
+| `9dc9f0e` | An accepted loss may give up steps that could not be replayed | The old check was wrong. But the excuse is **too wide:** it takes the step from the ledger, so a limit that is too low would pass. That is an open finding |
+| `abe6c59` | A leader with an empty ledger turns hosts away by the job that it has read | Right, but any record that it has read counts, and not only the last. It has no planted bug |
+| `f58ef0f` | `no-second-listing` removes two checks | Right: a new check had come to cover the first |
 | `f83b8cc` | An error after ten attempts that were given up | Right: the rule is new, and the ten are counted by the oracle |
 
 ## Tests whose assertions, limits or faults changed
