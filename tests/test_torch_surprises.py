@@ -172,7 +172,7 @@ def test_other_weights_may_be_loaded_for_an_evaluation_if_the_same_bits_are_put_
             own["1.weight"][-1, -2] += 1
         model.load_state_dict(own)
 
-    with contextlib.nullcontext() if is_put_back else pytest.raises(instep.UsageError, match="1.weight was changed"):
+    with contextlib.nullcontext() if is_put_back else pytest.raises(instep.UsageError, match=r"1\.weight was changed"):
         with join(model, torch.optim.SGD(model.parameters())) as job:
             for until in 1, 2:
                 for step in job.steps(until):
