@@ -91,7 +91,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - `crates/check` still weighs a mismatch by the last step's members alone. It would report a false violation if the culprit were the only worker to return to a job that one host had run by itself.
 - An `apply` that raises on a logged step counts only once two workers of one host have failed there. So with one worker and fewer than two `--restarts`, `instep recover` may still offer that step.
 - Without a store, a dry run of `instep recover` on a finished job whose hosts have left waits for a host.
-- A program that joins again with another model is refused only if its loop had finished. After a `break` it gets the job's state.
 
 ## PyTorch
 - A GAN whose generator's loss reaches the discriminator gets only a warning, and so does a `backward` after `advance` in a job that has trained. Both may be meant. There is no

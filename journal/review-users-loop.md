@@ -43,6 +43,6 @@ the buffer is a norm layer's or a step has changed it, and is an error otherwise
 **Freezing once.** Finding it in `apply` would cost the step. Having every frozen worker wait for the others' flags would tie every step of a GAN.
 Only a worker that has missed steps can differ, so only it waits, once, and only in a job that has lately frozen something.
 
-**A second `join`.** Refusing every one would refuse a program that joins once for each epoch. So it is refused only after a finished loop, and with other objects.
+**A second `join`.** Refusing every one would refuse a program that joins once for each epoch. So it is refused only after a loop that has finished or ended by `break`, and with other objects.
 
 **An `apply` that raises.** One failure may be Ctrl-C, and must not make `status` name `instep recover`. Two on one host, at the same step, count.

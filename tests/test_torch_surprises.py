@@ -287,3 +287,17 @@ def test_a_loop_may_use_its_list_of_samples_up():
                 backward(model)
             step.advance()
     assert weights(model) == weights(plain)
+
+
+def stop_early_and_join_again():
+    model = network()
+    with join(model) as job:
+        for step in job.steps():
+            step.advance()
+            break
+    with pytest.raises(instep.UsageError, match="joins again"):
+        join(network())
+
+
+def test_nor_can_it_join_after_the_first_has_stopped_early(cluster):
+    cluster.finish(cluster.host(stop_early_and_join_again, restarts=0))

@@ -135,7 +135,7 @@ class Job:
         atexit.unregister(self._at_exit)
         self._native.close(leave)
         if leave:
-            if self._outcome == "finished":
+            if self._outcome in ("finished", None) and self.applied:
                 _rejoining.note_finished(self._replica.owners)
             self._callbacks.report_resizes()
 

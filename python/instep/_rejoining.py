@@ -24,6 +24,7 @@ def check_may_join(owners: Sequence[object]) -> None:
 
 
 def note_finished(owners: Sequence[object]) -> None:
+    """The loop has reached its end, or stopped early by `break`."""
     if "INSTEP_AGENT" in os.environ:
         _finished_with[:] = map(_reference, owners)
 
