@@ -301,3 +301,26 @@ def stop_early_and_join_again():
 
 def test_nor_can_it_join_after_the_first_has_stopped_early(cluster):
     cluster.finish(cluster.host(stop_early_and_join_again, restarts=0))
+
+
+class Counting(torch.nn.Identity):
+    calls = 0
+
+    def forward(self, inputs):
+        self.calls += 1
+        return inputs
+
+    def get_extra_state(self):
+        return {"calls": self.calls}
+
+    def set_extra_state(self, state):
+        self.calls = state["calls"]
+
+
+def test_a_forward_pass_that_changes_a_modules_extra_state_is_an_error():
+    model = network().append(Counting())
+    with pytest.raises(instep.UsageError, match="get_extra_state"), join(model) as job:
+        for step in job.steps(until=2):
+            backward(model)
+            step.advance()
+    assert job.applied == 0

@@ -37,6 +37,11 @@ class Guard:
         self, model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer], parts: Mapping[str, Stateful]
     ) -> None:
         self._parts = parts
+        self._with_extra_state = {
+            name: module
+            for name, module in model.named_modules()
+            if type(module).get_extra_state is not torch.nn.Module.get_extra_state
+        }
         self._model = model
         self._optimizers = optimizers
         self._places: dict[str, tuple[int, int]] | None = None
@@ -125,11 +130,14 @@ class Guard:
         """Their plain values, and views of a few elements of their tensors. `state_dict` may copy those."""
         values: dict[str, object] = {}
         samples = {}
+        trees = {f"{name}.get_extra_state()": each.get_extra_state() for name, each in self._with_extra_state.items()}
         for part_name, part in self._parts.items():
             if isinstance(part, GradScaler):
                 # `unscale_` and `step` leave their mark only here. The gradients would be unscaled a second time.
                 values[part_name] = len(getattr(part, "_per_optimizer_states", ()))
-            for name, leaf in _leaves(part_name, part.state_dict()):
+            trees[part_name] = part.state_dict()
+        for part_name, tree in trees.items():
+            for name, leaf in _leaves(part_name, tree):
                 if isinstance(leaf, torch.Tensor):
                     values[name] = leaf.dtype, leaf.shape, leaf.device
                     if leaf.numel() and leaf.layout == torch.strided:
