@@ -183,7 +183,7 @@ pub enum ToWorker<B> {
     End(Ending),
     /// The job has finished, and its state can't be fetched. Answered with [`ToAgent::Resume`] by a loop that goes further.
     MissedEnd(JobEnd),
-    /// The job's state after `step` has this hash. A worker whose loop has ended there compares its own with it.
+    /// The job's state after `step` has this hash. A worker that has got there compares its own with it.
     Verify {
         step: Step,
         hash: u64,

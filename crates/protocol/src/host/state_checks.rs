@@ -115,6 +115,11 @@ impl StateChecks {
         !self.is_checked_at(record.agreed) && !has_veterans && record.hash_after(record.agreed).is_none()
     }
 
+    /// The worker has been told to compare its state after `step` with a saved hash.
+    pub fn handle_compared(&mut self, step: Step) {
+        (self.compared, self.is_deferred) = (Some(step), false);
+    }
+
     pub fn handle_loaded(&mut self) {
         (self.compared, self.is_deferred, self.has_replayed, self.has_skipped) = (None, false, false, false);
     }

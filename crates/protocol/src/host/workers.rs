@@ -122,6 +122,15 @@ impl Worker {
         (is_waiting && self.is_sound()).then_some(self.reached)
     }
 
+    /// Has a state whose check was put off compared with a saved hash, or loaded again if there is none. It is kept where
+    /// it can be, since it may be the only copy, and `instep recover` counts on it.
+    fn check_newest_state(&mut self, cx: &mut Context, serial: Serial) {
+        let step = cx.record.agreed;
+        let Some(hash) = cx.record.hash_after(step) else { return self.forget_state() };
+        self.checks.handle_compared(step);
+        cx.tell(serial, ToWorker::Verify { step, hash });
+    }
+
     fn is_sound(&self) -> bool {
         self.sent.is_some() && self.checks.is_checked_at(self.reached)
     }
@@ -378,8 +387,10 @@ impl Host {
             worker.checks.keep_shared(shared);
             // The step whose hash was to check the replay may be among those given up.
             let is_unchecked = worker.checks.is_deferred() && worker.sent == Some(cx.record.agreed);
-            if !shared.includes(worker.sent) || is_unchecked {
+            if !shared.includes(worker.sent) {
                 worker.forget_state();
+            } else if is_unchecked {
+                worker.check_newest_state(cx, serial);
             }
         }
     }

@@ -313,9 +313,11 @@ impl<B> Worker<B> {
     /// Steps that arrive meanwhile stay in the inbox, for a later loop. If that snapshot or a saved hash shows that it has
     /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
-        let is_due = |message: &ToWorker<B>| {
-            use ToWorker::{Chore, Drifted, Holdup, Released, Verify};
-            matches!(message, Released | Drifted | Verify { .. } | Chore(_) | Holdup(_))
+        let applied = self.applied();
+        let is_due = |message: &ToWorker<B>| match message {
+            ToWorker::Verify { step, .. } => *step <= applied,
+            ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
+            _ => false,
         };
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
             match message {
@@ -375,6 +377,13 @@ impl<B> Worker<B> {
                 if self.replica.replay(process, results, compares.then_some(saved))? {
                     self.report_position(process)?;
                 } else {
+                    process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
+                }
+            }
+            ToWorker::Verify { step, hash } => {
+                if self.replica.differs(process, step, hash)? {
+                    self.offer = None;
+                    self.replica.handle_drifted(process);
                     process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
                 }
             }

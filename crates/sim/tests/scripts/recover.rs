@@ -397,3 +397,19 @@ fn a_job_stays_stopped_when_a_standby_takes_over() {
         job.run_until("starting everything again has lifted the stop", |job| !job.ledger().stopped);
     });
 }
+
+#[test]
+fn a_state_that_only_learners_have_outlives_the_command_that_counts_on_it() {
+    with_a_long_log().play(|job| {
+        lose_every_host(job);
+        lose_step(job, 6);
+        job.start_all();
+        job.run_until("a learner has step 5", |job| job.applied_on(0).iter().any(|step| step.0 == 5));
+        job.run_until_waiting_for("instep recover");
+        assert!(recover(job, false).unwrap().contains("would go on after step 5."));
+        (1..=5).for_each(|step| lose_step(job, step));
+        assert!(recover(job, true).unwrap().contains("goes on after step 5."));
+        job.run_steps(3);
+        job.settle();
+    });
+}
