@@ -29,6 +29,10 @@ def flush(saved, committed):
     return {"is": "flush", "saved": saved, "committed": committed}
 
 
+def finish(step, chain):
+    return {"is": "end", "outcome": "finished", "step": step, "chain": chain}
+
+
 TRUE_HISTORY = {
     "join": {"is": "join", "advances": True},
     "offer 1": offer(1, START, 0),
@@ -80,6 +84,9 @@ FORGERIES = {
     "flush succeeds off the chain": ({"failed flush": flush(True, 1)}, GIVEN_UP),
     "commit applies an unsaved step": ({"apply lost 2": apply(2, 1, ONE) | {"in_commit": True}}, GIVEN_UP),
     "a job without advance applies an unsaved step": ({"join": {"is": "join"}}, GIVEN_UP),
+    "an export is off the chain": ({"export": {"is": "export", "by": 0, "step": 2, "chain": LOST_TWO}}, GIVEN_UP),
+    "a loop finishes off the chain": ({"end": finish(2, LOST_TWO)}, GIVEN_UP),
+    "a loop finishes without a receipt": ({"receipt 3": finish(3, THREE)}, "no receipt for the saved steps [3]"),
     "receipts are swapped": ({"receipt 2": receipt(3, 2), "receipt 3": receipt(2, 2)}, "out of order"),
     "a receipt comes twice": ({"again": receipt(3, 2)}, "came twice"),
     "a receipt is skipped": ({"receipt 2": None}, "no receipt for the saved steps [2]"),

@@ -35,6 +35,7 @@ class Checker:
         self.tries_of = defaultdict(list)  # by step
         self.epochs = {}  # epoch -> the note that lists its members
         self.slot_of, self.statuses = {}, []
+        self.copies = defaultdict(list)  # by step: each export, and the state of each worker that finished
         # Both are those of the branch that is being trained.
         self.state, self.used = None, bytearray()  # a 1 for each sample that was summed
         self.sort(events)
@@ -62,6 +63,12 @@ class Checker:
                 self.expect(is_allowed, 0, f"worker {worker} failed: {event['error']}")
             elif kind == "status":
                 self.statuses.append(event)
+            elif kind == "export":
+                self.copies[event["step"]].append(event)
+            elif kind == "end":
+                if event["outcome"] == "finished":
+                    self.expect(event["step"] == event["until"], 2, f"finished, but not at its loop's end: {event}")
+                    self.copies[event["step"]].append(event)
             elif kind == "try":
                 current[worker] = self.tries[worker, event["step"], event["attempt"]] = event
                 self.tries_of[event["step"]].append(event)
@@ -73,7 +80,7 @@ class Checker:
                     self.expect(is_own, 1, f"it applied a result without its own try: {event}")
             elif kind == "receipt":
                 applied.get((worker, event["step"], event["epoch"]), current[worker])[kind] = event
-            elif kind not in ("flush", "aside", "ledger lost"):
+            elif kind not in ("flush", "aside", "ledger lost", "hang"):
                 if kind == "membership":
                     tied = current[worker].get(kind, event)["epoch"]
                     self.expect(tied == event["epoch"], 5, f"a try tied to epoch {tied} was shown another: {event}")
@@ -86,6 +93,10 @@ class Checker:
     def run(self) -> Verdict:
         history, counts = self.history, self.verdict.counts
         self.train()
+        for step, events in self.copies.items():
+            # Nothing was applied to the first state of a job that has no steps, so that state is unknown.
+            is_checked = not events or not (step or history.roots)
+            self.expect(is_checked, 2, f"an export or a finished worker has a state that no step gave: {events[:1]}")
         for sent in self.tries.values():
             if sent["step"] > 1:
                 is_known = (sent["step"] - 1, sent["chain"]) in history.by_state
@@ -107,11 +118,13 @@ class Checker:
         pending = [(root, model.new_state(root.onto, self.shape[1]), bytearray()) for root in self.history.roots]
         for _, self.state, _ in pending:
             self.offers(1)
+            self.saved_copies(None)
         while pending:
             outcome, self.state, self.used = pending.pop()
             if not self.agreed(outcome):
                 continue  # nothing after it can be worked out
             self.offers(outcome.step + 1)
+            self.saved_copies(outcome)
             for index, child in enumerate(outcome.children):
                 self.expect(child.epoch >= outcome.epoch, 5, f"the epoch went back at step {child.step}")
                 start = (self.state, self.used)
@@ -175,6 +188,23 @@ class Checker:
                 self.expect(sent["whole"] == whole, 3, f"offered step {step} with a wrong state: {sent}")
                 self.verdict.counts["whole states"] += 1
 
+    def saved_copies(self, outcome: Outcome | None):
+        """Checks each export of this state, and each worker that finished with it. `None` is the first state."""
+        waiting = self.copies.get(outcome.step if outcome else 0, [])
+        for event in [event for event in waiting if event["chain"] == self.state["chain"]]:
+            waiting.remove(event)
+            self.expect(event["whole"] == model.whole_digest(self.state), 2, f"a wrong state was handed out: {event}")
+            if event["is"] == "export":
+                self.expect(self.is_cursor(*event["cursor"]), 2, f"an export has a wrong cursor: {event}")
+            self.verdict.counts["exported states" if event["is"] == "export" else "finished states"] += 1
+
+    def is_cursor(self, fresh: int, owed: str) -> bool:
+        """Whether this cursor names exactly the samples that were summed."""
+        claimed, ends = bytearray(b"\1") * fresh, self.notes[owed]
+        for start, end in zip(ends[::2], ends[1::2], strict=True):
+            claimed[start:end] = bytes(end - start)
+        return claimed.rstrip(b"\0") == self.used.rstrip(b"\0")
+
     def receipts(self, outcome: Outcome, tries):
         step = outcome.step
         for start, end in (run for sent in tries for run in sent["samples"]):
@@ -187,11 +217,8 @@ class Checker:
                 self.expect(id(sent) in summed, 1, f"a receipt for a try that wasn't summed: {sent}")
                 self.expect(receipt["samples"] == sent["samples"], 2, f"a receipt for other samples: {sent}")
                 cursors.add(tuple(receipt["cursor"]))
-        for fresh, owed in cursors:
-            claimed, ends = bytearray(b"\1") * fresh, self.notes[owed]
-            for start, end in zip(ends[::2], ends[1::2], strict=True):
-                claimed[start:end] = bytes(end - start)
-            self.expect(claimed.rstrip(b"\0") == self.used.rstrip(b"\0"), 2, f"step {step}: the cursor is wrong")
+        for cursor in cursors:
+            self.expect(self.is_cursor(*cursor), 2, f"step {step}: the cursor is wrong")
         # Somebody else was offered this step and is not in it, so these were sent before a resize.
         if {sent["by"] for sent in self.tries_of[step]} - {sent["by"] for sent in tries}:
             self.verdict.counts["carried"] += sum(sent["attempt"] == 0 for sent in tries)

@@ -69,6 +69,8 @@ class History:
             # A job that only calls `commit` never applies anything that is not saved.
             if event["is"] == "apply" and (event.get("in_commit") or not advances):
                 self.bind(self.outcome_of(event), event)
+            if event["is"] == "export" or (event["is"] == "end" and event["outcome"] == "finished"):
+                self.bind(self.by_state.get((event["step"], event["chain"])), event)
             if event["by"]:  # before `join` returns, a worker has no name yet
                 workers[event["by"]].read(event)
         for worker in workers.values():
@@ -173,6 +175,11 @@ class Worker:
     def on_aside(self, event):
         self.passed_over.append((self.unconfirmed, event))
         self.unconfirmed, self.since_aside = [], []
+
+    def on_end(self, event):
+        """The end of a loop flushes, as `aside` does."""
+        if event["outcome"] == "finished":
+            self.on_aside(event)
 
     def check_give_ups(self):
         for outcomes, event in self.left_behind:

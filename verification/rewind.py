@@ -25,7 +25,9 @@ def up_to(events, last: int) -> list[dict]:
             reached[event["by"]] = event["step"]
         if event["is"] == "status":
             kept += [event] if event["committed"] <= last else []
-        elif event["is"] in ("join", "error", "ledger lost") or reached[event["by"]] <= last:
+        elif event["is"] in ("export", "end"):
+            kept += [event] if event["step"] <= last else []
+        elif event["is"] in ("join", "error", "ledger lost", "hang") or reached[event["by"]] <= last:
             kept.append(event)
     return kept
 
