@@ -29,7 +29,7 @@ class Burst:
         self.fleet, self.chance = fleet, chance
         self.leader = dict(zip(fleet.addresses, fleet.controls, strict=True)).get(status.get("leader"))
         # Without a store, it takes the job at its word.
-        self.spare_disks = HOSTS if fleet.store else 2 * ("loss of 2 disk" in status.get("survives", ""))
+        self.spare_disks = len(fleet.hosts) if fleet.store else 2 * ("loss of 2 disk" in status.get("survives", ""))
         self.paused, self.leaving, self.distrusted = [], [], None
         self.ledger_lost = self.disk_lost = False
 
@@ -126,7 +126,7 @@ class Burst:
 
     def menu(self):
         fleet, do = self.fleet, functools.partial
-        controls = len(fleet.controls)
+        controls, hosts = len(fleet.controls), len(fleet.hosts)
         return {
             "kill a worker": (10, do(self.worker, SIGKILL)),
             "pause a worker": (10, do(self.worker, SIGSTOP)),
@@ -135,10 +135,10 @@ class Burst:
             "pause a host": (8, do(self.pause, fleet.hosts)),
             "pause an agent alone": (4, do(self.pause, fleet.hosts, slice(1))),
             "notice to a host": (4, self.notice),
-            "kill half the hosts": (2, do(self.crash, fleet.hosts, HOSTS // 2)),
+            "kill half the hosts": (2, do(self.crash, fleet.hosts, hosts // 2)),
             "a host's disk comes back empty": (4, do(self.lose_hosts, False)),
             "a host's disk comes back old": (4, do(self.lose_hosts, True)),
-            "every host is lost": (2, do(self.lose_hosts, False, HOSTS)),
+            "every host is lost": (2, do(self.lose_hosts, False, hosts)),
             "kill the leader": (5, do(self.kill, [self.leader])),
             "pause the leader": (5, do(self.pause, [self.leader] if self.leader else [], slice(1))),
             "kill a control machine": (2, do(self.kill, fleet.controls)),

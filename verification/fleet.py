@@ -99,12 +99,35 @@ class Kind:
         return cls(etcd=bool(seed & 1), store=store, advance=bool(seed & 8), global_batch=seed % 3 == 0)
 
 
-class Fleet:
-    """Six hosts, and either three control machines on etcd or one with its own ledger."""
+@dataclass(frozen=True)
+class Layout:
+    """The size of a job."""
 
-    def __init__(self, folder: Path, kind: Kind, *, workers=WORKERS, delay_ms=0, rival_of: "Fleet | None" = None):
+    hosts: int = HOSTS
+    max_workers: int | None = None
+    """If it is given, any more workers are hot spares, and one member is enough."""
+    step_bytes: int = 200_000
+    """The state is three times as large."""
+
+
+SIX_HOSTS = Layout()
+
+
+class Fleet:
+    """Hosts, and either three control machines on etcd or one with its own ledger."""
+
+    def __init__(
+        self,
+        folder: Path,
+        kind: Kind,
+        *,
+        workers=WORKERS,
+        delay_ms=0,
+        layout=SIX_HOSTS,
+        rival_of: "Fleet | None" = None,
+    ):
         """`delay_ms` slows every request to a store in a directory. A rival shares a fleet's store and record."""
-        self.folder, self.kind, self.size = folder, kind, HOSTS * workers
+        self.folder, self.kind, self.layout, self.size = folder, kind, layout, layout.hosts * workers
         self.record = rival_of.record if rival_of else folder / "record"
         self.newest = 0  # the last step that is known to have a receipt
         # A loopback address of its own, on which nobody else takes its ports while a machine is down.
@@ -119,6 +142,8 @@ class Fleet:
         ]
         # Three hosts at least, so that every commit has its three copies.
         flags = ["--min-workers", 2 * workers + 1]
+        if layout.max_workers:
+            flags = ["--max-workers", layout.max_workers]
         flags += ["--etcd", ",".join(members[0].url(i) for i in range(count))] if etcd else []
         # Every control machine is killed before a ledger is lost, so there is no leader on another one to wait for.
         flags += ["--store", self.store.url, "--takeover-wait", 2] if self.store else []
@@ -128,10 +153,10 @@ class Fleet:
         ]
         run = ["run", "--join", ",".join(self.addresses), "--workers", workers, "--restarts", 10_000]
         train = [sys.executable, "-m", "verification.worker", "--slots", self.size, "--aside", 0.001]
-        train += ["--tensors", 40, "--bytes", 200_000, "--compute-ms", 30]
+        train += ["--tensors", 40, "--bytes", layout.step_bytes, "--compute-ms", 30]
         train += ["--global-batch", 50] * kind.global_batch + ["--advance"] * kind.advance
         self.hosts = []
-        for i in range(HOSTS):
+        for i in range(layout.hosts):
             own = ["--first-slot", i * workers, "--record", self.record / f"host{i}"]
             self.hosts.append(Machine(folder / f"host{i}", [*run, "--name", f"host{i}", "--", *train, *own]))
         self.machines = self.controls + self.hosts
@@ -158,8 +183,8 @@ class Fleet:
         if self.store:
             self.store.end()
 
-    def attempt(self, *arguments: str) -> subprocess.CompletedProcess:
-        command = [INSTEP, *arguments, "--join", ",".join(self.addresses), "--timeout", "60"]
+    def attempt(self, *arguments: str, timeout_s=60) -> subprocess.CompletedProcess:
+        command = [INSTEP, *arguments, "--join", ",".join(self.addresses), "--timeout", str(timeout_s)]
         return subprocess.run(command, capture_output=True, text=True)
 
     def operate(self, *arguments: str) -> str:

@@ -22,6 +22,7 @@ from .record import Recorder
 ATTEMPT_BITS = 16
 LAG_S = 0.5
 FLUSH_CHANCE = 0.005
+BORROW_CHANCE = 0.3
 MISTAKES = ["shape", "dtype", "op", "missing", "extra", "twice"]
 
 
@@ -61,6 +62,7 @@ class Trainer:
 
     def apply(self, update):
         self.began = time.monotonic()
+        self.hang(update.step)
         self.joining |= update.replayed
         onto = self.state["chain"]
         digest = model.apply(self.state, update.step, update)
@@ -79,15 +81,19 @@ class Trainer:
         args = self.args
         batch = {"global_batch": args.global_batch} if args.global_batch else {"batch": 8}
         callbacks = {"on_commit": self.receipt} if args.advance else {}
-        with instep.join(self.state, self.apply, **batch, **callbacks) as job:
+        borrows = {"borrows_state": True} if args.borrow == "in steps" else {}
+        until = self.last_step()
+        with instep.join(self.state, self.apply, **batch, **callbacks, **borrows) as job:
             self.record.worker = tag(job.worker)
             shape = {"tensors": args.tensors, "bytes": args.bytes, "slots": args.slots}
             self.record.write("join", name=job.worker, slot=self.slot, advances=args.advance, **shape)
             number, attempts = 0, Counter()
-            for step in job.steps():
+            for step in job.steps(until=until):
                 self.joining |= step.number != number + 1
                 number = step.number
                 attempts[number] += 1
+                if args.borrow == "in steps":
+                    self.borrow()
                 try:
                     self.step(job, step, attempts[number] - 1)
                 except instep.Refused:
@@ -96,6 +102,8 @@ class Trainer:
                     self.mismatch(error, raised=True)
                     if job.worker not in error.workers:
                         raise
+                if args.borrow:
+                    self.borrow()
                 if self.never_waits():
                     continue
                 if args.advance and random.random() < FLUSH_CHANCE:
@@ -104,6 +112,9 @@ class Trainer:
                     with job.aside():
                         self.record.write("aside")
                         time.sleep(random.random())
+            state = {"chain": self.state["chain"], "whole": model.whole_digest(self.state)}
+            process = {"slot": self.slot, "pids": [os.getpid(), os.getppid()]}
+            self.record.write("end", outcome=job.outcome, until=until, step=job.applied, **state, **process)
 
     def step(self, job, step, attempt):
         number, chain, samples = step.number, self.state["chain"], runs(step.samples)
@@ -187,6 +198,26 @@ class Trainer:
         """While this file exists, no worker makes a call that waits for steps to be saved."""
         return (self.args.record.parent / "never-wait").exists()
 
+    def last_step(self) -> int | None:
+        """If this file exists when a worker starts, it has the step after which the loop ends."""
+        file = self.args.record.parent / "until"
+        return int(file.read_text()) if file.exists() else None
+
+    def hang(self, step):
+        """While a file named for its slot exists, a worker hangs in `apply`, and its process lives."""
+        flag = self.args.record / f"hang{self.slot}"
+        if flag.exists():
+            self.record.write("hang", step=step, slot=self.slot)
+        while flag.exists():
+            time.sleep(0.05)
+
+    def borrow(self):
+        """Changes the state for a moment, as a loop does to evaluate averaged weights, and puts the same bits back."""
+        if random.random() < BORROW_CHANCE:
+            np.invert(self.state["weights"], out=self.state["weights"])
+            time.sleep(0.01)
+            np.invert(self.state["weights"], out=self.state["weights"])
+
     def lag(self) -> float:
         """A file named for its slot makes a worker slow in every step, until the time at which the file is dated."""
         try:
@@ -227,6 +258,7 @@ def main():
     parser.add_argument("--global-batch", type=int)
     parser.add_argument("--advance", action="store_true", help="end most steps with `advance`, not `commit`")
     parser.add_argument("--aside", type=float, default=0, help="the chance of stepping aside after a step")
+    parser.add_argument("--borrow", choices=["between steps", "in steps"], help="change the state, and put it back")
     trainer = Trainer(parser.parse_args())
     try:
         trainer.run()
