@@ -278,6 +278,8 @@ pub struct Roster {
     pub replay_limit: Option<ReplayLimit>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
+    /// The job's last step, if the host knows that the job has finished. Its candidates then have that step.
+    pub finished_at: Option<Step>,
     pub pace: Pace,
     /// Workers that are starting or catching up.
     pub coming: u32,

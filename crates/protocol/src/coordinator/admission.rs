@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Context;
+use super::finish;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use super::liveness::Liveness;
 use crate::clock::ms;
@@ -244,7 +245,8 @@ impl Admission {
         let mut pace = (!record.membership.is_empty()).then_some(record.pace);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = record.stopped || proposal.stop || record.cursor.is_exhausted(roster.pace);
-            if over || pace.is_some_and(|pace| pace != roster.pace) || !follows(peer.info()) {
+            let is_current = finish::may_join(record, roster) && follows(peer.info());
+            if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
                 continue;
             }
             let mut members = roster.candidates.clone();

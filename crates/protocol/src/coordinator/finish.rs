@@ -1,7 +1,7 @@
 //! When a job has finished, and when its members have only left it. See journal/end-of-a-loop.md.
 
 use super::Context;
-use crate::message::Rest;
+use crate::message::{Rest, Roster};
 use crate::record::Record;
 
 /// A job is finished by its last sample, or by a member whose loop has reached its end. Members that leave before that,
@@ -20,6 +20,12 @@ pub fn is_finished_without_members(cx: &Context) -> bool {
         && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.agreed)
         && rosters().any(|roster| roster.finished_by == Some(record.last_agreed))
         && rosters().all(|roster| roster.candidates.is_empty() && roster.resting.is_empty())
+}
+
+/// A joiner starts a finished job again, so it must have the last state: the hosts that could give it that may have left.
+/// The roster of a host that has just woken up may be from before the end.
+pub fn may_join(record: &Record, roster: &Roster) -> bool {
+    !record.finished || roster.finished_at == Some(record.agreed)
 }
 
 /// Whether the members have reached the end of a loop, and no other worker is ready to go further.

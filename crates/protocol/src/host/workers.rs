@@ -627,7 +627,9 @@ impl Host {
         let is_learner = |serial: &Serial| !crew.contains(serial) && !stalled.contains(serial);
         let learners = || self.workers.iter().filter(|(serial, worker)| is_learner(serial) && active(worker));
         let pace = learners().next().map_or(cx.record.pace, |(_, worker)| worker.introduction.pace);
-        let ready = learners().filter(|(_, worker)| worker.candidate && worker.introduction.pace == pace);
+        let finished_at = cx.record.finished.then_some(cx.record.agreed);
+        let is_ready = |worker: &Worker| worker.candidate && finished_at.is_none_or(|last| worker.reached == last);
+        let ready = learners().filter(|(_, worker)| is_ready(worker) && worker.introduction.pace == pace);
         let member = |(&serial, worker): (&Serial, &Worker)| Member {
             serial,
             pid: worker.introduction.pid,
@@ -665,6 +667,7 @@ impl Host {
             resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),
             going: crew.iter().copied().filter(|serial| self.workers.get(serial).is_some_and(|it| it.going)).collect(),
             candidates,
+            finished_at,
             pace,
             coming,
             listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),

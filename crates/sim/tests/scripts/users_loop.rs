@@ -1,7 +1,7 @@
 //! How loops end, who is blamed, and workers that keep giving their step up.
 
 use instep_protocol::message::DecisionKind;
-use instep_sim::script::{Script, Setup, secs};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 fn with_a_spare() -> Setup {
     Setup { hosts: 1, spares: 1, samples: Some(100_000), ..Setup::default() }
@@ -45,6 +45,24 @@ fn a_host_that_was_away_at_the_end_stops_and_no_data_is_called_lost() {
             !job.is_running(0)
         });
         assert_eq!((job.count("loops stopped without the job's state"), job.count("loops finished")), (1, 2));
+    });
+}
+
+#[test]
+fn a_spare_that_was_paused_at_the_end_is_not_admitted_without_the_last_state() {
+    Setup { hosts: 1, spares: 1, last_step: Some(40), ..Setup::default() }.play(|job| {
+        job.run_until_committed(20);
+        let pause = job.pause_host(1);
+        let news = job.hold(|request| matches!(request, Request::ToHost { host: 1, .. }));
+        job.run_until("the job has finished", |job| job.ledger().finished && job.count("loops finished") == 1);
+        job.kill_host(0);
+        job.run_until("no member is left", |job| job.status().members.is_empty());
+        job.end(pause);
+        // The leader hears from the spare before the spare hears of the end.
+        job.run_for(ms(300));
+        job.release(news);
+        job.expect_within(secs(15), "the spare has exited", |job| !job.is_running(1));
+        assert_eq!(job.count("loops stopped without the job's state"), 1);
     });
 }
 
