@@ -25,7 +25,7 @@ STEP_BYTES = 1 << 20
 COPIES = 3
 WITHOUT_STORE = [(1, 2), (2, 2), (3, 2), (6, 2), (2, 4), (4, 2), (5, 4), (6, 8)]  # hosts, and the most members
 BURST_FAULTS = 12
-# docs/fleet.md: the log is 4 s of steps, and a hung learner's hold ends after 5 s and a little more.
+# docs/fleet.md: the log is 4 s of steps. A worker hangs for longer than the log that is allowed here.
 LOG_S, HUNG_S = 10, 16
 THROTTLED_S = 24
 
