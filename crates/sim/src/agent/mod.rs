@@ -436,7 +436,10 @@ impl Agent {
             Action::Write(write) => self.write(world, write),
             Action::KeepSlice(key, source) => self.keep_slice(world, key, &source),
             Action::ReleaseSlices => self.slices.clear(),
-            Action::SaveRecord(record) => self.save_record(world, record),
+            Action::SaveRecord(record) => {
+                self.note_unknown_data(world);
+                self.save_record(world, record);
+            }
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {
                 if let Wanted::Step(step) = &what

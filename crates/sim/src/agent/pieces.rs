@@ -108,13 +108,17 @@ impl Agent {
         self.start_write(world, Unsynced::Probe(fence, Put { store, name, pieces }));
     }
 
-    pub(super) fn trim(&mut self, world: &mut World, before: Step) {
-        self.check_disk_is_ours(world, "trims");
+    /// If a fault has destroyed the record that said whose pieces these are, they are lost once the host is another job's.
+    pub(super) fn note_unknown_data(&self, world: &mut World) {
         if self.had_unknown_data && self.host.job() != world.job {
-            // A fault has destroyed the record that said whose pieces these are.
             let lost = world.storage.last_copies(self.machine, &Default::default());
             world.storage.destroyed.extend(lost);
         }
+    }
+
+    pub(super) fn trim(&mut self, world: &mut World, before: Step) {
+        self.check_disk_is_ours(world, "trims");
+        self.note_unknown_data(world);
         world.storage.disks[self.machine].contents.pieces.retain(|key, _| key.step >= before);
         let judged = world.oracle.trimmed(&world.storage);
         world.check(judged);
