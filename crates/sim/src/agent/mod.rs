@@ -338,6 +338,7 @@ impl Agent {
             has_workers: false,
             attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),
+            job: followed.as_ref().or(on_disk.as_ref()).map(|record| record.job),
             records: followed.into_iter().chain(on_disk).collect(),
         }
     }

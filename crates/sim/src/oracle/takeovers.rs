@@ -23,6 +23,8 @@ pub const SETTLED: Time = ms(3_000);
 pub struct HostKnowledge {
     /// On its disk, and in its memory.
     pub records: Vec<Arc<CommitRecord>>,
+    /// The job of those records. An earlier process on the disk may have told of others, which are added to them.
+    pub job: Option<JobId>,
     /// The process had followed a leader.
     pub has_followed: bool,
     /// The index of the attempt that was open with that leader.
@@ -303,7 +305,7 @@ impl World {
         let ours = leader
             .heard_at_fence
             .values()
-            .filter(|host| !host.has_left)
+            .filter(|host| !host.has_left && host.job.is_some())
             .flat_map(|host| &host.records)
             .filter(|record| record.job != FOREIGN_JOB);
         let ours = ours.max_by_key(|record| record.id).filter(|record| record.store.is_none());
