@@ -3,9 +3,9 @@
 use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::message::DecisionKind;
+use instep_protocol::message::{DecisionKind, ToHost};
 use instep_protocol::piece::ObjectName;
-use instep_sim::script::{Request, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
 
 #[test]
 fn a_step_whose_object_is_lost_after_it_was_found_is_reported_although_its_spare_copy_is_deleted() {
@@ -45,6 +45,50 @@ fn a_new_jobs_leader_that_wakes_to_a_restored_ledger_and_a_new_host_is_a_known_l
         job.start_host(0);
         job.run_until("the first step is committed again", |job| job.excuse().is_some());
         assert_eq!(job.excuse(), Some("excused: a ledger rolled back to before any host, and none there"));
+    });
+}
+
+#[test]
+fn another_job_is_adopted_once_the_only_process_that_knew_ours_has_ended() {
+    Setup { cold: true, hosts: 1, late_hosts: 1, ..Setup::default() }.play(|job| {
+        let full = job.fill_disk(0);
+        job.start_coordinator(0);
+        job.start_host(0);
+        job.begin_decision(DecisionKind::Init, false);
+        job.run_until("the host is a witness", |job| !job.ledger().commit.quorums.witnesses.is_empty());
+        job.interrupt_decision();
+        job.run_for(ms(300));
+        job.kill_coordinator(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.insert_foreign_disk(1);
+        job.start_host(1);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("Stop the others");
+
+        let answers = job.hold(|it| matches!(it, Request::Append { .. }));
+        job.kill_host(0);
+        job.end(full);
+        job.start_host(0);
+        job.run_for(ms(300));
+        job.release(answers);
+        job.run_until("the other job is adopted", |job| job.ledger().job.is_some());
+    });
+}
+
+#[test]
+fn a_disk_that_has_lost_its_record_is_trimmed_for_another_job_also_after_a_restart() {
+    Setup { hosts: 1, late_hosts: 1, ..Setup::default() }.play(|job| {
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
+        job.insert_foreign_disk(1);
+        let committed = job.hold(|it| matches!(it, Request::ToHost { host: 0, message: ToHost::Committed(_), .. }));
+        job.start_all();
+        job.run_until("the disk has the other job's record", |job| job.disk(0).record.is_some());
+        job.kill_host(0);
+        job.discard(committed);
+        job.start_host(0);
+        job.run_until("it is trimmed", |job| job.disk(0).pieces.keys().all(|key| key.step > Step(10)));
     });
 }
 
