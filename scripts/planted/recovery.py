@@ -14,6 +14,11 @@ SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
 
 RECOVERY = [
     scripted(
+        "step-carried-past-a-second-history",
+        [Edit(FENCE, "&& !was_shared", "&& (!was_shared || true)")],
+        "no_agreed_step_is_committed_on_a_snapshot_that_the_other_history_has_deleted",
+    ),
+    scripted(
         "lost-fence-not-skipped",
         [Edit(FENCE, "listing.map_or(0, Listing::unread)", "listing.map_or(0, Listing::unread).min(1)")],
         "the_epochs_of_a_fence_that_is_lost_below_a_damaged_record_are_not_used_again",

@@ -1,7 +1,7 @@
 //! Two leaders, or two jobs, in a store that has lost records.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
-use instep_protocol::message::ToLeader;
+use instep_protocol::message::{DecisionKind, ToLeader};
 use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
@@ -110,6 +110,29 @@ fn a_fence_is_not_put_again_once_a_host_has_told_of_later_steps() {
         job.release(inventory);
         job.fail_answers(answer);
         job.run_for(secs(1));
+        job.settle();
+    });
+}
+
+#[test]
+fn no_agreed_step_is_committed_on_a_snapshot_that_the_other_history_has_deleted() {
+    with_a_store().play(|job| {
+        let (store, step) = (job.back_up_store(), job.committed() + 3);
+        let record = job.intercept("a later step's record", move |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.step.0 == step)
+        });
+        job.kill_coordinator(0);
+        job.discard(record);
+        let snapshot = job.ledger().commit.needed().next().unwrap().object;
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        job.allow_excused_fork();
+        let stray = job.start_stray_run();
+        job.run_until("the stray run has deleted our snapshot", |job| !job.store().objects.contains_key(&snapshot));
+        job.kill_host(stray);
+
+        job.start_coordinator(0);
+        job.run_until_waiting_for("two histories");
+        job.decide(DecisionKind::Recover, true);
         job.settle();
     });
 }

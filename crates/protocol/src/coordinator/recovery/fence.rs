@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Recovery, Start, resume};
+use super::{Recovery, Start, lacks_steps, resume};
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::epoch_limit;
@@ -46,8 +46,13 @@ impl Recovery {
         let known = self.known_state(cx, &commit).filter(|_| !is_cut);
         let is_held = |attempt| !self.holders(attempt).is_empty();
         // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
+        // So may a second history in the same store, whose leader has deleted whatever it did not need itself.
+        let was_shared = commit.store.is_some()
+            && self.sightings.of(commit.job).any(|other| lacks_steps(&commit, &other.record, other.committed));
         let keeps_store = !is_new_generation
-            || (commit.store == store.as_deref().map(store_name) && listing.is_none_or(|it| it.highest.is_some()));
+            || (commit.store == store.as_deref().map(store_name)
+                && listing.is_none_or(|it| it.highest.is_some())
+                && !was_shared);
         let continued = known.filter(|_| keeps_store);
         let steps = continued.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
         let holders = steps.iter().map(|step| self.holders(step.attempt)).collect();
