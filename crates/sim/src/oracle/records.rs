@@ -230,9 +230,12 @@ impl Records {
         self.kept.len()
     }
 
-    /// Whether a fence after the first `fences` has kept nothing, not even the initial state.
+    /// Whether a fence after the first `fences` lacks the initial state that the last of those had. It has kept nothing, or
+    /// it goes on with another history.
     pub fn has_started_over_since(&self, fences: usize) -> bool {
-        self.kept[fences..].iter().any(|(_, kept)| kept.is_none())
+        let (before, since) = self.kept.split_at(fences);
+        let is_apart = |ballot: Ballot| before.last().is_some_and(|(last, _)| !self.descends(ballot, *last));
+        since.iter().any(|(ballot, kept)| kept.is_none() || is_apart(*ballot))
     }
 
     /// Whether a term has begun with this as its last step, other than `known` and those that it builds on.
