@@ -11,8 +11,14 @@ STATE_CHECKS = "protocol/src/host/state_checks.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 REFUSALS = "protocol/src/host/refusals.rs"
 SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
+WORKER = "protocol/src/worker/mod.rs"
 
 RECOVERY = [
+    scripted(
+        "flush-fails-without-cause",
+        [Edit(WORKER, "!self.receipts.take_has_lost_steps() &&", "self.receipts.take_has_lost_steps() &&")],
+        "a_flush_fails_while_the_worker_has_an_initial_state_that_is_not_the_jobs",
+    ),
     scripted(
         "step-carried-past-a-second-history",
         [Edit(FENCE, "&& !was_shared", "&& (!was_shared || true)")],

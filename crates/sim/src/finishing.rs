@@ -26,7 +26,7 @@ enum Advancing {
 pub struct Finishing {
     advancing: Advancing,
     /// A worker calls `flush` after one step in so many.
-    flush_one_in: Option<u32>,
+    pub flush_one_in: Option<u32>,
     /// One in so many of the shards that are passed on to a listening host is dropped.
     drop_one_in: Option<u32>,
     /// What a write usually takes on top of the network's latency.

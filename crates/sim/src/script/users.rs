@@ -7,6 +7,11 @@ use crate::nemesis::Reach;
 use crate::worker::{Loop, Mistake, Whim};
 
 impl Script {
+    /// Every worker calls `flush` after each of its attempts from now on.
+    pub fn make_all_flush(&mut self) {
+        self.cluster.world.finishing.flush_one_in = Some(1);
+    }
+
     /// One worker's program has only the last loop.
     pub fn skip_first_loop(&mut self, host: usize, worker: usize) {
         let pid = self.workers_of(host)[worker];

@@ -5,6 +5,7 @@ use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{DecisionKind, ToHost};
 use instep_protocol::piece::ObjectName;
+use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
 
 #[test]
@@ -89,6 +90,31 @@ fn a_disk_that_has_lost_its_record_is_trimmed_for_another_job_also_after_a_resta
         job.discard(committed);
         job.start_host(0);
         job.run_until("it is trimmed", |job| job.disk(0).pieces.keys().all(|key| key.step > Step(10)));
+    });
+}
+
+#[test]
+fn a_flush_fails_while_the_worker_has_an_initial_state_that_is_not_the_jobs() {
+    let setup = Setup { etcd: true, cold: true, hosts: 1, late_hosts: 1, finish: Finish::Advance, ..Setup::default() };
+    setup.play(|job| {
+        job.make_all_flush();
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let created = job.back_up_ledger();
+        job.start_host(0);
+        job.run_steps(3);
+        job.black_out();
+
+        let steps = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.allow_excused_fork();
+        let rival = job.start_rival(created);
+        job.start_host(1);
+        job.run_until("the new host has computed a step from a state of its own", |job| job.is_holding(steps));
+        job.kill_coordinator(rival);
+        job.discard(steps);
+        job.settle();
     });
 }
 
