@@ -74,7 +74,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - A put that fits in the socket's buffers, about half a megabyte, shows no progress either. On a thin line it is sent twice
   until the usual delay has been learnt. So is a small write to a slow directory.
 - A host's read of its own disk shows no progress until it ends. A large piece gets 10 s, doubling to 160 s.
-- Without a store, a copy that is far behind the others of its part is still replaced by a rule that allows for 20 MB/s.
 - A download keeps its slices only while its process lives, and a piece that fails is read again from its start.
 - The simulator's thin lines carry puts and the downloads of saved pieces, but not the copying between hosts or the all-reduce.
   It models neither hedging on a host nor the limit on requests in flight, and no test has a real disk that is slow.

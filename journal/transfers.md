@@ -82,3 +82,8 @@ office, and reads its own record back, before the record goes into the ledger. I
 a later term deposes it at once. A leader whose process or ledger stood still begins a new term as before, since its hosts may have left.
 On such a store each commit takes three requests in place of one. A stray run can still take it over, since it does stand still for
 that long, so raise `--takeover-wait` there.
+
+## Late copies on disks
+A copy was late after 1.5 s and a second for each 20 MB. On a thinner line every spare was late, and each further host that was asked
+shared that line. Going by moving bytes alone would let one crawling disk set the job's pace while others are idle. So a copy is late if
+its host's bytes have stopped, or if it takes four times as long as any like it has (`late_copies.rs`). The factor is a guess.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::copies;
+use super::late_copies::{CopyTimes, Source};
 use super::placement::Ring;
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -11,6 +12,7 @@ use crate::coordinator::fleet::Peer;
 use crate::membership::HostInfo;
 use crate::message::CopyError;
 use crate::piece::Replicas;
+use crate::transfer::Flow;
 use crate::{HostId, Time};
 
 /// How long a host whose copy failed is given no other.
@@ -24,6 +26,7 @@ const SOURCES: usize = 3;
 #[derive(Clone, Copy, Debug)]
 struct PartCopy {
     host: HostId,
+    source: Source,
     ordered: Time,
     synced: Option<Time>,
 }
@@ -33,8 +36,7 @@ struct PartCopy {
 pub struct DiskCopies {
     parts: BTreeMap<u32, Vec<PartCopy>>,
     failed: BTreeMap<HostId, Time>,
-    /// A copy is late when it is this far behind the first of its part.
-    late_after: Duration,
+    times: CopyTimes,
     /// Where placing begins, so that the work is spread.
     start: u64,
 }
@@ -47,10 +49,10 @@ struct Candidates {
 
 impl DiskCopies {
     /// Each part comes with the hosts that have synced it already.
-    pub fn new(now: Time, parts: impl Iterator<Item = (u32, Replicas)>, late_after: Duration, start: u64) -> Self {
-        let copy = |host| PartCopy { host, ordered: now, synced: Some(now) };
+    pub fn new(now: Time, parts: impl Iterator<Item = (u32, Replicas)>, start: u64) -> Self {
+        let copy = |host| PartCopy { host, source: Source::Memory, ordered: now, synced: Some(now) };
         let parts = parts.map(|(part, hosts)| (part, hosts.into_iter().map(copy).collect())).collect();
-        Self { parts, failed: BTreeMap::new(), late_after, start }
+        Self { parts, failed: BTreeMap::new(), times: CopyTimes::default(), start }
     }
 
     /// The hosts that have synced each part, as far as they are heard.
@@ -82,8 +84,11 @@ impl DiskCopies {
     pub fn handle_answer(&mut self, cx: &mut Context, host: HostId, part: u32, error: Option<&CopyError>) {
         let Some(copies) = self.parts.get_mut(&part) else { return };
         let Some(error) = error else {
-            let ordered = copies.iter_mut().filter(|copy| copy.host == host);
-            return ordered.for_each(|copy| copy.synced = copy.synced.or(Some(cx.now)));
+            for copy in copies.iter_mut().filter(|copy| copy.host == host && copy.synced.is_none()) {
+                copy.synced = Some(cx.now);
+                self.times.add(copy.source, cx.since(copy.ordered));
+            }
+            return;
         };
         copies.retain(|copy| copy.host != host || copy.synced.is_some());
         self.failed.insert(host, cx.now);
@@ -111,7 +116,8 @@ impl DiskCopies {
             added.extend(all.place_beside(taken.iter().chain(&added).copied().collect(), wanted));
             for host in added {
                 orders.entry(host).or_default().push(part);
-                copies.push(PartCopy { host, ordered: cx.now, synced: None });
+                let source = if holders.contains(&host) { Source::Memory } else { Source::Network };
+                copies.push(PartCopy { host, source, ordered: cx.now, synced: None });
             }
         }
         self.parts = parts;
@@ -123,9 +129,10 @@ impl DiskCopies {
         let Some(first) = copies.iter().filter_map(|copy| copy.synced).min() else { return 0 };
         let mut late = 0;
         for copy in copies.iter().filter(|copy| copy.synced.is_none()) {
-            if cx.since(first.max(copy.ordered)) >= self.late_after
-                && let Some(peer) = cx.fleet.get_mut(copy.host)
-            {
+            let behind = cx.since(first.max(copy.ordered));
+            let Some(peer) = cx.fleet.get_mut(copy.host) else { continue };
+            let last_moved = peer.activity.last_moved(Flow::Disk).max(peer.activity.last_moved(Flow::Fetch));
+            if self.times.is_late(copy.source, behind, cx.now.saturating_sub(last_moved)) {
                 peer.shunned_until = cx.now + SHUNNED;
                 late += 1;
             }

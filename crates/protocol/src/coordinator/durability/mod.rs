@@ -5,6 +5,7 @@
 
 mod copies;
 mod disk_copies;
+mod late_copies;
 mod placement;
 mod proof;
 mod read_back;

@@ -288,7 +288,7 @@ impl SegmentWriter {
             Sink::Store => (parts, DiskCopies::default()),
             Sink::Disk => {
                 let unwritten = parts.into_keys().map(|part| (part, Replicas::new()));
-                (BTreeMap::new(), DiskCopies::new(cx.now, unwritten, late_after, segment.id))
+                (BTreeMap::new(), DiskCopies::new(cx.now, unwritten, segment.id))
             }
         };
         Some(Writing { segment, holders, parts, copies, failed: BTreeMap::new(), late_after })

@@ -19,8 +19,6 @@ use crate::piece::PieceKind;
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
-/// A copy is late after this long, and a millisecond for every so many bytes that a host may have to copy.
-const LATE: (Duration, u64) = (ms(1_500), 20_000);
 /// A slice is lost once every host that has it has been silent for this long.
 const SILENT: Duration = ms(1_000);
 /// A slice counts as unreadable once a host has failed to fetch it for this long. If the network were the cause, the
@@ -101,7 +99,7 @@ impl SnapshotCopies {
 impl Spreading {
     fn begin(cx: &Context, manifest: &Arc<Manifest>) -> Self {
         let parts = (0..).zip(manifest.replicas.iter().cloned());
-        let copies = DiskCopies::new(cx.now, parts, LATE.0 + ms(manifest.bytes / LATE.1), manifest.id);
+        let copies = DiskCopies::new(cx.now, parts, manifest.id);
         Self { snapshot: manifest.clone(), copies, failures: BTreeMap::new(), damage: None }
     }
 

@@ -22,8 +22,6 @@ const MOST_BYTES: u64 = 512 << 20;
 const LEAST_BYTES: u64 = 8 << 20;
 /// The pause after an object that was lost or damaged.
 const READ_AGAIN_AFTER: Duration = ms(500);
-/// A copy on a disk is late after this long, and a millisecond for every so many bytes that a host may have to copy.
-const LATE: (Duration, u64) = (ms(5_000), 20_000);
 
 /// Copies objects from one store to another.
 #[derive(Clone, Debug, Default)]
@@ -106,9 +104,8 @@ impl DiskCopier {
     pub fn advance(&mut self, cx: &mut Context) {
         let objects = needed_by_object(cx);
         if objects != self.objects {
-            let bytes = objects.iter().flatten().map(|location| location.len).fold(0, u64::saturating_add);
             let (id, parts) = (cx.random(), (0..objects.len() as u32).map(|part| (part, Replicas::new())));
-            *self = Self { id, objects, copies: DiskCopies::new(cx.now, parts, LATE.0 + ms(bytes / LATE.1), id) };
+            *self = Self { id, objects, copies: DiskCopies::new(cx.now, parts, id) };
         }
         for (host, parts) in self.copies.assign(cx, &BTreeSet::new()) {
             for part in parts {

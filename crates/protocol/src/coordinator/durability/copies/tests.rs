@@ -2,10 +2,12 @@ use std::sync::Arc;
 
 use super::*;
 use crate::DiskId;
+use crate::coordinator::durability::disk_copies::DiskCopies;
 use crate::coordinator::{Config, Coordinator};
 use crate::membership::{Crew, HostInfo, Member, Membership};
 use crate::message::{Hello, Roster};
 use crate::saved::Manifest;
+use crate::transfer::{Flow, Moved};
 
 fn host(disk: DiskId) -> HostId {
     HostId { disk, boot: 0 }
@@ -74,4 +76,23 @@ fn a_lost_copy_calls_for_a_repair_and_holds_no_step_back() {
     assert!(protection.copies == 2 && protection.lacks_copies && protection.allows_commit(&cx));
     cx.fleet.remove(host(4));
     assert!(!Protection::of(&cx).lacks_copies);
+}
+
+#[test]
+fn a_slow_copy_is_replaced_only_once_its_bytes_stop() {
+    let (mut cx, holders, mut moved) = (job(4), [host(1)].into(), Moved::default());
+    cx.config.copies = 2;
+    let mut copies = DiskCopies::new(cx.now, [(0, Default::default())].into_iter(), 0);
+    assert_eq!(copies.assign(&mut cx, &holders).len(), 2);
+    copies.handle_answer(&mut cx, host(1), 0, None);
+    let replaced_after = (1..100).find(|second| {
+        cx.now += ms(1_000);
+        moved.add(Flow::Fetch, u64::from(*second <= 60));
+        for peer in cx.fleet.iter_mut() {
+            peer.heard = cx.now;
+            peer.activity.observe(cx.now, moved);
+        }
+        !copies.assign(&mut cx, &holders).is_empty()
+    });
+    assert_eq!(replaced_after, Some(62));
 }
