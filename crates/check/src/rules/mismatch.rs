@@ -30,20 +30,45 @@ pub fn check(run: &Run, verdict: &mut Verdict) {
     }
 }
 
-/// Members of the step before count first, and then all members. That is all that a runtime can go by.
+/// Veterans count first, and then all members. That is all that a runtime can go by.
 fn culprits_outweigh_the_rest(run: &Run, number: u64, epoch: u64, culprits: &[&Seen<Wrong>]) -> bool {
     let Some(members) = run.rosters.get(&epoch) else { return true };
-    let rosters_since: Vec<_> = match run.chain.before(StepId { step: number, epoch }) {
-        Some(before) => run.rosters.range(before.epoch..=epoch).map(|(_, roster)| *roster).collect(),
-        None => Vec::new(),
-    };
+    let veterans = veterans(run, StepId { step: number, epoch }, members);
     let weight = |wrong: bool| {
         let is_wrong = |rank: u32| culprits.iter().any(|culprit| culprit.rank == rank);
         let side: Vec<_> = (0..).zip(*members).filter(|(rank, _)| is_wrong(*rank) == wrong).collect();
-        let veterans = side.iter().filter(|(_, worker)| rosters_since.iter().all(|roster| roster.contains(worker)));
-        (veterans.count(), side.len())
+        (side.iter().filter(|(_, worker)| veterans.contains(worker)).count(), side.len())
     };
     weight(true) > weight(false)
+}
+
+/// The members of the step before. But if one host has taken the job over, they are those members, if any, whose last
+/// step came before that host's first.
+fn veterans<'a>(run: &Run, at: StepId, members: &'a [String]) -> Vec<&'a String> {
+    let has_stayed = |worker: &&String| {
+        let before = run.chain.before(at);
+        before.is_some_and(|it| run.rosters.range(it.epoch..=at.epoch).all(|(_, roster)| roster.contains(worker)))
+    };
+    let stayed: Vec<&String> = members.iter().filter(has_stayed).collect();
+    let epochs = |worker: &str| epochs_taken_part_in(run, worker, at);
+    let fresh = || members.iter().filter(|worker| epochs(worker).is_empty()).collect();
+    let holders = if stayed.is_empty() { fresh() } else { stayed.clone() };
+    // A worker's string is its host's, a dot and a number.
+    let hosts: BTreeSet<_> = holders.iter().map(|worker| worker.split('.').next()).collect();
+    let took_over = holders.iter().flat_map(|worker| epochs(worker)).min().unwrap_or(u64::MAX);
+    let came_before = |worker: &&String| epochs(worker).last().is_some_and(|last| *last < took_over);
+    let earlier: Vec<&String> = members.iter().filter(came_before).collect();
+    if hosts.len() == 1 && !earlier.is_empty() { earlier } else { stayed }
+}
+
+/// The epochs of the steps that a worker had computed and applied before an attempt at `at`.
+fn epochs_taken_part_in(run: &Run, worker: &str, at: StepId) -> BTreeSet<u64> {
+    let records = run.history_of(worker).into_iter().flat_map(|history| &run.histories[history].records);
+    let epoch = |(_, record): &(u64, Record)| match record {
+        Record::Applied(it) if !it.replayed && (it.epoch, it.step) < (at.epoch, at.step) => Some(it.epoch),
+        _ => None,
+    };
+    records.filter_map(epoch).collect()
 }
 
 fn raised_on_the_named(run: &Run, number: u64, step: &Step, verdict: &mut Verdict) {

@@ -98,3 +98,35 @@ fn newcomers_are_named_even_if_they_are_the_majority() {
     told(fake.clone(), 4, Mismatch { epoch: 2, ranks: vec![1, 2, 3], ..error() }).passes();
     told(fake, 4, Mismatch { epoch: 2, ranks: vec![0], ..error() }).breaks(Promise::Mismatch, "blames ranks [0]");
 }
+
+/// The first worker leaves, so many other hosts take steps, and it returns. Then this rank reshapes a tensor.
+fn provoked_after_a_return(hosts: usize, culprit: u32) -> (Fake, Mismatch) {
+    let mut fake = Fake::new(1);
+    fake.members.clear();
+    fake.join(hosts).steps(1);
+    fake.members.push(0);
+    fake.epoch += 1;
+    fake.reload(0).offer();
+    let (step, epoch) = (fake.step + 1, fake.epoch);
+    let wrong = Wrong { step, epoch, rank: culprit, how: How::Reshape, tensors: vec!["w".into()] };
+    fake.write(fake.members[culprit as usize], Record::Wrong(wrong));
+    (fake, Mismatch { step, epoch, ..error() })
+}
+
+/// Whether the checker objects to an error that names these ranks.
+fn is_unfair((mut fake, error): (Fake, Mismatch), ranks: &[u32]) -> bool {
+    for (rank, member) in (0..).zip(fake.members.clone()) {
+        let record = if ranks.contains(&rank) { Record::Mismatch } else { Record::RefusedForMismatch };
+        fake.write(member, record(Mismatch { ranks: ranks.to_vec(), ..error.clone() }));
+    }
+    let violations = fake.offer_again().commit().end().verdict().violations;
+    violations.iter().any(|violation| violation.promise == Promise::Mismatch)
+}
+
+#[test]
+fn a_worker_that_returns_outweighs_one_host_that_took_over_and_no_more() {
+    assert!(!is_unfair(provoked_after_a_return(1, 1), &[0]), "nothing shows that the one who returns is wrong");
+    assert!(!is_unfair(provoked_after_a_return(1, 0), &[0]));
+    assert!(is_unfair(provoked_after_a_return(1, 0), &[1]), "the one who returns is right, and must not be named");
+    assert!(is_unfair(provoked_after_a_return(2, 2), &[0, 1]), "two hosts outweigh it");
+}
