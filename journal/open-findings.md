@@ -8,9 +8,8 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
   a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
 - A slice that loses a holder gets no new one while it waits for the store. So a snapshot is still lost with all three holders of one
   slice, which is likely once a quarter of the fleet is replaced during one snapshot.
-- A loop that calls `flush` or `break` while it has borrowed the state may have that state hashed for a snapshot. If the step's result
-  has no saved hash yet, and every member has borrowed alike, the snapshot passes its proof. For `flush` it also takes a snapshot that
-  is ordered after the step was applied, as a repair is.
+- A loop of the plain API that has borrowed the state at a `flush` or a `break` is found out by a fingerprint. Above 256 KiB that reads only
+  a sample, so a change to a few elements inside a large array can still be proved and saved, if the step's result has no saved hash yet.
 - A second run of a job whose last step has no saved hash believes the majority of the replays that end within 3 s of the first.
   A lone one is believed by itself, as a lone member's next step would be.
 - A member whose loop ends while the others go on is not compared with them after its last step.

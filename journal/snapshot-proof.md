@@ -87,3 +87,18 @@ So the state is hashed at the `break`, and a worker whose state has changed by t
 The oracle compares every snapshot that a record names with the true state of its step, and in two runs of seven the loop borrows
 the state after every step. With the proof switched off, 101 of 1,000 seeds fail with a wrong answer. Each script in
 `crates/sim/tests/scripts/snapshots.rs` has a planted bug that it catches.
+
+## A state that is borrowed at a `flush` or a `break`
+A loop that stops early on averaged weights leaves with those in the state. Nobody has hashed the last step's result by then, so if
+all members have borrowed alike, their hashes agree and the wrong snapshot is proved.
+
+| option | why not |
+| --- | --- |
+| Hash each result before `advance` returns | It is exact, but puts the audit on the step's path: 2 s for a lone worker with 15.8 GB. |
+| Begin that hash in the background | It races with the loop, and so proves nothing. |
+| Take no snapshot after a `break`, and none during a `flush` | Every early stop would leave a log to replay, and a repair that a flush waits for could never be made. |
+| Take a fingerprint before `advance` returns, and compare it before the state is given to a snapshot | Chosen. It reads 256 KiB, and 256 bytes of each array. |
+
+The fingerprint is of the arrays as `apply` left them, and the next audit reads the same ones. So an entry that the loop has only replaced
+doesn't reach the snapshot at all. A flush with a changed state puts the snapshot's work off and warns. An error there would end
+every worker for a repair that usually holds nothing up.

@@ -100,3 +100,30 @@ def test_a_change_after_a_break_is_in_no_snapshot(cluster):
     assert exported(cluster) == (0, 0) and "was changed after the loop" in host.output()
     run(cluster, train)
     assert exported(cluster) == (5, 5)
+
+
+def stop_early_with_other_weights(how):
+    state = new_state(4 << 20)
+
+    def apply(update):
+        state["w"] += 1
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            step.advance()
+            weights = state["w"].copy()
+            if how == "replaced":
+                state["w"] = -weights
+            else:
+                state["w"] *= -1
+            if step.number == 5:
+                break
+            state["w"] = weights
+
+
+@pytest.mark.parametrize(("how", "snapshot"), [("in place", (0, 0)), ("replaced", (5, 5))])
+def test_weights_that_are_borrowed_at_a_break_are_in_no_snapshot(cluster, how, snapshot):
+    run(cluster, stop_early_with_other_weights, workers=2, how=how)
+    assert exported(cluster) == snapshot
+    run(cluster, train)
+    assert exported(cluster) == (5, 5)

@@ -48,6 +48,8 @@ class Replica:
         self._apply = apply
         self._context = ApplyContext()
         self.borrows_state = borrows_state
+        self.has_own_guard = getattr(state, "_instep_has_guard", False)
+        """An adapter raises an error if its state is borrowed during a flush, or when the loop ends."""
         self.applied = 0
 
     def current(self) -> Any:

@@ -15,6 +15,7 @@ pub struct PythonReplica {
     /// An `instep._replica.Replica`.
     object: Py<PyAny>,
     borrows_state: bool,
+    has_own_guard: bool,
     meta: String,
     sharing: String,
     leaves: Vec<Leaf>,
@@ -26,6 +27,7 @@ impl PythonReplica {
     pub fn new(object: Bound<'_, PyAny>) -> PyResult<Self> {
         Ok(Self {
             borrows_state: object.getattr("borrows_state")?.is_truthy()?,
+            has_own_guard: object.getattr("has_own_guard")?.is_truthy()?,
             object: object.unbind(),
             meta: String::new(),
             sharing: String::new(),
@@ -72,6 +74,10 @@ impl Replica for PythonReplica {
 
     fn is_borrowed_by_loop(&self) -> bool {
         self.borrows_state
+    }
+
+    fn has_own_guard(&self) -> bool {
+        self.has_own_guard
     }
 
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError> {

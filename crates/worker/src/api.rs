@@ -28,6 +28,11 @@ pub trait Replica: 'static {
         false
     }
 
+    /// Whether its owner sees to it that the state is not borrowed during a flush, or when the worker leaves.
+    fn has_own_guard(&self) -> bool {
+        false
+    }
+
     /// Takes on another worker's state, which may have grown more arrays than this one has.
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError>;
 

@@ -25,6 +25,8 @@ pub(crate) struct Guarded<R> {
     replica: Box<R>,
     /// Borrows from `replica`, whatever its lifetime says.
     view: Option<Arc<Flat<'static>>>,
+    /// Of the view, from before the user's loop could touch it.
+    fingerprint: Option<u64>,
     audit: Option<Audit>,
     copiers: Vec<JoinHandle<()>>,
     staging: Staging,
@@ -60,7 +62,14 @@ enum Audit {
 
 impl<R> Guarded<R> {
     pub fn new(replica: R) -> Self {
-        Self { replica: Box::new(replica), view: None, audit: None, copiers: Vec::new(), staging: Staging::default() }
+        Self {
+            replica: Box::new(replica),
+            view: None,
+            fingerprint: None,
+            audit: None,
+            copiers: Vec::new(),
+            staging: Staging::default(),
+        }
     }
 
     pub fn get(&self) -> &R {
@@ -68,10 +77,27 @@ impl<R> Guarded<R> {
     }
 
     pub fn get_mut(&mut self) -> &mut R {
+        self.drop_view();
+        self.audit = None;
+        &mut self.replica
+    }
+
+    fn drop_view(&mut self) {
         self.hashes();
         self.copiers.drain(..).for_each(|copier| drop(copier.join()));
-        (self.view, self.audit) = (None, None);
-        &mut self.replica
+        (self.view, self.fingerprint) = (None, None);
+    }
+
+    /// Whether the loop is seen to have changed the state since [`Self::lend`].
+    pub fn is_changed(&self) -> bool {
+        self.view.as_ref().zip(self.fingerprint).is_some_and(|(view, lent)| view.fingerprint() != lent)
+    }
+
+    /// The loop asks for its next step, so the state must be the job's again. It may now be in other arrays.
+    pub fn take_back(&mut self) {
+        if self.is_changed() {
+            self.drop_view();
+        }
     }
 
     /// The outcome of the last audit that was started.
@@ -99,10 +125,18 @@ impl<R: Replica> Guarded<R> {
         }
         self.replica.prepare().map_err(Error::User)?;
         let flat = Flat::of(&self.replica.view());
-        // SAFETY: the view borrows from the boxed replica. That is changed or dropped only after `get_mut`, which
+        // SAFETY: the view borrows from the boxed replica. That is changed or dropped only after `drop_view`, which
         // ends every thread that has the view and drops ours. Callers in this crate keep it only within one call.
         let flat = unsafe { std::mem::transmute::<Flat<'_>, Flat<'static>>(flat) };
         Ok(self.view.insert(Arc::new(flat)).clone())
+    }
+
+    /// The user's loop is about to run, and may borrow the state. The view that is made here serves the next audit too.
+    pub fn lend(&mut self) -> Result<(), Error> {
+        if self.fingerprint.is_none() && !self.replica.has_own_guard() {
+            self.fingerprint = Some(self.flat()?.fingerprint());
+        }
+        Ok(())
     }
 
     /// Replaces the state with a snapshot's, and checks that it reads back as that.

@@ -141,6 +141,19 @@ impl<'a> Flat<'a> {
         hasher.digest()
     }
 
+    /// A hash that costs little at any size. It covers all of a small state. Of a larger one it covers the start of each
+    /// array, and windows that are spread evenly.
+    pub fn fingerprint(&self) -> u64 {
+        const WINDOWS: u64 = 1024;
+        const WINDOW_BYTES: u64 = 256;
+        if self.bytes <= WINDOWS * WINDOW_BYTES {
+            return self.hash(0, 0..self.bytes);
+        }
+        let spread = (0..WINDOWS).map(|window| window * (self.bytes / WINDOWS));
+        let starts = self.arrays.iter().map(|(start, _)| *start).chain(spread);
+        starts.map(|at| self.hash(at, at..(at + WINDOW_BYTES).min(self.bytes))).fold(0, u64::wrapping_add)
+    }
+
     pub fn blocks(&self) -> u64 {
         self.bytes.div_ceil(BLOCK_BYTES)
     }

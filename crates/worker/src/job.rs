@@ -116,6 +116,7 @@ impl<R: Replica> Job<R> {
     pub fn next_step(&mut self, until: Option<Step>) -> Result<Option<Offer>, Error> {
         self.check_is_open()?;
         self.hash_at_break = None;
+        self.process.state.take_back();
         self.abandon()?;
         let mut wait = Wait::new("its next step");
         loop {
@@ -131,6 +132,7 @@ impl<R: Replica> Job<R> {
                 }
                 Next::Pending => self.block(&mut wait)?,
                 Next::Step => {
+                    self.process.state.lend()?;
                     let start = self.machine.attempt().map(|attempt| attempt.start());
                     return Ok(start.map(|start| Offer { number: start.step, samples: start.samples.clone() }));
                 }
@@ -191,12 +193,14 @@ impl<R: Replica> Job<R> {
     fn end_loop(&mut self) -> Result<(), Error> {
         self.abandon()?;
         self.flush()?;
-        if let Some(hash) = self.hash_at_break
-            && self.process.hash_state()? != hash
-        {
+        let has_changed_since_break = match self.hash_at_break {
+            Some(hash) => self.process.hash_state()? != hash,
+            None => false,
+        };
+        if has_changed_since_break || self.process.state.is_changed() {
             tell_user(&format!(
-                "warning: the state of worker {} was changed after the loop, so it saves no snapshot of step {}; every \
-                 step is in the log\nhint: change the state only after the job is closed",
+                "warning: the state of worker {} was changed after the loop, or was borrowed when that ended, so it saves \
+                 no snapshot of step {}; every step is in the log\nhint: change the state only after the job is closed",
                 self.process.name,
                 self.applied()
             ));
@@ -253,6 +257,9 @@ impl<R: Replica> Job<R> {
         self.wait_for(what, |job| {
             // The poll comes first, so that the other members never wait for the user's callback.
             let polled = poll(&mut job.machine, &mut job.process)?;
+            if polled.is_ready() {
+                job.process.state.lend()?;
+            }
             job.hand_out_receipts()?;
             Ok(polled)
         })

@@ -24,6 +24,7 @@ pub(crate) struct RealProcess<R> {
     /// The hash of the names, types and shapes that it joined with.
     model: u64,
     notice: Notice,
+    has_warned_of_borrowing: bool,
     /// Why the job was not moving, and when the agent said so.
     pub holdup: Option<(Holdup, Instant)>,
     /// The last attempt that it took part in, from which later samples are predicted.
@@ -52,6 +53,7 @@ impl<R: Replica> RealProcess<R> {
             state,
             link,
             notice,
+            has_warned_of_borrowing: false,
             holdup: None,
             last_start: None,
             submissions: Submissions::default(),
@@ -91,6 +93,18 @@ impl<R: Replica> Process for RealProcess<R> {
 
     fn borrows_state(&self) -> bool {
         self.state.get().is_borrowed_by_loop()
+    }
+
+    fn may_read_state(&mut self) -> bool {
+        let is_changed = self.state.is_changed();
+        if is_changed && !std::mem::replace(&mut self.has_warned_of_borrowing, true) {
+            tell_user(&format!(
+                "warning: worker {} can't help with a snapshot, since its loop has changed the state. A commit that needs \
+                 the snapshot will wait\nhint: put the state back before `flush`, `aside` or `close`",
+                self.name
+            ));
+        }
+        !is_changed
     }
 
     fn note_holdup(&mut self, holdup: Holdup) {

@@ -53,6 +53,7 @@ class Training:
         self.skipped = False
         self._model = model
         self._instep_owners = [model, *optimizers]
+        self._instep_has_guard = True
         self._optimizers = _by_name("optimizer", optimizers)
         self.stepped = self._read_stepped()
         """For each optimizer, the identities of its parameters."""

@@ -183,7 +183,10 @@ impl<B> Worker<B> {
             process.send(ToAgent::Flush)?;
         }
         // The commit may be waiting for a snapshot of this very state.
-        let is_due = |message: &ToWorker<B>| matches!(message, ToWorker::Chore(_) | ToWorker::Holdup(_));
+        let is_chore = |message: &ToWorker<B>| matches!(message, ToWorker::Chore(_));
+        let does_chores = self.inbox.iter().any(is_chore) && process.may_read_state();
+        let is_due =
+            |message: &ToWorker<B>| (does_chores && is_chore(message)) || matches!(message, ToWorker::Holdup(_));
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
             self.handle_anytime(process, message)?;
         }

@@ -61,6 +61,11 @@ pub trait Process {
         false
     }
 
+    /// Whether the state may be hashed and copied for a snapshot now. It may not if the loop is seen to have it borrowed.
+    fn may_read_state(&mut self) -> bool {
+        true
+    }
+
     /// The agent has said why the job is not moving.
     fn note_holdup(&mut self, holdup: Holdup);
 

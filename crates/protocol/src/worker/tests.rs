@@ -25,6 +25,7 @@ const SHARE: Duty = Duty::Share { member: 0, members: 2 };
 #[derive(Default)]
 struct Recorder {
     borrows_state: bool,
+    is_borrowed: bool,
     effects: Vec<String>,
     results: Vec<Key>,
     notice: bool,
@@ -61,6 +62,10 @@ impl Process for Recorder {
 
     fn borrows_state(&self) -> bool {
         self.borrows_state
+    }
+
+    fn may_read_state(&mut self) -> bool {
+        !self.is_borrowed
     }
 
     fn note_holdup(&mut self, _: Holdup) {}

@@ -82,6 +82,18 @@ fn a_flush_waits_for_replayed_steps_too_and_copies_the_state_for_a_snapshot_mean
 }
 
 #[test]
+fn a_flush_leaves_a_snapshot_for_later_while_the_state_is_borrowed() {
+    let mut script = Script::ahead();
+    script.process.is_borrowed = true;
+    assert_eq!(script.hear([chore(6)]).flush(), Poll::Pending);
+    assert_eq!(script.hear([committed(6)]).flush(), Poll::Ready(true));
+    script.expect(&["send Flush"]);
+    script.process.is_borrowed = false;
+    assert_eq!(script.next_step(None), Ok(Next::Pending));
+    assert_eq!(script.process.effects.first().map(String::as_str), Some("copy 6"));
+}
+
+#[test]
 fn a_step_that_is_given_up_has_no_receipt_even_when_its_number_is_committed() {
     let mut script = Script::ahead();
     script.hear([given_up(5), committed(6), load(4, false), apply(1, 5, SOUND), apply(9, 6, SOUND)]);
