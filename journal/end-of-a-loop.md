@@ -70,3 +70,6 @@ and the sync of the commit record. The attempt can then no longer be aborted.
 | Give the step up in a new term | The ledger has its record already, and no fence can be synced either. |
 | Raise `Unreachable` | It is true, but the process fails, and its host starts another. |
 | Leave without a verdict, by `SystemExit(0)` | Chosen. To the job it is a worker that died, which the promises allow at any moment. |
+
+A script and a test with real processes now make that race on purpose. That the one failed run met it is likely, but not confirmed:
+none of twelve further runs of that test did.
