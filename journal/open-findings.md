@@ -95,8 +95,7 @@ The first two were reproduced in the simulator, and the rest were found by readi
   warning if the generator's loss comes first and the discriminator's gradient is not cleared after it.
 - A loop that freezes or thaws only once is noticed by a joiner only while a worker that ran that step is a member. After a restart of all workers it is lost, as on resuming in plain PyTorch.
   A joiner whose first step is the first with the new flags may take that one step before it is refused.
-- A change between steps is dropped in silence if steps change that buffer too. So `swa_utils.update_bn` between two loops has no lasting effect.
-- The scaler is set up at `join`, so a loop that gives one and forgets `scaler.scale(loss)` gets no error, which plain PyTorch would raise.
+- A change between two steps is dropped if steps change that buffer too, as an evaluation in training mode needs. Only between two loops does it get a warning.
 - An optimizer's wrapper that doesn't call `Optimizer.__init__` is loaded by its own `load_state_dict` alone, and references to its groups may go stale.
 - The adapter can't see a `GradScaler` that the loop uses and `join` was not given. The optimizer then gets scaled gradients, as it
   would in plain PyTorch without `scaler.step`.

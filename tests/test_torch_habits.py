@@ -250,3 +250,21 @@ def test_a_flush_with_borrowed_weights_is_an_error():
             run.model.weight.data.neg_()
             job.flush()
             run.model.weight.data.neg_()
+
+
+def test_a_scaler_that_the_loop_never_uses_is_an_error():
+    run = Run()
+    with pytest.raises(instep.UsageError, match="the loss was not scaled"), run.join() as job:
+        for step in job.steps(until=1):
+            run.model(torch.ones(3)).backward()
+            step.advance()
+    assert job.applied == 0
+
+
+def test_statistics_that_are_recomputed_between_two_loops_get_a_warning():
+    model = torch.nn.BatchNorm1d(3)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+        assert all(step.advance() for step in job.steps(until=1))
+        torch.optim.swa_utils.update_bn([torch.rand(2, 3)], model)
+        with pytest.warns(UserWarning, match="changed outside the loop"):
+            assert all(step.advance() for step in job.steps(until=2))

@@ -63,6 +63,10 @@ class Buffers:
         if self._has_computed and (dropped := self._changed_between_steps - self._statistics):
             raise _changed_outside(min(dropped))
 
+    def changed_statistic(self) -> str | None:
+        """The name of a buffer that steps change, if it differs from the state's now."""
+        return min(self._differing(self._statistics), default=None)
+
     def check_step(self, step: Step) -> None:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
         if _count_saved(self._model) != self._saved_count:

@@ -24,6 +24,10 @@ _TOO_LATE = (
     "backward() was called after advance() or commit(), so its gradients are dropped. Compute every gradient of a "
     "step, for all optimizers, before that call"
 )
+_STATISTICS = (
+    "the buffer {} was changed outside the loop, and the next step goes on from the job's value. "
+    "Recompute statistics, as update_bn does, after the last loop or in on_apply="
+)
 
 
 class Step:
@@ -95,6 +99,8 @@ class Step:
         elif not self._submitted:
             self._training.guard.check()
             self._training.buffers.check_step(self._step)
+            if self._gradients.has_any():
+                self._training.scaling.check()
             self._gradients.finish(self._step)
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
@@ -145,6 +151,8 @@ class Job:
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
             self._training.buffers.check_between_steps()
+            if name := self._training.buffers.changed_statistic():
+                warnings.warn(_STATISTICS.format(name), stacklevel=2)
         self._in_loop = True
         with _with_advice():
             for step in self._job.steps(until):

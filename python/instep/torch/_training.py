@@ -14,6 +14,7 @@ from ._buffers import Buffers
 from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import load_optimizer, parameters_of, save_optimizer
+from ._scaling import Scaling
 from ._usage import Usage
 from ._wire import GRADIENT, USED, tensor_like
 
@@ -67,6 +68,7 @@ class Training:
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
             scaler.scale(torch.zeros((), device=device))
+        self.scaling = Scaling(scaler)
         users: dict[str, Stateful] = {**_by_name("scheduler", schedulers)}
         users |= {} if scaler is None else {"scaler": scaler}
         users |= {f"extra/{name}": part for name, part in extra_state.items()}
