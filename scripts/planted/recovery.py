@@ -85,6 +85,11 @@ RECOVERY = [
         "another_initial_state_is_kept_when_nothing_else_is_left",
     ),
     scripted(
+        "replay-limit-too-low",
+        [Edit(STATE_CHECKS, "ReplayLimit::new(record, reached)", "ReplayLimit::new(record, Step(reached.0 / 2))")],
+        "steps_before_the_one_that_could_not_be_replayed_are_kept",
+    ),
+    scripted(
         "old-replay-limit-believed",
         [Edit(ACCEPT, "any(|answer| answer.has_workers)", "any(|_| false)")],
         "steps_that_one_worker_could_not_replay_are_kept_while_another_may",

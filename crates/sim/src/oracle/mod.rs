@@ -91,6 +91,8 @@ pub struct Oracle {
     pub steps_given_up: u64,
     /// A worker's state has indeed been wrong three times, so its host gives it up.
     pub has_given_a_worker_up: bool,
+    /// The steps that some worker has indeed applied wrongly.
+    pub wrongly_applied: BTreeSet<Step>,
     /// The job has two histories, for this reason that no design could have avoided.
     pub fork: Option<&'static str>,
     /// The last steps of the histories other than the one in `log`.

@@ -288,7 +288,10 @@ impl World {
         let leader = &self.knowledge[control];
         let limit = self.ledgers[leader.ledger.0].state.replay_limit.filter(|limit| limit.applies_to(record))?;
         let has_workers = leader.heard_at_fence.values().any(|host| host.has_workers && !host.has_left);
-        (self.oracle.has_given_a_worker_up && !has_workers).then_some(limit.step)
+        // The ledger's limit may be too low. Every replay was right until a fault first struck a step of this log.
+        let first_logged = record.snapshot.as_ref()?.step.next();
+        let first_wrong = self.oracle.wrongly_applied.range(first_logged..).next()?;
+        (self.oracle.has_given_a_worker_up && !has_workers).then_some(limit.step.max(Step(first_wrong.0 - 1)))
     }
 
     /// Only a coordinator whose ledger has no job may adopt the foreign one: from its store, or without a store from

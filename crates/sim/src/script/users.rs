@@ -12,6 +12,11 @@ impl Script {
         self.cluster.world.finishing.flush_one_in = Some(1);
     }
 
+    /// The replays of one worker that are spoilt go wrong no sooner than at this step.
+    pub fn keep_replays_right_before(&mut self, host: usize, worker: usize, step: u64) {
+        self.user(host, worker).first_faulty_step = instep_protocol::Step(step);
+    }
+
     /// One worker's program has only the last loop.
     pub fn skip_first_loop(&mut self, host: usize, worker: usize) {
         let pid = self.workers_of(host)[worker];

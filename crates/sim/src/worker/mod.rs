@@ -91,6 +91,8 @@ pub struct User {
     wrong_applies: u32,
     /// How many more of its replays go wrong, each in one word of one step.
     pub faulty_replays: u32,
+    /// None goes wrong before this step.
+    pub first_faulty_step: Step,
     /// The attempts that it was sent to replay with the hash of their result. A fault in any other could go unnoticed.
     checkable: Vec<AttemptId>,
     /// A replay has gone wrong since the last load. Unlike a member's drift, that must be found before any attempt.
@@ -203,6 +205,7 @@ impl Worker {
             was_wrong_in_tie: false,
             wrong_applies: 0,
             faulty_replays,
+            first_faulty_step: Step(0),
             checkable: Vec::new(),
             misreplayed: false,
             unanswered_reports: 0,

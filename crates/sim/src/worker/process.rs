@@ -204,8 +204,9 @@ impl Process for Simulated<'_> {
             user.drifted = Some(step);
             user.drifted_as_learner = replayed;
             user.wrong_applies += 1;
+            world.oracle.wrongly_applied.insert(step);
         }
-        let is_checkable = user.checkable.contains(&attempt);
+        let is_checkable = user.checkable.contains(&attempt) && step >= user.first_faulty_step;
         user.checkable.retain(|other| *other != attempt);
         if replayed && is_checkable && user.faulty_replays > 0 && !user.misreplayed && world.now <= world.scenario.storm
         {
@@ -214,6 +215,7 @@ impl Process for Simulated<'_> {
             user.misreplayed = true;
             user.faulty_replays -= 1;
             user.wrong_applies += 1;
+            world.oracle.wrongly_applied.insert(step);
         }
         let shards = rounds.iter().map(shards_of).sum();
         let application = Application { attempt, step, epoch, shards, tensors: &tensors, update, replayed };

@@ -270,6 +270,22 @@ fn steps_that_could_not_be_replayed_are_given_up_while_no_worker_runs() {
 }
 
 #[test]
+fn steps_before_the_one_that_could_not_be_replayed_are_kept() {
+    Setup { hosts: 1, ..with_a_long_log() }.play(|job| {
+        job.run_until_committed(8);
+        job.kill_host(0);
+        job.start_host(0);
+        job.run_until("a worker has started", |job| !job.applied_on(0).is_empty());
+        job.keep_replays_right_before(0, 0, 4);
+        (0..3).for_each(|_| job.spoil_next_replay(0, 0));
+        job.run_until_waiting_for("a worker that can replay steps");
+        job.kill_host(0);
+        assert!(recover(job, true).unwrap().contains("goes on after step 3."));
+        job.settle();
+    });
+}
+
+#[test]
 fn another_initial_state_is_kept_when_nothing_else_is_left() {
     Setup { cold: true, etcd: true, ..Setup::default() }.play(|job| {
         job.start_coordinator(0);
