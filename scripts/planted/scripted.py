@@ -23,6 +23,11 @@ SCRIPTED = [
         "a_witness_of_a_shorter_history_stops_the_job",
     ),
     scripted(
+        "verdict-not-waited-for",
+        [Edit("protocol/src/notice.rs", "ms(3_000).max", "ms(1_000).max")],
+        "workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed",
+    ),
+    scripted(
         "promise-forgotten",
         [Edit(WITNESS, "disk.promised.into_iter().chain(followed)", "followed.into_iter()")],
         "a_host_keeps_its_promise_across_a_restart",

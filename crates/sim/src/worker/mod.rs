@@ -23,6 +23,7 @@ use self::process::Simulated;
 pub use self::script::Mistake;
 use self::script::Move;
 pub use self::state::{Arena, State};
+use crate::ledger::Ledger;
 use crate::oracle::{Position, broken};
 use crate::scenario::Scenario;
 use crate::scenario::pick;
@@ -325,11 +326,16 @@ impl Worker {
         world.check(judged);
     }
 
+    /// A worker that is due to leave waits 3 s for its verdict, unless that may have been lost with a ledger.
+    fn may_leave_without_verdict(&self, world: &World) -> bool {
+        world.now >= self.user.step.since + ms(3_000) || world.ledgers.iter().any(Ledger::was_restored)
+    }
+
     /// An error that the user's loop doesn't catch.
     fn fail(&mut self, world: &mut World, error: Error) {
         match error {
             Error::OutcomeUnknown(_) => world.count("verdicts forgotten"),
-            Error::LeftWithoutVerdict(_) => {
+            Error::LeftWithoutVerdict(_) if self.may_leave_without_verdict(world) => {
                 world.count("verdicts not waited for");
                 self.exit = Some(false);
                 return;
