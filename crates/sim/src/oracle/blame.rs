@@ -89,7 +89,11 @@ impl Oracle {
     fn is_outweighed(&self, origin: Origin, seen: &Seen, culprit: WorkerId) -> bool {
         let Origin { job, parent, .. } = origin;
         let Some(before) = self.attempts.get(&parent).filter(|_| seen.step > Step(1)) else {
-            return seen.members.len() > 2;
+            // A first step that was agreed and given up has a member too, which outranks one host of newcomers.
+            let (old, new): (Vec<_>, Vec<_>) = seen.entrants.iter().flatten().partition(|it| it.epochs.is_some());
+            let is_senior =
+                matches!(old[..], [only] if only.id == culprit) && new.iter().all(|it| it.id.host == new[0].id.host);
+            return seen.members.len() > 2 && !is_senior;
         };
         let has_stayed = |worker: &WorkerId| self.has_stayed(job, before, seen, worker);
         let entrants = || seen.entrants.iter().flatten();
