@@ -211,7 +211,8 @@ impl Process for Simulated<'_> {
         if replayed && is_checkable && user.faulty_replays > 0 && !user.misreplayed && world.now <= world.scenario.storm
         {
             trace!(world, Story, "{} replays step {step} wrongly", name(id));
-            user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
+            // Another bit than a drift's, which this would otherwise undo.
+            user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 2;
             user.misreplayed = true;
             user.faulty_replays -= 1;
             user.wrong_applies += 1;
