@@ -8,6 +8,7 @@ LEADER = "protocol/src/coordinator/leader.rs"
 LIVENESS = "protocol/src/coordinator/liveness.rs"
 MOVING = "protocol/src/coordinator/moving.rs"
 SUPPLY = "protocol/src/host/supply.rs"
+TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 WORKER = "protocol/src/worker/mod.rs"
 
 DOWNLOADED_AGAIN = [Edit(SUPPLY, "asked.append(&mut self.blocked);", "asked.append(&mut BTreeSet::new());")]
@@ -52,6 +53,11 @@ LEARNERS = [
         "cut-off-by-an-old-report",
         [Edit(COPIES, "const PROBED_AGAIN: Duration = ms(1_000);", "const PROBED_AGAIN: Duration = ms(0);")],
         "a_spare_that_could_not_reach_a_paused_host_counts_as_soon_as_that_host_returns",
+    ),
+    scripted(
+        "repair-awaits-the-next-step",
+        [Edit(TAKING, "if newest.is_held_back", "if false && newest.is_held_back")],
+        "a_repair_finds_a_drifted_member_that_waits_for_the_commit_and_so_takes_no_further_step",
     ),
     scripted(
         "straggler-for-committing",

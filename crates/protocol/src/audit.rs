@@ -207,6 +207,12 @@ impl Audit {
         self.by_worker.is_empty()
     }
 
+    /// Whether these are the hashes of all members, and of nobody else.
+    pub fn is_of_members(&self, record: &Record) -> bool {
+        self.by_worker.len() == record.membership.len()
+            && record.membership.workers().all(|worker| self.by_worker.contains_key(&worker))
+    }
+
     /// Judges the hashes of all members of the open attempt.
     pub fn judge(&self, record: &Record) -> Finding {
         self.judge_against(record, record.hash_after(record.agreed))

@@ -210,7 +210,7 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
-        self.snapshots.handle_tick(cx, self.newest_result_hash(cx));
+        self.snapshots.handle_tick(cx, self.newest_result_hash(cx), self.durability.is_held_back);
         if cx.record.commit.snapshot.is_none() {
             self.snapshots.found(cx);
         }
@@ -567,7 +567,10 @@ fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
     let mut proposal = match finding {
         Finding::Drifted(workers) => heal(cx, workers),
         Finding::Tied(hashes) => reload_all(cx, hashes),
-        Finding::Agreed(_) | Finding::Disputed => return None,
+        Finding::Disputed => {
+            return cx.record.can_step().then_some(Body::Retry { cause: Cause::Audit, proposal: None });
+        }
+        Finding::Agreed(_) => return None,
     };
     proposal.leave.retain(|worker| cx.record.membership.contains(*worker));
     (!proposal.is_empty()).then_some(Body::Propose(proposal))

@@ -250,3 +250,19 @@ fn status_shows_a_snapshot_only_once_it_is_committed() {
         job.expect_within(secs(1), "it is shown", |job| job.status().snapshot.is_some_and(|step| step.0 > 0));
     });
 }
+
+#[test]
+fn a_repair_finds_a_drifted_member_that_waits_for_the_commit_and_so_takes_no_further_step() {
+    for hosts in [3, 6] {
+        Setup { hosts, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+            job.run_steps(5);
+            let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+            job.damage_store(|store| drop(store.objects.remove(&object)));
+            job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace them"));
+            job.make_drift(2, 0);
+            job.make_step_aside(2, 0, ms(10));
+            job.expect_within(secs(8), "the store is repaired", |job| job.snapshot() > Some(0));
+            job.settle();
+        });
+    }
+}

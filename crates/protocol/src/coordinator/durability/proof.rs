@@ -81,6 +81,12 @@ impl Proof {
         was_awaited
     }
 
+    /// What the next step would find wrong with these hashes, if they are those of all members.
+    pub fn disagreement(&self, record: &Record) -> Option<Finding> {
+        let finding = self.audit.is_of_members(record).then(|| self.audit.judge(record));
+        finding.filter(|finding| !matches!(finding, Finding::Agreed(_)))
+    }
+
     /// `known` is the hash of the step's result, if it is saved or the next step's members have agreed on it.
     ///
     /// | comparison | the workers asked | `known` | the copy must have |

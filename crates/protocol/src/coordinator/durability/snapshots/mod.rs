@@ -228,12 +228,13 @@ impl Snapshots {
     }
 
     /// `newest_hash` is what the members have said of the newest step's result, as far as the ledger lacks it.
-    pub fn handle_tick(&mut self, cx: &mut Context, newest_hash: Option<u64>) {
+    /// `is_held_back` says that steps can't be committed until there is a new snapshot.
+    pub fn handle_tick(&mut self, cx: &mut Context, newest_hash: Option<u64>, is_held_back: bool) {
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
         self.next_review = cx.now + REVIEW_EVERY;
         // A worker shows no progress while it copies, so the wait is doubled until a slow one gets there.
         let patience = (STALL + ms(cx.record.typical_ms.into()) * 2) * (1 << self.unanswered.min(6));
-        let newest = NewestResult { hash: newest_hash, comparison: Comparison::of(cx) };
+        let newest = NewestResult { hash: newest_hash, comparison: Comparison::of(cx), is_held_back };
         let why = match taking.advance(cx, newest, patience) {
             Ok(()) => return,
             Err(Failure::Refuted) if !self.holds_loop => {

@@ -46,6 +46,8 @@ pub struct NewestResult {
     pub hash: Option<u64>,
     /// How it is compared, which depends on whether a further step is coming.
     pub comparison: Comparison,
+    /// Its commit waits for a snapshot. A member that waits for that commit takes no further step.
+    pub is_held_back: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -254,6 +256,13 @@ impl Taking {
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),
             Verdict::Pending => Ok(None),
+            Verdict::Unsettled | Verdict::Refuted
+                if newest.is_held_back
+                    && step == record.agreed
+                    && let Some(finding) = self.proof.disagreement(record) =>
+            {
+                Err(Failure::Drifted(finding))
+            }
             Verdict::Unsettled if newest.comparison == Comparison::Shares => Ok(None),
             Verdict::Unsettled => Err(Failure::Other("the workers gave no common hash of the state".into())),
             Verdict::Refuted => Err(Failure::Refuted),
