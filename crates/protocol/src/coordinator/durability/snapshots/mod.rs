@@ -241,7 +241,11 @@ impl Snapshots {
                 self.holds_loop = true;
                 "its bytes are not that step's result. From now on the loop waits while the state is copied".into()
             }
-            Err(Failure::Refuted) => "its bytes are not that step's result".into(),
+            Err(Failure::Refuted) => {
+                // The loop was held, so a member has drifted, perhaps in blocks that it has not been asked to hash.
+                self.finding = Some(Finding::Disputed);
+                "its bytes are not that step's result".into()
+            }
             Err(Failure::Drifted(finding)) => {
                 self.finding = Some(finding);
                 "not every worker has that step's result".into()
