@@ -71,6 +71,7 @@ impl StateChecks {
     /// | the first time that this replay reaches the newest step | yes |
     /// | no member has the state to compare with | yes |
     /// | it has been admitted, and computes the next step | yes |
+    /// | it is the job's last step | yes |
     /// | otherwise, so while it follows the members | as often as it can afford |
     pub fn replays(&mut self, record: &Record, step: Step, newest: Step, is_member: bool) -> bool {
         let state_bytes = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
@@ -79,7 +80,9 @@ impl StateChecks {
             record.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
         };
         let has_veterans = record.membership.len() > record.newcomers.len();
-        let is_due = step == newest && (!has_veterans || is_member || self.compared.is_none_or(is_affordable));
+        let is_last = step == record.agreed && record.is_over();
+        let is_due =
+            step == newest && (!has_veterans || is_member || is_last || self.compared.is_none_or(is_affordable));
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
         (self.is_deferred, self.has_replayed) = (step < newest && !is_due, true);
         self.has_skipped |= !is_due;
