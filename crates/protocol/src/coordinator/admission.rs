@@ -108,15 +108,16 @@ impl Admission {
         (!proposal.is_empty()).then_some(proposal)
     }
 
-    /// The changes that can't wait for a commit, since none is coming.
-    pub fn between_commits(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
+    /// The changes that can't wait for a commit, since none is coming. `is_data_lost` says that the learners which are
+    /// still on their way need what nobody has. They then wait for a snapshot from those that are ready.
+    pub fn between_commits(&mut self, cx: &Context, liveness: &Liveness, is_data_lost: bool) -> Option<Proposal> {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         // Not `--patience`: evicting is how an operator ends a wait that it allows.
         let patience = OPERATOR_WAIT.max(ms(cx.record.typical_ms.into()) * 3);
         if self.asked.is_some_and(|at| !cx.record.can_step() || cx.since(at) >= patience) {
             self.add_operators(cx, &mut proposal);
         }
-        if !cx.record.can_step() && has_gathered(cx) {
+        if !cx.record.can_step() && has_gathered(cx, is_data_lost) {
             self.add_joins(cx, liveness, &mut proposal, |_| true);
         }
         if proposal.is_empty() {
@@ -273,11 +274,11 @@ pub fn listeners(cx: &Context) -> Vec<HostInfo> {
     asking.filter(|host| cx.record.membership.crew(host.id).is_none()).cloned().collect()
 }
 
-fn has_gathered(cx: &Context) -> bool {
+fn has_gathered(cx: &Context, is_data_lost: bool) -> bool {
     let Some(first) = cx.fleet.iter().filter_map(|peer| peer.applied).min() else { return false };
     let arriving = !cx.config.embedded && cx.fleet.iter().any(|peer| cx.since(peer.connected) < ms(200));
     let coming = arriving || cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0);
-    !coming || cx.since(first) >= if cx.config.embedded { GATHERING_EMBEDDED } else { GATHERING }
+    !coming || cx.since(first) >= if cx.config.embedded && !is_data_lost { GATHERING_EMBEDDED } else { GATHERING }
 }
 
 /// The workers that an operator means by a worker string, or by a host's name, id or address.
@@ -336,7 +337,7 @@ mod tests {
             peer.heard = cx.now;
 
             let losses = liveness.losses(&cx, Census::default());
-            if let Some(proposal) = losses.or_else(|| admission.between_commits(&cx, &liveness)) {
+            if let Some(proposal) = losses.or_else(|| admission.between_commits(&cx, &liveness, false)) {
                 cx.record.apply(&cx.record.entry(Body::Propose(proposal))).unwrap();
                 liveness.next_attempt(cx.now);
                 epochs.push((tick / 10, cx.record.membership.workers().map(|worker| worker.serial).collect()));

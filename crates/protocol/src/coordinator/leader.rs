@@ -279,7 +279,7 @@ impl Leader {
         let protection = Protection::of(cx);
         let idle = cx.record.finished || cx.record.membership.is_empty();
         // A learner that lacks what none of these hosts has gains nothing by their staying.
-        let is_in_vain = self.failed_downloads.holdup(cx).is_some_and(|holdup| holdup.data_lost);
+        let is_in_vain = self.failed_downloads.shows_loss(cx);
         let is_fetching = |peer: &Peer| peer.beat.lease.is_some() && !is_in_vain;
         let fetching = cx.fleet.awake(cx.now).any(|(peer, roster)| is_fetching(peer) || roster.is_resuming);
         let spare =
@@ -332,8 +332,11 @@ impl Leader {
         }
         let body = self.troubles.decide(cx, &mut self.liveness).or_else(|| self.wind_down(cx));
         let saving = self.negotiation.as_ref().is_some_and(|it| it.is_sealed() || self.troubles.why_broken().is_some());
-        let mut proposal =
-            || self.admission.between_commits(cx, &self.liveness).or_else(|| self.admission.release(cx, saving));
+        let is_data_lost = !cx.record.can_step() && self.failed_downloads.shows_loss(cx);
+        let mut proposal = || {
+            let proposal = self.admission.between_commits(cx, &self.liveness, is_data_lost);
+            proposal.or_else(|| self.admission.release(cx, saving))
+        };
         body.or_else(|| proposal().map(Body::Propose))
     }
 

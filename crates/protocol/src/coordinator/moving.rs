@@ -74,6 +74,11 @@ impl FailedDownloads {
         Some(Holdup { reason: format!("{} to read {}{why}", cx.fleet.name(host), failure.what), data_lost: false })
     }
 
+    /// Whether learners need a piece that neither the store nor any host that is here has.
+    pub fn shows_loss(&self, cx: &Context) -> bool {
+        self.holdup(cx).is_some_and(|holdup| holdup.data_lost)
+    }
+
     /// A clause that says who is downloading and how far they have got, or what they can't get. It may be empty.
     pub fn describe_downloads(&self, cx: &Context) -> String {
         let stuck = self.current(cx).find(|(_, failure)| !failure.is_only_slow());
