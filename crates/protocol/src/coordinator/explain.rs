@@ -87,7 +87,13 @@ impl Coordinator {
                 None => Some(recovery.holdup.clone()),
             },
             Role::Leading(_) if !finish::needs_its_hosts(cx) => None,
-            Role::Leading(leader) if let Some(holdup) = leader.replays.holdup(cx) => Some(holdup),
+            // Another worker may be downloading what it is about to replay.
+            Role::Leading(leader)
+                if let Some(holdup) = leader.replays.holdup(cx)
+                    && !moving::is_any_learner_downloading(cx) =>
+            {
+                Some(holdup)
+            }
             Role::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !Leader::has_state(cx)) {
                 Some(holdup) => Some(holdup),
                 None if are_all_lost(cx, leader) => Some(Holdup {

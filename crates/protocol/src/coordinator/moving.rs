@@ -96,6 +96,12 @@ impl FailedDownloads {
     }
 }
 
+/// Whether a host has a learner that is still behind, and bytes are arriving for it.
+pub fn is_any_learner_downloading(cx: &Context) -> bool {
+    let is_behind = |peer: &&Peer| peer.beat.downloading.is_some() || peer.beat.lease.is_some();
+    cx.fleet.heard(cx.now).filter(is_behind).any(|peer| is_moving(cx, peer, Flow::Fetch))
+}
+
 fn is_moving(cx: &Context, peer: &Peer, flow: Flow) -> bool {
     peer.activity.has_moved_within(flow, MOVING, cx.now)
 }
