@@ -313,6 +313,11 @@ impl World {
             .filter(|record| record.job != FOREIGN_JOB);
         let ours = ours.max_by_key(|record| record.id).filter(|record| record.store.is_none());
         let answers = Answers { heard, is_ledger_behind: true, ..Answers::default() };
+        // A job that has no witnesses yet is there only if a host's disk has it. An earlier process may have told of it.
+        let is_on_a_disk = |record: &CommitRecord| {
+            self.storage.disks.iter().any(|it| answers.heard.contains(&it.id) && it.contents.job() == Some(record.job))
+        };
+        let ours = ours.filter(|record| record.quorums.sets().next().is_some() || is_on_a_disk(record));
         let is_there = ours.is_some_and(|record| answers.are_enough(&record.quorums, self.scenario.copies));
         let has_cause = authority == Authority::Store(FOREIGN_STORE) || !is_there;
         demand!(has_cause, Saved as SecondHistory, "another job is adopted although our hosts make a quorum");
