@@ -102,6 +102,35 @@ fn a_starting_leader_waits_for_a_learner_that_holds_agreed_steps_and_is_no_witne
 }
 
 #[test]
+fn a_leader_that_wakes_from_a_pause_waits_for_a_learner_that_no_record_names() {
+    Setup { hosts: 1, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_for(secs(4));
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("steps wait to be saved", |job| job.ledger().pending.len() > 2);
+        job.hang_worker(0, 0);
+        job.run_for(ms(1_200));
+        job.fill_disk(1);
+        job.start_host(1);
+        job.run_until("the learner has them", |job| job.applied_on(1) == [job.ledger().agreed]);
+        job.run_for(secs(1));
+        assert!(job.ledger().commit.quorums.all().all(|set| !set.contains(&job.disk_id(1))));
+        let (agreed, term) = (job.ledger().agreed, job.ledger().term);
+        let pause = job.pause_coordinator(0);
+        job.power_off_host(0);
+        job.discard(puts);
+        job.start_host(0);
+        job.run_for(secs(5));
+        let answers = job.hold(|request| matches!(request, Request::ToCoordinator { host: 1, .. }));
+        job.end(pause);
+        job.run_until("it recovers", |job| job.status().recovering);
+        job.run_for(ms(700));
+        job.release(answers);
+        job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        assert!(job.ledger().agreed >= agreed);
+    });
+}
+
+#[test]
 fn a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted() {
     advancing_with_a_spare().play(|job| {
         run_until_the_spare_follows(job);
@@ -127,5 +156,36 @@ fn a_host_does_not_linger_for_a_learner_that_needs_what_no_host_has() {
         job.run_for(secs(7));
         job.start_host(1);
         job.expect_within(secs(6), "the first host has exited", |job| !job.is_running(0));
+    });
+}
+
+#[test]
+fn a_spare_that_hashes_its_large_state_only_now_and_then_does_so_in_the_jobs_last_step() {
+    let with_a_spare = Setup { hosts: 2, spares: 1, store: true, ..Setup::default() };
+    Setup { samples: Some(120), state_bytes: 8 << 30, ..with_a_spare }.play(|job| {
+        job.run_until("the end is near", |job| job.ledger().cursor.next > 80);
+        // Only a step that the spare is given late has a saved hash of its result.
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 2 }));
+        job.spoil_next_replay(2, 0);
+        job.run_steps(3);
+        job.release(fetches);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_only_worker_with_the_state_is_admitted_without_waiting_for_others_that_can_get_none() {
+    let one_machine = Setup { hosts: 1, workers_per_host: 2, embedded: true, store: true, ..Setup::default() };
+    one_machine.play(|job| {
+        job.run_steps(5);
+        job.make_step_aside(0, 0, secs(3));
+        job.run_until("it has stepped aside", |job| job.ledger().membership.len() == 1);
+        job.hang_worker(0, 1);
+        job.run_for(ms(500));
+        job.damage_store(|store| store.objects.retain(|name, _| name.step > Step(0)));
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step > Step(0)));
+        job.kill_worker(0, 1);
+        let last = job.committed();
+        job.expect_within(secs(15), "the job goes on", |job| job.committed() > last + 1);
     });
 }

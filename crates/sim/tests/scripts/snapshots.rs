@@ -260,9 +260,31 @@ fn a_repair_finds_a_drifted_member_that_waits_for_the_commit_and_so_takes_no_fur
             job.damage_store(|store| drop(store.objects.remove(&object)));
             job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace them"));
             job.make_drift(2, 0);
-            job.make_step_aside(2, 0, ms(10));
+            // One member alone would be removed for being late.
+            (0..hosts).for_each(|host| job.make_step_aside(host, 0, ms(10)));
             job.expect_within(secs(8), "the store is repaired", |job| job.snapshot() > Some(0));
             job.settle();
         });
     }
+}
+
+#[test]
+fn a_repair_finds_a_member_that_has_drifted_outside_the_blocks_that_it_hashes() {
+    Setup { hosts: 4, copies: 4, store: true, timings: 16, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        // The drift must strike the last step that is agreed before the loss is found.
+        let scrub = job.hold(|request| {
+            matches!(request, Request::Store { request: StoreRequest::ListObjects | StoreRequest::ReadObject(_), .. })
+        });
+        job.run_for(secs(3));
+        let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+        job.damage_store(|store| drop(store.objects.remove(&object)));
+        job.run_steps(1);
+        job.run_for(ms(10));
+        job.make_drift(2, 0);
+        job.run_steps(1);
+        job.release(scrub);
+        job.expect_within(secs(8), "the store is repaired", |job| job.snapshot() > Some(0));
+        job.settle();
+    });
 }
