@@ -151,3 +151,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
   `Admission::add_writer`). The condition may no longer be needed.
 - `old-chunk` and `receipt-by-step-number` fail only 2 or 3 of 1,000 seeds, so a change that gives the seeds other runs may let
   `make planted` miss them.
+
+## The everyday sweep
+- A few seeds in a million still fail. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
