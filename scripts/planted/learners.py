@@ -8,7 +8,6 @@ COPIES = "protocol/src/coordinator/durability/copies.rs"
 LEADER = "protocol/src/coordinator/leader.rs"
 LIVENESS = "protocol/src/coordinator/liveness.rs"
 MOVING = "protocol/src/coordinator/moving.rs"
-STATE_CHECKS = "protocol/src/host/state_checks.rs"
 SUPPLY = "protocol/src/host/supply.rs"
 TAKING = "protocol/src/coordinator/durability/snapshots/taking.rs"
 WORKER = "protocol/src/worker/mod.rs"
@@ -60,11 +59,6 @@ LEARNERS = [
         "repair-awaits-the-next-step",
         [Edit(TAKING, "if newest.is_held_back", "if false && newest.is_held_back")],
         "a_repair_finds_a_drifted_member_that_waits_for_the_commit_and_so_takes_no_further_step",
-    ),
-    scripted(
-        "last-step-not-hashed",
-        [Edit(STATE_CHECKS, "step == record.agreed && record.is_over();", "false;")],
-        "a_spare_that_hashes_its_large_state_only_now_and_then_does_so_in_the_jobs_last_step",
     ),
     scripted(
         "gathering-in-vain",

@@ -279,6 +279,12 @@ mod tests {
     }
 
     #[test]
+    fn a_replay_is_compared_in_the_jobs_last_step_whatever_that_costs() {
+        let last = Record { agreed: Step(56), stopped: true, ..job(16 << 30, 1) };
+        assert_eq!(hashed(&mut StateChecks::default(), last), [50, 56]);
+    }
+
+    #[test]
     fn a_replay_that_stops_before_the_step_that_checks_it_gives_no_snapshot() {
         let mut checks = StateChecks::default();
         assert!(checks.is_checked_at(Step(0)));

@@ -160,20 +160,6 @@ fn a_host_does_not_linger_for_a_learner_that_needs_what_no_host_has() {
 }
 
 #[test]
-fn a_spare_that_hashes_its_large_state_only_now_and_then_does_so_in_the_jobs_last_step() {
-    let with_a_spare = Setup { hosts: 2, spares: 1, store: true, ..Setup::default() };
-    Setup { samples: Some(120), state_bytes: 8 << 30, ..with_a_spare }.play(|job| {
-        job.run_until("the end is near", |job| job.ledger().cursor.next > 80);
-        // Only a step that the spare is given late has a saved hash of its result.
-        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 2 }));
-        job.spoil_next_replay(2, 0);
-        job.run_steps(3);
-        job.release(fetches);
-        job.settle();
-    });
-}
-
-#[test]
 fn the_only_worker_with_the_state_is_admitted_without_waiting_for_others_that_can_get_none() {
     let one_machine = Setup { hosts: 1, workers_per_host: 2, embedded: true, store: true, ..Setup::default() };
     one_machine.play(|job| {
