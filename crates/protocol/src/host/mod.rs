@@ -319,7 +319,7 @@ impl Host {
         self.attempt.iter_mut().for_each(Attempt::sever);
         let old = std::mem::replace(&mut self.cx.record, record);
         let shared = old.commit.lineage.shared_with(&self.cx.record.commit.lineage);
-        self.give_up_steps(shared);
+        self.give_up_steps(shared, &old);
         self.supply.keep_shared(shared);
         if let Some(saving) = self.saving.take_if(|saving| saving.is_orphaned(&self.cx)) {
             saving.end(&mut self.cx);

@@ -19,7 +19,7 @@ use crate::membership::Member;
 use crate::message::{Rest, Roster, ToLeader, Trouble};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
-use crate::record::{Cause, Verdict};
+use crate::record::{Cause, Record, Verdict};
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Epoch, Serial, Step, Time, WorkerId};
 
@@ -124,9 +124,10 @@ impl Worker {
 
     /// Has a state whose check was put off compared with a saved hash, or loaded again if there is none. It is kept where
     /// it can be, since it may be the only copy, and `instep recover` counts on it.
-    fn check_newest_state(&mut self, cx: &mut Context, serial: Serial) {
+    fn check_newest_state(&mut self, cx: &mut Context, serial: Serial, old: &Record) {
         let step = cx.record.agreed;
-        let Some(hash) = cx.record.hash_after(step) else { return self.forget_state() };
+        // The first step that is given up has the members' hash of the state before it.
+        let Some(hash) = cx.record.hash_after(step).or(old.hash_after(step)) else { return self.forget_state() };
         self.checks.handle_compared(step);
         cx.tell(serial, ToWorker::Verify { step, hash });
     }
@@ -352,8 +353,8 @@ impl Host {
         }
     }
 
-    /// A new leader has kept only the `shared` steps of those that we knew of.
-    pub(super) fn give_up_steps(&mut self, shared: Shared) {
+    /// A new leader has kept only the `shared` steps of those that we knew of from the `old` record.
+    pub(super) fn give_up_steps(&mut self, shared: Shared, old: &Record) {
         let is_given_up = |attempt: &&mut Attempt| shared != Shared::Unknown && !shared.includes(Some(attempt.step));
         let given_up = self.attempt.as_mut().filter(is_given_up);
         let voted = given_up.as_ref().and_then(|attempt| attempt.results().cloned());
@@ -390,7 +391,7 @@ impl Host {
             if !shared.includes(worker.sent) {
                 worker.forget_state();
             } else if is_unchecked {
-                worker.check_newest_state(cx, serial);
+                worker.check_newest_state(cx, serial, old);
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
+use instep_protocol::record::Item;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// Leaves a learner alone with an old snapshot. The newest snapshot is lost, and so is one step in the middle of the log.
@@ -173,5 +174,24 @@ fn the_only_worker_with_the_state_is_admitted_without_waiting_for_others_that_ca
         job.kill_worker(0, 1);
         let last = job.committed();
         job.expect_within(secs(15), "the job goes on", |job| job.committed() > last + 1);
+    });
+}
+
+#[test]
+fn a_learner_keeps_its_replay_when_the_unsaved_steps_after_it_are_given_up() {
+    Setup { hosts: 1, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_until("the log has three steps", |job| job.snapshot().is_some_and(|step| job.committed() >= step + 3));
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
+        job.run_until("two steps are unsaved", |job| job.ledger().agreed.0 >= job.committed() + 2);
+        job.kill_host(0);
+        job.discard(writes);
+        let checkpoint = job.hold(|request| matches!(request, Request::Append { item: Item::Checkpoint(_), .. }));
+        let loads = job.count("snapshots loaded");
+        job.start_host(0);
+        job.run_until("the log is replayed", |job| job.applied_on(0).iter().any(|step| step.0 == job.committed()));
+        job.release(checkpoint);
+        job.run_steps(3);
+        assert_eq!(job.count("snapshots loaded"), loads + 1);
+        job.settle();
     });
 }
