@@ -169,6 +169,11 @@ SCRIPTED = [
         "a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchecked",
     ),
     scripted(
+        "no-check-before-an-offer",
+        [Edit(WORKERS, ".filter(|_| !worker.checks.is_checked_at(step))", ".filter(|_| false)")],
+        "a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes",
+    ),
+    scripted(
         "no-hash-on-admission",
         [Edit("protocol/src/host/state_checks.rs", "|| is_member ||", "||")],
         "a_learner_that_seldom_hashes_does_so_when_it_is_admitted",

@@ -576,6 +576,12 @@ impl Host {
             return;
         };
         let Some(seat) = attempt.seat_of(serial) else { return };
+        // A learner that followed the members without hashing may be admitted before it is given another step.
+        let step = cx.record.agreed;
+        if let Some(hash) = cx.record.hash_after(step).filter(|_| !worker.checks.is_checked_at(step)) {
+            worker.checks.handle_compared(step);
+            cx.tell(serial, ToWorker::Verify { step, hash });
+        }
         let mut opening = attempt.opening(cx, seat);
         if worker.knows_members_of.replace(attempt.epoch) != Some(attempt.epoch) {
             let all = cx

@@ -97,6 +97,23 @@ fn a_learner_that_seldom_hashes_does_so_when_it_is_admitted() {
 }
 
 #[test]
+fn a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes() {
+    let setup = Setup { hosts: 2, spares: 1, min_workers: 2, state_bytes: 15 << 30, ..Setup::default() };
+    Setup { compute: secs(1), ..setup }.play(|job| {
+        let is_current = |job: &Script| job.applied_on(2) == [job.ledger().agreed];
+        job.run_until("the spare follows", |job| job.committed() >= 7 && is_current(job));
+        job.run_for(ms(100));
+        job.make_drift(2, 0);
+        job.run_steps(1);
+        job.run_until("the result's hash is saved", |job| job.ledger().hash_after(job.ledger().agreed).is_some());
+        assert!(is_current(job) && job.count("drifts healed") == 0, "it can't afford to hash yet");
+        job.kill_host(1);
+        job.expect_within(ms(300), "its drift is found", |job| job.count("drifts healed") == 1);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it() {
     Setup { copies: 1, ..Setup::default() }.play(|job| {
         job.run_steps(5);
