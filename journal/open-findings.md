@@ -32,10 +32,8 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
   store still had too many files. Six runs on a busy machine passed, and the cause is not known. The next finding is a candidate.
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
   within the bound, and a full store drops it at once.
-- Seed 213710 on b3fd42b deletes another job's commit record. Two jobs had met in an emptied store and their records made one unbroken run,
-  which is all that a listing can show.
-- Seed 8191 on a81eb01 fails in the oracle: a stray run creates another job in an emptied store, and the old job's end is compared with the new
-  job's steps.
+- Another job's commit record can still be deleted in a store that was emptied, in [two narrow cases](shared-store.md#deleting-another-jobs-records).
+- A damaged commit record is never deleted, since it may be another job's.
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
 - On hosts' disks, the slices of a snapshot that was given up stay until a later snapshot is committed, since disks are trimmed by step.
@@ -102,14 +100,11 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
-- **Two live leaders, and a lost fence.** A rival on a copy of the ledger fences the store and refuses a step, and the store loses
-  that fence. If the first leader was never out of touch for 0.55 s, it puts its record of the step in the fence's place and in its
-  ledger, and the next leader commits the refused attempt. A record in both the ledger and the store may have receipts, so we
-  don't drop it. A script showed this; no sweep has yet.
+- **Two live leaders, and a lost fence.** A rival on a copy of the ledger fences the store and refuses a step, the store loses that fence,
+  and the first leader commits the refused attempt. [No leader can tell](shared-store.md#two-live-leaders-and-a-lost-fence), and it is listed as a limit.
+  The oracle doesn't excuse it. A script showed it; no sweep has yet.
 - A dry run binds no later command if its ledger is then lost. `instep store --accept-data-loss` has no dry run.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
-- The simulator's oracle doesn't know that `instep recover` may give up steps that can't be replayed. A seed in which three replays
-  fail, and a loss is then accepted while no worker runs, would be reported as a lost step.
 - A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. If the only other
   holder dies, the step is given up, and a learner reloads needlessly.
 
@@ -141,9 +136,8 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
 - After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
-- Three checks may misjudge a run in which a second job has been excused. Each was seen once, and only read: "the job is called
-  finished" looks at the other job's steps, "a host that has the job is turned away" at a store that has since gone back, and "step 1 is
-  reported unsaved" was said of the foreign job.
+- "Step 1 is reported unsaved" was once said of the foreign job. No sweep has shown it since the check of that job's snapshots was changed,
+  but no script covers it.
 - The planted bug `joiner-behind-bare` now fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably
   keep every snapshot from being proved.
 - With `INSTEP_SIM_TIMINGS=30`, the script `slow_down_is_answered_with_few_requests` counts 81 refused requests and fails. All others passed.

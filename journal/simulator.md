@@ -377,6 +377,7 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
 `receipt-by-step-number` needs a member that outlives its own given-up step, and only about one run in a hundred has a reload.
 
 ## Open
+- **The full sweep's open failures since then** are listed with their commits in [sweeps.md](sweeps.md#open-failures-of-the-full-sweep).
 - **Of 300,000 fresh seeds, from 20,000,000 on `605f230`, 11 fail.** Those that are closed are in [recover.md](recover.md#the-seeds). Most of the rest have only been read once:
 
   | seed | what happens |
@@ -385,7 +386,7 @@ On seeds 0 to 999, which pass as they are, these planted bugs fail:
   | 20081845, 20233801 | After two ledgers and a partition, status gives a reason that no command ends. |
   | 20093412, 20104260 | An agreed step is given up although a host holds it. |
   | 20095499 | The job is never steady with all of its workers. |
-  | 20123556 | A spare learner's drift outlasts the oracle's allowance. It took part in no step meanwhile. |
+  | 20123556 | A spare learner's drift outlasts the oracle's allowance. It took part in no step meanwhile. The oracle has been corrected for a learner that is behind, which is the likely cause. |
   | 20180342 | The run takes more than 5,000,000 events. |
 - These are from earlier sweeps, and not fixed either:
 

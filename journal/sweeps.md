@@ -64,3 +64,83 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 
 Seed 73969254 also shows a weakness of the rule of seniority. One worker that had been away longest outranked four, since the two
 of them that had stayed were on one host, although the other two had taken steps with those.
+
+## The full sweep
+Every run is listed. "Grave" is a lost step, wrong answer, second history, refused attempt that is committed, reused epoch or false `flush`,
+as the oracle reports it. No run has had a hang after a single fault. A commit with "+" had fixes that were not on `main` yet, so its seeds
+may not give the same runs on any commit there.
+
+| commit | seeds | grave | hangs | needless reloads | other |
+| --- | --- | --- | --- | --- | --- |
+| `5aff71a` | 200,000 from 72,000,000 | 6 | 4 | 2 | |
+| `5aff71a` | 300,000 from 80,000,000 | 3 | 14 | 2 | 1 wrong error, 1 unbounded |
+| `9fc26c2`+ | 19,200 from 0 | | | | |
+| `9fc26c2`+ | 100,000 from 80,300,000 | 1 | 3 | | 2 wrong errors |
+| `bf49ea7`+ | 180,000 from 80,400,000 | 3 | 2 | | |
+| `a76cc81` | 19,200 from 0, and 180,000 from 80,600,000 | | 1 | 1 | |
+| `b18b6c6`+ | 19,200 from 0, and 80,000 from 80,800,000 | | 3 | | |
+| `b03f772` | 120,000 from 82,000,000, and 80,000 from 82,200,000 | 1 | 2 | | |
+| `1864c1f` | 60,000 from 82,400,000, and 80,000 from 82,500,000 | 2 | 1 | | |
+
+Aimed sweeps give every run the same few faults, which makes these failures several times as frequent.
+
+| commit | seeds | `--faults` | grave | others |
+| --- | --- | --- | --- | --- |
+| `5aff71a` | 40,000 from 81,000,000 | A: `StrayRun,SecondLedger,StoreBack,LedgerBack,StoreDamage,PausedRestore,AcceptLoss,SlowDown,KillMachine,StoreFlaky` | 4 | 2 |
+| `9fc26c2`+ | 40,000 from 81,100,000 | B: `StrayRun,StoreBack,StoreDamage,AcceptLoss,StoreFlaky,NewFleet,PauseCoordinator,KillCoordinator,StoreFull` | | 2 |
+| `9fc26c2`+ | 60,000 from 81,200,000 | A | 2 | 4 |
+| `bf49ea7`+ | 50,000 from 81,300,000 | C: `SwapDisk,AcceptLoss,LedgerBack,NewFleet,SecondLedger,PausedRestore,DiskLoss,Blackout,ChangeStore,Isolate,DiskFull` | 2 | 3 |
+| `b03f772` | 40,000 from 81,400,000 | D: `StrayRun,SecondLedger,StoreBack,LedgerBack,StoreDamage,PausedRestore,AcceptLoss,Blackout,KillCoordinator,ChangeStore,Isolate` | | 1 |
+
+### Failures of the system
+[shared-store.md](shared-store.md) has the reasons. Each has a script in `shared_store.rs` or `takeovers.rs` that fails without its fix.
+
+| seed | cause | fixed by |
+| --- | --- | --- |
+| 220678 on `b3fd42b`; 81033649 (A) | A stray run had fenced below the store's newest record, and both leaders used epoch 200. | `65e57b8` |
+| 4135, before `c3fc4e1` | A fence was put again after hosts had told of later steps. | `65e57b8` |
+| 213710 on `b3fd42b`; 80337567 | Another job's record was deleted with a run of ours. | `10c7eda`, `a35214f` |
+| 81255598 (A) | Epochs did not skip past a fence that was lost below a damaged record. | `a76cc81` |
+| 80450568 | An agreed step was committed after the other history had deleted our snapshot. | `1d7a4a2` |
+
+One more involves no store. In 82103780 a learner with a large state replayed the newest step wrongly without hashing, was then admitted, and was
+offered a step. That step could not have been agreed. Its host now has the state checked before the offer, and the script is in `membership.rs`.
+
+### Errors of the oracle
+Each has a script in `no_harm.rs`, `shared_store.rs` or `recover.rs` that fails without the correction.
+
+| seed | why the run did no harm |
+| --- | --- |
+| 72126115, 80068471, 80042503; 81036134, 81022969, 81006337 (A) | A job was created in an emptied store, which is a listed limit, after our leader had last looked. |
+| 80117629 | A new job's leader woke to a restored ledger and a first host, which is a listed limit. |
+| 72112858 | `recover` gave up the second of two histories, as it says, and kept only its initial state. |
+| 72123243 | A fault took the copy that the record names, and the leader deleted a spare one that nothing names. |
+| 72073976 | A state of 16 GB was still being copied after 3 s. |
+| 72119994 | A learner that was behind found its drift at the newest step. |
+| 80525106 | `flush` returned `False` for another history's initial state. |
+| 72097377, 80136720; 81250693, 81237635 (A) | A leader with an empty ledger turned hosts away by the job that it had read, and the store had changed since. |
+| 81212501 (A) | A finished job was compared with the steps of a stray run's job. |
+| 81343797 (C) | A disk had lost its record and was given to another job, and its host restarted before it trimmed. |
+| 81342638 (C) | Only a process that had ended had known of our job. |
+| none | `recover` gave up steps that could not be replayed. |
+
+Two more were not replayed with their fix. In 72011856 a learner's loop ended with a state that it had not hashed, which `7653563` has since
+forbidden. In 80432517 the oracle took a job whose members had died for steady, and it now asks whether they run.
+
+### Open failures of the full sweep
+These have only been sorted by their messages. Some may have been fixed with the everyday sweep's, but none has a script yet.
+
+| what happens | seeds |
+| --- | --- |
+| **Grave:** pieces are let go that step 10 needs, just after a host has told a leader with a store of a later term. | `1864c1f`: 82502384 |
+| **Grave:** a fence is put into a store in which a stray run had created another job 0.6 s before. | `1864c1f`: 82519446 |
+| The job waits for a lost shard of the log, although the oracle finds no need or a need of another kind. | `5aff71a`: 72050786, 80075456, 80110932, 80180291, 81005477 (A), 81002014 (A). `9fc26c2`+: 80320557, 80328187, 81243896 (A). `bf49ea7`+: 81344808 (C). `b18b6c6`+: 80865612. `b03f772`: 82217527 (a slice), 81405851 (D). `1864c1f`: 82529215 |
+| The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | `5aff71a`: 72051255, 80009096, 80062344. `9fc26c2`+: 81111452 (B), 81207565 (A) |
+| The job waits for a coordinator with its store. | `5aff71a`: 72194561, 80092945, 80168702. `bf49ea7`+: 80441293. `a76cc81`: 80732638. `b18b6c6`+: 80829998 |
+| The job stands still and names nothing. | `5aff71a`: 80033080, 80089480 |
+| The job waits for something else. | `5aff71a`: 80197519 (two histories). `9fc26c2`+: 81124705 (B; no command ends it). `bf49ea7`+: 80446046 (a snapshot), 81319158 (C; a host). `b03f772`: 82224583 (a host with an agreed step) |
+| The job is never steady with all of its workers. | `5aff71a`: 80102132, 80240939, 80205433. `9fc26c2`+: 80300896 |
+| A worker reloads needlessly. | `5aff71a`: 72061922, 72167369, 80085030, 80166875. `bf49ea7`+: 81321448 (C). `a76cc81`: 80775180 |
+| The oracle objects to a mismatch's error. | `5aff71a`: 80091294. `9fc26c2`+: 80321724, 80397654 |
+| The run takes more than 5,000,000 events. | `5aff71a`: 80287739 |
+| A worker gets no error for a mismatch in time. | `b18b6c6`+: 80825957 |
