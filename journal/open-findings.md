@@ -147,4 +147,4 @@ The first two were reproduced in the simulator, and the rest were found by readi
   `make planted` miss them.
 
 ## The everyday sweep
-- A few seeds in a million still fail. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
+- About one seed in 170,000 still fails, and one of them may lose committed steps. [sweeps.md](sweeps.md#not-fixed) lists those that are known.

@@ -16,7 +16,12 @@ of the others are listed there only because they have the same message and pass 
 | before 89cf597, without its last two changes to the simulator | 90,000 each from 74,000,000, 74,100,000, 74,300,000 and 74,400,000 | 3 |
 | 89cf597 | 90,000 each from 75,000,000, 75,200,000, 75,600,000 and 75,800,000 | 6 |
 | 5ca7879, with the changes marked * | 90,000 each from 75,090,000, 75,290,000, 75,690,000 and 75,890,000 | 3 |
-| the same | 60,000 each from 76,000,000 and 76,800,000, and 30,000 each from 76,200,000 and 76,600,000 | 3 |
+| the same | 90,000 each from 76,000,000 and 76,600,000, 60,000 from 76,800,000, and 30,000 from 76,200,000 | 4 |
+| before a796196, in two builds | 30,000 from 76,860,000, and 60,000 from 77,000,000 | 1 |
+| a796196 | 40,000 each from 78,000,000, 78,100,000 and 78,400,000 | 0 |
+
+Since 89cf597, 14 of 1,200,000 seeds have failed, and 7 of those have been fixed or corrected. The other 7 are at the end of this
+section, with an earlier one. So about one seed in 170,000 should still be expected to fail.
 
 ### What was wrong with the system
 Each has a script in `crates/sim/tests/scripts` that fails without its fix, unless the row says otherwise.
@@ -55,12 +60,14 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 ### Not fixed
 | seed | commit | what happens |
 | --- | --- | --- |
-| 73373711 | 89cf597 | A loss that gave nothing up is accepted, and only one host's disk keeps its fence when the ledger is rolled back. When that host returns, the job reports two histories and waits for its operator, although no step differs. |
-| 75836816 | 89cf597 | Two jobs are created in turn while the ledger is rolled back. The ledger has the first and rightly asks for `instep recover`, but the oracle follows the second. |
-| 75174696 | 5ca7879, with the changes marked * | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
-| 76004073 | 5ca7879, with the changes marked * | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
-| 76856302 | 5ca7879, with the changes marked * | A step in the middle of a long log is lost with every member. `status` names a silent member, and not the loss. |
-| 76841290 | 5ca7879, with the changes marked * | Commits wait for the repair snapshot of a 3 GB state, which has not ended after 17 s. |
+| 73373711 | a796196 | A loss that gave nothing up is accepted, and only one host's disk keeps its fence when the ledger is rolled back. When that host returns, the job reports two histories and waits for its operator, although no step differs. |
+| 75836816 | a796196 | Two jobs are created in turn while the ledger is rolled back. The ledger has the first and rightly asks for `instep recover`, but the oracle follows the second. |
+| 75174696 | a796196 | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
+| 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
+| 76856302 | 5ca7879, with the changes marked * | One worker has reached a lost step, and its host's pause between tries lets the other replay only 12 steps a second. Bytes keep moving, so `status` doesn't name the loss for 20 s. |
+| 76841290 | a796196 | A host's queued orders to copy a 3 GB snapshot name a source that has died. They fail a few at a time, after 3 s each, while commits wait. The leader should give all of them anew after the first failure. |
+| 76633631 | a796196 | A record names a new snapshot, and 28 ms later everything is killed. The ledger is emptied and the store loses that record. The job goes on from the record before, whose snapshot and log are gone, and waits for `instep recover`. They seem to have been deleted before any host had synced the new record, which would be a loss of committed steps. That is not confirmed. |
+| 76889506 | a796196 | Data is lost, and `status` says that it waits for a snapshot and doesn't name `instep recover`. The cause is not known. |
 
 Seed 73969254 also shows a weakness of the rule of seniority. One worker that had been away longest outranked four, since the two
 of them that had stayed were on one host, although the other two had taken steps with those.
