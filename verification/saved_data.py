@@ -172,14 +172,14 @@ class Job(disasters.Job):
 
     def hang_workers(self):
         """A worker hangs in `apply`, and with more hosts another while it catches up. Neither may hold on to data."""
-        fleet, began = self.fleet, time.time()
+        fleet = self.fleet
         hosts = self.chance.sample(fleet.hosts, min(2, len(fleet.hosts)))
         flags = [fleet.record / host.name / f"hang{fleet.hosts.index(host) * WORKERS}" for host in hosts]
         for flag in flags:
             flag.touch()
         for host in hosts[1:]:
             send(host.workers(), SIGKILL)
-        if not wait_until(lambda: len({event["slot"] for event in self.events("hang", began)}) == len(flags), HANG_S):
+        if not wait_until(lambda: len({event["slot"] for event in self.events("hang", since=0)}) == len(flags), HANG_S):
             raise Hang(f"a worker applied no step in {HANG_S} s: {json.dumps(fleet.status())}")
         time.sleep(HUNG_S)
         recover(fleet, 1)
