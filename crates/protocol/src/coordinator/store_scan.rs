@@ -118,6 +118,8 @@ impl StoreScan {
             (Progress::Reading(left), StoreRequest::GetRecord(sequence), answer) => match answer {
                 StoreAnswer::Record(record) if record.id.sequence == sequence => match left.last() {
                     Some(previous) if record.id != cx.record.commit.id => {
+                        // No fence may be made from the last listing meanwhile, if the store now has another job.
+                        self.result.take_if(|old| old.record.as_ref().is_none_or(|old| old.job != record.job));
                         cx.call_store_once(&self.url, StoreRequest::GetRecord(*previous));
                         self.progress = Progress::ReadingPrevious(record);
                     }
