@@ -28,6 +28,11 @@ SCRIPTED = [
         "workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed",
     ),
     scripted(
+        "one-of-two-jobs-chosen",
+        [Edit(JOB, "if jobs.len() <= 1 {", "if jobs.len() <= 2 {")],
+        "another_job_is_adopted_once_the_only_process_that_knew_ours_has_ended",
+    ),
+    scripted(
         "promise-forgotten",
         [Edit(WITNESS, "disk.promised.into_iter().chain(followed)", "followed.into_iter()")],
         "a_host_keeps_its_promise_across_a_restart",
