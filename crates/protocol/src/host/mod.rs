@@ -49,7 +49,7 @@ use crate::message::{
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
 use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
-use crate::{AttemptId, Epoch, HostId, JobId, Serial, Time};
+use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Time};
 
 /// How often slow things are done: probing a failed disk or peer, and repeating what may have been lost.
 const CHORES_EVERY: Duration = ms(500);
@@ -80,6 +80,8 @@ pub struct Host {
     copying: Copying,
     write_failures: WriteFailures,
     witness: Witness,
+    /// The step before which the disk was last told to delete its pieces.
+    trimmed: Step,
     /// The disk had pieces when the agent started.
     had_pieces: bool,
     /// The inquiry that was last given a promise, until that promise is written.
@@ -119,6 +121,7 @@ impl Host {
             write_failures: WriteFailures::default(),
             had_pieces: disk.has_pieces,
             witness: Witness::new(disk),
+            trimmed: Step(0),
             inquiry: None,
             must_reach: Vec::new(),
             gathering: None,
@@ -338,13 +341,17 @@ impl Host {
 
     fn handle_committed(&mut self) {
         self.witness.handle_committed();
-        let old = std::mem::replace(&mut self.cx.committed, self.cx.record.commit.clone());
-        if let Some(before) = self.cx.committed.releases_before()
-            && before != old.releases_before().unwrap_or_default()
+        self.cx.committed = self.cx.record.commit.clone();
+        self.trim();
+        self.tend_workers();
+    }
+
+    fn trim(&mut self) {
+        if let Some(before) = self.witness.releases_before(&self.cx.committed)
+            && before != std::mem::replace(&mut self.trimmed, before)
         {
             self.cx.out.push_back(Action::Trim { before });
         }
-        self.tend_workers();
     }
 
     fn follow_record(&mut self) {
@@ -427,6 +434,7 @@ impl Host {
 
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
         self.witness.handle_saved(&mut self.cx, id, saved);
+        self.trim();
     }
 
     pub fn handle_store_checked(&mut self, probe: ObjectName, outcome: Result<(), String>) {

@@ -24,8 +24,9 @@ pub struct Witness {
     failed_promise: Ballot,
     promising_since: Option<Time>,
     /// The record that is on the disk.
-    synced: Option<RecordId>,
-    is_saving: bool,
+    synced: Option<Arc<CommitRecord>>,
+    /// The one that is being written.
+    saving: Option<Arc<CommitRecord>>,
 }
 
 impl Witness {
@@ -36,7 +37,7 @@ impl Witness {
             committed: disk.record.as_ref().and_then(|record| record.confirmed),
             promised,
             synced_promise: promised,
-            synced: disk.record.as_ref().map(|record| record.id),
+            synced: disk.record.clone(),
             newest: disk.record,
             ..Self::default()
         }
@@ -76,8 +77,9 @@ impl Witness {
     /// Syncs the newest record, or tells the leader that this is done.
     pub fn save(&mut self, cx: &mut Context) {
         let Some(newest) = &self.newest else { return };
-        if self.synced != Some(newest.id) {
-            if !std::mem::replace(&mut self.is_saving, true) {
+        if self.synced.as_ref().is_none_or(|synced| synced.id != newest.id) {
+            if self.saving.is_none() {
+                self.saving = Some(newest.clone());
                 cx.disk.record_started(cx.now);
                 cx.out.push_back(Action::SaveRecord(newest.clone()));
             }
@@ -88,12 +90,18 @@ impl Witness {
         }
     }
 
+    /// The step before which the disk's pieces may be deleted. It keeps what its own record needs too: should the
+    /// authority lose the committed record, a starting leader may go on from that one.
+    pub fn releases_before(&self, committed: &CommitRecord) -> Option<Step> {
+        Some(committed.releases_before()?.min(self.synced.as_ref()?.releases_before()?))
+    }
+
     /// A record that failed is saved again with the next one, or once the disk works.
     pub fn handle_saved(&mut self, cx: &mut Context, id: RecordId, saved: bool) {
-        self.is_saving = false;
+        let record = self.saving.take().filter(|record| record.id == id);
         cx.disk.record_ended(saved);
         if saved {
-            self.synced = Some(id);
+            self.synced = record;
             self.save(cx);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use instep_protocol::commit::CommitRecord;
 use instep_protocol::local::Finish;
 use instep_protocol::piece::{ObjectName, PieceKind};
 use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
@@ -92,5 +93,25 @@ fn a_learner_that_reaches_no_other_host_does_not_fill_the_disks_while_the_job_wa
         job.run_for(secs(90));
         assert!(snapshots_on(job, 1) <= before + 1, "{} snapshots", snapshots_on(job, 1));
         job.settle();
+    });
+}
+
+#[test]
+fn a_disk_keeps_what_its_own_record_needs_until_it_has_synced_the_next() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let ledger = job.back_up_ledger();
+        job.run_steps(3);
+        let first = job.snapshot();
+        let is_new = move |record: &CommitRecord| record.snapshot.as_ref().map(|it| it.step.0) != first;
+        let syncs = job.hold(move |request| matches!(request, Request::WriteRecord { record, .. } if is_new(record)));
+        job.run_until("a new snapshot is committed", |job| job.snapshot() != first);
+        job.run_for(ms(20));
+        job.black_out();
+        job.discard(syncs);
+        // No record that is left names the new snapshot, and the store has deleted the old one.
+        job.restore_ledger(ledger);
+        job.damage_store(|store| store.records.retain(|_, stored| !is_new(&stored.record)));
+        let has_first_step = |host| job.disk(host).pieces.keys().any(|key| key.step.0 == 1);
+        assert!((0..3).any(has_first_step), "the disks have let the log go");
     });
 }
