@@ -101,6 +101,11 @@ impl Witness {
         let record = self.saving.take().filter(|record| record.id == id);
         cx.disk.record_ended(saved);
         if saved {
+            let snapshot = |record: &Option<Arc<CommitRecord>>| Some(record.as_ref()?.snapshot.as_ref()?.id);
+            // The leader deletes the snapshot before from its store only once a disk names this one.
+            if snapshot(&record) != snapshot(&self.synced) && record.as_ref().is_some_and(|it| it.store.is_some()) {
+                cx.send(ToLeader::Witnessed(id));
+            }
             self.synced = record;
             self.save(cx);
         }

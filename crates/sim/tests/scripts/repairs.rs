@@ -97,7 +97,7 @@ fn a_learner_that_reaches_no_other_host_does_not_fill_the_disks_while_the_job_wa
 }
 
 #[test]
-fn a_disk_keeps_what_its_own_record_needs_until_it_has_synced_the_next() {
+fn nothing_is_deleted_for_a_snapshot_that_no_disk_names_yet() {
     Setup { store: true, ..Setup::default() }.play(|job| {
         let ledger = job.back_up_ledger();
         job.run_steps(3);
@@ -105,13 +105,14 @@ fn a_disk_keeps_what_its_own_record_needs_until_it_has_synced_the_next() {
         let is_new = move |record: &CommitRecord| record.snapshot.as_ref().map(|it| it.step.0) != first;
         let syncs = job.hold(move |request| matches!(request, Request::WriteRecord { record, .. } if is_new(record)));
         job.run_until("a new snapshot is committed", |job| job.snapshot() != first);
-        job.run_for(ms(20));
+        job.run_for(ms(500));
         job.black_out();
         job.discard(syncs);
-        // No record that is left names the new snapshot, and the store has deleted the old one.
+        // No record that is left names the new snapshot.
         job.restore_ledger(ledger);
         job.damage_store(|store| store.records.retain(|_, stored| !is_new(&stored.record)));
         let has_first_step = |host| job.disk(host).pieces.keys().any(|key| key.step.0 == 1);
         assert!((0..3).any(has_first_step), "the disks have let the log go");
+        assert!(job.store().pieces().any(|key| key.step.0 == 1), "the store has let the log go");
     });
 }

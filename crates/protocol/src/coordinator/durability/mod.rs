@@ -199,6 +199,7 @@ impl Durability {
                 self.segments.advance(cx);
             }
             ToLeader::Witnessed(id) => {
+                self.deleter.handle_witnessed(cx, id);
                 let before = cx.committed.clone();
                 if self.records.handle_witnessed(cx, host, id) {
                     self.handle_committed(cx, &before);

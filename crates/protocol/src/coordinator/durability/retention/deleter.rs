@@ -15,7 +15,7 @@ use super::old_records::OldRecords;
 use super::shortage;
 use crate::Time;
 use crate::clock::ms;
-use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
+use crate::commit::{CommitRecord, CommitUpdate, RecordId, Witnesses};
 use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
@@ -31,8 +31,22 @@ const MEASURE_IN_VAIN: Duration = ms(60_000);
 /// For how many listings an id is remembered after its last use. What lands later goes once its step is released.
 const LISTINGS_REMEMBERED: u32 = 16;
 
+/// How long a release waits for a witness. With a store, nothing may depend on a disk that works.
+const WITNESS_WAIT: Duration = ms(2_000);
+
+/// What a record with a new snapshot has released. It stays until a host has synced that record: should the store and
+/// the ledger both lose it sooner, no record that is left would name the new snapshot.
+#[derive(Clone, Debug)]
+struct Release {
+    by: RecordId,
+    at: Time,
+    before: CommitRecord,
+    snapshots: Vec<Arc<Manifest>>,
+}
+
 #[derive(Clone, Debug)]
 pub struct Deleter {
+    release: Option<Release>,
     records: OldRecords,
     /// The sequence number of the newest record when the listing of records in progress began.
     listing_records: Option<u64>,
@@ -63,6 +77,7 @@ impl Deleter {
         let fence = &cx.record.commit;
         let last_fence = fence.lineage.fences().nth_back(1).map_or(adopted, |fence| fence.sequence);
         Self {
+            release: None,
             records: OldRecords::new(fence.id.sequence, last_fence.saturating_add(1)..=adopted),
             listing_records: None,
             next_record_listing: cx.now,
@@ -102,8 +117,25 @@ impl Deleter {
         cx.room.handle_committed(snapshot.bytes);
         let mut replaced = cx.holds.handle_replaced(before.snapshot.clone(), &committed);
         replaced.extend_from_slice(cx.holds.replaced());
-        self.let_go(cx, before, &replaced);
+        self.carry_out_release(cx);
+        self.release = Some(Release { by: committed.id, at: cx.now, before: before.clone(), snapshots: replaced });
+        if cx.config.store.is_none() || shortage(cx).is_some() {
+            self.carry_out_release(cx);
+        }
         cx.room.handle_snapshot();
+    }
+
+    /// A host has synced this record.
+    pub fn handle_witnessed(&mut self, cx: &mut Context, id: RecordId) {
+        if self.release.as_ref().is_some_and(|release| id >= release.by) {
+            self.carry_out_release(cx);
+        }
+    }
+
+    fn carry_out_release(&mut self, cx: &mut Context) {
+        if let Some(release) = self.release.take() {
+            self.let_go(cx, &release.before, &release.snapshots);
+        }
     }
 
     /// Deletes whatever is not kept of these snapshots, and of the log of this record. What has once been committed is
@@ -121,6 +153,9 @@ impl Deleter {
         let Some(url) = cx.config.store.clone() else { return };
         self.issued.extend(saving.iter().copied().chain(probes(cx)).map(|id| (id, 0)));
         let is_short = shortage(cx).is_some();
+        if self.release.as_ref().is_some_and(|release| is_short || cx.since(release.at) >= WITNESS_WAIT) {
+            self.carry_out_release(cx);
+        }
         if is_short && !self.was_short_of_room {
             let (committed, replaced) = (cx.committed.clone(), cx.holds.replaced().to_vec());
             self.let_go(cx, &committed, &replaced);
@@ -278,7 +313,7 @@ impl Deleter {
             held: committed.log.iter().map(|segment| segment.id).chain(replaced).collect(),
             exported: cx.holds.exported(cx.now, committed),
             is_short_of_room: shortage(cx).is_some(),
-            has_snapshot: self.has_snapshot,
+            has_snapshot: self.has_snapshot && self.release.is_none(),
             has_all_witnesses: self.fence_witnesses.is_subset(&following),
         }
     }

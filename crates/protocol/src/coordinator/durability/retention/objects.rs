@@ -19,7 +19,7 @@ pub struct Retained<'a> {
     /// Kept for exports, whatever their steps.
     pub exported: BTreeSet<u64>,
     pub is_short_of_room: bool,
-    /// This term has committed a snapshot.
+    /// This term has committed a snapshot, and its newest is waiting for no witness.
     pub has_snapshot: bool,
     /// Every witness of this term's fence follows us, so none has a later record that the store has lost.
     pub has_all_witnesses: bool,
