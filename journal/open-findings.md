@@ -84,7 +84,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - A worker that was away learns of the job's end only from a leader. One that is restarted after the last hosts have left, without a store, waits for their quorum, and names `instep recover`.
 - A sample that makes every worker give its step up is dealt again after each removal. A large job then limps on without it, and no worker may ever give up ten times in a row.
 - On a line that breaks a write at least every 30 s, no write counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.
-- `crates/check` still weighs a mismatch by the last step's members alone. It would report a false violation if the culprit were the only worker to return to a job that one host had run by itself.
 - An `apply` that raises on a logged step counts only once two workers of one host have failed there. So with one worker and fewer than two `--restarts`, `instep recover` may still offer that step.
 - Without a store, a dry run of `instep recover` on a finished job whose hosts have left waits for a host.
 
@@ -105,8 +104,8 @@ The first two were reproduced in the simulator, and the rest were found by readi
   The oracle doesn't excuse it. A script showed it; no sweep has yet.
 - A dry run binds no later command if its ledger is then lost. `instep store --accept-data-loss` has no dry run.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
-- A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. If the only other
-  holder dies, the step is given up, and a learner reloads needlessly.
+- A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. It now keeps that step from its
+  learners, so that none reloads (`4f0df4b`), but no script covers a host that made that leader no promise.
 
 ## Changing the store
 - Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store`
@@ -115,14 +114,22 @@ The first two were reproduced in the simulator, and the rest were found by readi
   S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 - A host whose disk is full deletes what lies before the snapshot, even if that snapshot was only in a store that the job has left.
-- A host that gets an agreed step just after it has answered a starting leader doesn't count as holding it. If the only other
-  holder dies then, the step is given up and a learner reloads needlessly.
 
 ## Second readings
 - One returning worker outweighs a host that has had the job to itself, however many new hosts agree with that host. The oracle excuses it,
   and the limits list it, but those hosts are evidence that is not used.
-- When `instep recover` gives up steps that could not be replayed, the oracle believes the ledger's limit. It should demand that a replay of the
-  next step really went wrong.
+- When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
+  It doesn't demand that the limit is the furthest that any replay reached.
+- A worker that leaves without its verdict must have been in its attempt for 3 s, unless a ledger was restored. The oracle doesn't count those
+  seconds from the notice, and never asks whether a worker that ends as `"preempted"` had one. It allows `OutcomeUnknown` at any time.
+- A disk that has pieces and has lost its commit record joins whichever job its leader has, which trims those pieces. The oracle excuses that, and
+  the limits don't list it. The leader is told that the host has unknown data, and could leave that disk alone unless a record names it.
+- The limit of two live leaders and a lost fence is partly a choice. A leader might count a record only once a host has confirmed it after the put,
+  and give the step up otherwise. That costs a round trip and another record for each commit, and has not been tried or modelled.
+- The store's old snapshot is deleted after 2 s, or at once when room is short, even if no disk names the new one. If the store and the ledger then lose
+  that record, only the hosts' disks may have the job. No script covers those two cases, and `nothing_is_deleted_for_a_snapshot_that_no_disk_names_yet`
+  checks that the pieces are kept, but not that the job goes on from them.
+- `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.
 - `--everyday --trace 1004729` hangs on `ea5f750`, waiting for a snapshot after the store has lost committed data. It has not been read, and it passes on `bf49ea7`, perhaps only by chance.

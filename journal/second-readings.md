@@ -5,8 +5,8 @@ wrote none of the code, judged each such change from `41f3ca2` to `609dade` from
 It found them by listing every commit that removes a line from a test, the simulator, the model or a planted bug. Earlier
 readings are in [simulator.md](simulator.md#an-independent-review-of-the-corrections) and [outside-check.md](outside-check.md).
 
-"Tightened" means that the review wrote the stricter form. Those forms pass the first 19,200 seeds and every script. They have had
-no second reading themselves, but each only adds a demand.
+"Tightened" means that the review wrote the stricter form. Those forms pass the first 19,200 seeds and every script. [A second independent
+review](#a-second-independent-review) has read them, and all later changes.
 
 ## Excuses that were added or widened
 | commit | change | verdict |
@@ -93,3 +93,38 @@ No other seed is claimed as a limit.
 | A host that is silent for 0.25 s doesn't count for copies, and a late witness is left out for 30 s | **Choices, not limits:** neither has two histories. Both are open findings under "Copies" |
 | `--accept-data-loss` gives up no more than its dry run printed | **It says more than holds.** The exceptions are open findings under "Recovery" |
 | A worker that missed the end may end as `"stopped"` | Right: without a store the state has left with the other hosts |
+
+## A second independent review
+It wrote none of the code, and judged in the same way every change from `609dade` to `aa33e57`, the first review's own included.
+It applied planted bugs by hand and read each failure, to tell a catch by the oracle from one by a script's own assertion.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `cc1e5e4` | `recover` must keep the ledger's side of a fork | It only adds a demand, and the functions that it splits compute the same. The oracle catches `recover-keeps-the-other-history` in three scripts |
+| `864add8` | An unknown result excuses one load | Stricter. The oracle catches `unchecked-learner-succeeds`, although by another check |
+| `3c6db58` | An end without an outcome is judged again | It only adds a demand. It has no planted bug |
+| `3672c24` | The extra 4 s follow only a refused command | Stricter than `c812fb3`. It doesn't ask how long ago that command was refused |
+| `12cea82`, `54db3ee`, `b18b6c6` | Scripts and a test get their limits and cases back | Stricter. Twenty steps in 5 s are the first rate, but allow a longer pause than four in 1 s did |
+| `9dc9f0e` | Steps that could not be replayed | **Tightened** in `5849aec`: no step may go before the first that a fault really spoiled. The oracle catches `replay-limit-too-low` |
+| `1ba4175` | A worker with notice may leave without its verdict | The rule is new, but the excuse was **too wide,** since it had no condition, and it came inside the fix's commit. **Tightened** in `47e7a94` to a worker that has been in its attempt for 3 s. The oracle catches `verdict-not-waited-for`. The rest is an open finding |
+| `720b25d` | Pieces whose record is destroyed stay excused after a restart | Right: it is the same excuse, noted earlier, and the oracle catches `lost-snapshot-releases-the-disks`. But **no limit lists that excuse,** which is an open finding |
+| `c9963c2`, `598942b` | What only a dead process knew, or a job with no witnesses and no disk, makes no quorum | Right: no leader could find such a job, and one with no witnesses has no step to lose. The planted bug that was named for it never reaches this check. `one-of-two-jobs-chosen` is new, and does |
+| `3b2a67e` | A flush may fail for another history's initial state | Right. It doesn't ask whether the worker's host followed that fence, but it needs two histories and a worker with no step. The oracle catches `flush-fails-without-cause` |
+| `62e117f` | Seniority in a first step that is taken again | Right: it is the listed limit of one host against new ones, and needs the culprit to be the only worker with a step |
+| `84951d3` | The history checker weighs a mismatch by seniority | It follows the documented rule, with that rule's open weakness. It is stricter for a returning worker that is right, and a test forges both wrong blames |
+| `452a093` | A wrong replay flips another bit than a drift | Right: two faults had cancelled. No check changed |
+| `608faab` | In the script of a repair, every member steps aside, and not one | Stricter, although its commit doesn't mention it. The old form passes with its planted bug, and the new one fails |
+| `a796196` | A new script and its planted bug give way to a unit test | Acceptable, as its author found that the script passed with the bug. That rule now has no script |
+| `b03f772` | `damaged-fence-deleted` also removes a new check | Right. The oracle catches it |
+| `9d12b5a`, `6d4b20a` | The outside checker judges exports and finished workers | They only add rules. The cursor's comparison moved unchanged, and the old campaigns keep six hosts and their menus |
+| `bc6647d` | A comment of the campaign, and the time that a learner may take to load | No limit of the campaign changed |
+| `1132689` | The campaign finds a hung worker whenever it hung | Right. That wait only shows that the fault has struck, each job gets the attack once, and every demand after it is the same |
+| `5de6678` | Three assertions follow a new name | As strict, and one more is added |
+| `aa33e57` | The script of a snapshot that no disk names waits 500 ms, not 20, and checks the store too | Stricter, since there is more time to delete and one more assertion. It was read, and not run. It ends without restarting the job, and stays inside the fix's 2 s, which is an open finding |
+| `8495cac` | A new limit: two live leaders and a lost fence | The first leader can't tell the two histories apart, and the state stays right. But **it is partly a choice,** since that leader need not commit a step whose hosts are silent. It stays an open finding, and the oracle doesn't excuse it |
+
+All other commits in that range only add tests. With `5849aec` and `47e7a94` every script and the first 19,200 seeds passed, as did 4,000 seeds aimed
+at notices and accepted losses. Those two commits have had no second reading themselves, but each only narrows an excuse.
+
+The review also compared `docs/promises.md`, `docs/recovery.md` and `docs/api.md` with the open findings. `f5f6caf` corrects the sentences that said more
+than holds, such as that a dry run binds the next command even if the ledger is lost.
