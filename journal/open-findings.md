@@ -1,7 +1,7 @@
 # Open findings
 
 Everything that is known to be wrong or missing, and is not fixed yet. The simulator's failing seeds are listed in
-[simulator.md](simulator.md#open). A finding leaves this page only with a test that fails without its fix.
+[sweeps.md](sweeps.md) and [simulator.md](simulator.md#open). A finding leaves this page only with a test that fails without its fix.
 
 ## Snapshots
 - Seed 103053 on `195b9e5` hangs. After an accepted loss the only members have lost their states and the store lacks the snapshot, so
@@ -28,6 +28,8 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
 ## Holding and deleting data
+- If no disk syncs a new snapshot's record within 2 s, or room is short, the old snapshot is deleted all the same. Should the store and the ledger
+  then both lose that record, and every worker die, the steps are lost although the new snapshot's objects are there. Nothing looks for a snapshot that no record names.
 - `test_the_store_does_not_grow_with_the_number_of_steps[directory]` failed once on an idle machine, on 6386242: 10 s after the job was held, the
   store still had too many files. Six runs on a busy machine passed, and the cause is not known. The next finding is a candidate.
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
@@ -139,7 +141,14 @@ The first two were reproduced in the simulator, and the rest were found by readi
   - In 481 a leader puts its lost fence back into an emptied store, 6 ms after a stray run has created another job there. `301fbb5` excuses that.
   - 2704 waits for a snapshot after two ledgers and a partition, and doesn't name the two histories. It has not been read further, and still fails on `bf49ea7`.
 
+## Size and speed
+- The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 12,000, their tests included.
+  `host/workers.rs` has 699 lines.
+- Looking the log up in the store doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)).
+- None of the rules of saved data has run at 15.8 GB. The figures for that size in this journal are arithmetic, or the simulator's.
+
 ## Tests
+- `make planted` has never been run whole since it grew to 140 bugs, and none of its drills has been run again. Bugs were judged in groups as they were added.
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
 - After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.

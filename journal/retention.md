@@ -51,9 +51,15 @@ hangs or dies holds nothing. A replaced snapshot is deleted only after a listing
 the race all the same starts again. In a store it holds its snapshot and no log: in the review's case that is 24 MB and not 640.
 
 ## Deleting
-What a record releases is deleted by name when the record is committed. At 128 parts a step and three steps a second, a listing of a thousand
+What a record releases is deleted by name, once the record is committed and a host has synced it. At 128 parts a step and three steps a second, a listing of a thousand
 names a second would barely keep up. Listings now find only what no record names. An object whose id this leader gave out and no longer uses is deleted
 at once, so snapshots that keep failing no longer pile up. An earlier term's unknown objects wait, since a witness may know a record that names them.
+
+Deleting at the very moment of the commit was too early, as seed 76633631 of the everyday sweep showed. Everything was killed 28 ms after a
+record with a new snapshot, and the store and the ledger then lost that record. No host had synced it, so every record that was left named
+objects that were gone, and all 24 committed steps were lost. We first made each host keep what its own disk's record needs. That was not enough,
+since with a store the disks are only a cache and may lack a piece. So the leader now also waits until one host has synced the record. It waits 2 s at
+most, and not at all when room is short, because a job with a store must not depend on any disk.
 
 We wanted to delete records by number too, and did not. A record's name doesn't say whose it is, and only a listing shows that the store has
 not been swapped. Each listing is instead judged by the newest record at its beginning.

@@ -45,6 +45,7 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 75062788 | A learner with a large state skipped its hash in the job's last step, and reached the end of its loop with a wrong state. | It always hashes there. This has a unit test and no script. |
 | 75070011 | On one machine, the only worker with the state waited a minute for others that could get none. Each `instep recover` began the minute again. | It is admitted after 3 s. |
 | 75944689, 75379351 | `status` said that the log could not be replayed while another worker was downloading it. | It says so only when no learner is downloading. This has only its seeds: the script that was tried passed without the fix. |
+| 76633631 | **Committed steps were lost.** A snapshot's record was lost by the store and the ledger before any host had synced it, and what it released was already deleted. | Deleting waits for a disk ([retention.md](retention.md#deleting)). |
 
 ### What was wrong with the simulator
 | seeds | cause | correction |
@@ -66,7 +67,6 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
 | 76856302 | 5ca7879, with the changes marked * | One worker has reached a lost step, and its host's pause between tries lets the other replay only 12 steps a second. Bytes keep moving, so `status` doesn't name the loss for 20 s. |
 | 76841290 | a796196 | A host's queued orders to copy a 3 GB snapshot name a source that has died. They fail a few at a time, after 3 s each, while commits wait. The leader should give all of them anew after the first failure. |
-| 76633631 | a796196 | A record names a new snapshot, and 28 ms later everything is killed. The ledger is emptied and the store loses that record. The job goes on from the record before, whose snapshot and log are gone, and waits for `instep recover`. They seem to have been deleted before any host had synced the new record, which would be a loss of committed steps. That is not confirmed. |
 | 76889506 | a796196 | Data is lost, and `status` says that it waits for a snapshot and doesn't name `instep recover`. The cause is not known. |
 
 Seed 73969254 also shows a weakness of the rule of seniority. One worker that had been away longest outranked four, since the two
@@ -139,7 +139,7 @@ These have only been sorted by their messages. Some may have been fixed with the
 
 | what happens | seeds |
 | --- | --- |
-| **Grave:** pieces are let go that step 10 needs, after the store has gone back, while the job waits with two histories. The cause is not known. | `1864c1f`: 82502384 |
+| **Grave:** pieces are let go that step 10 needs, after the store has gone back, while the job waits with two histories. Nothing is deleted at that moment, so it is probably a deletion from before the rollback that the store carries out 11 s late. That is not confirmed. | `1864c1f`: 82502384 |
 | **Grave:** a fence was made from an old listing while the next, which had shown another job, still read the record before the newest. That listing is now dropped at once, but no script covers it. | `1864c1f`: 82519446 |
 | The job waits for a lost shard of the log, although the oracle finds no need or a need of another kind. | `5aff71a`: 72050786, 80075456, 80110932, 80180291, 81005477 (A), 81002014 (A). `9fc26c2`+: 80320557, 80328187, 81243896 (A). `bf49ea7`+: 81344808 (C). `b18b6c6`+: 80865612. `b03f772`: 82217527 (a slice), 81405851 (D). `1864c1f`: 82529215 |
 | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | `5aff71a`: 72051255, 80009096, 80062344. `9fc26c2`+: 81111452 (B), 81207565 (A) |
