@@ -183,14 +183,32 @@ impl<B> Worker<B> {
             process.send(ToAgent::Flush)?;
         }
         // The commit may be waiting for a snapshot of this very state.
-        let is_chore = |message: &ToWorker<B>| matches!(message, ToWorker::Chore(_));
+        // The host counts a state as checked once it has asked for that, so no snapshot may overtake the check.
+        let applied = self.applied();
+        let is_chore = |message: &ToWorker<B>| match message {
+            ToWorker::Verify { step, .. } => *step <= applied,
+            other => matches!(other, ToWorker::Chore(_)),
+        };
         let does_chores = self.inbox.iter().any(is_chore) && process.may_read_state();
         let is_due =
             |message: &ToWorker<B>| (does_chores && is_chore(message)) || matches!(message, ToWorker::Holdup(_));
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
-            self.handle_anytime(process, message)?;
+            match message {
+                ToWorker::Verify { step, hash } => self.verify(process, step, hash)?,
+                other => self.handle_anytime(process, other)?,
+            }
         }
-        Ok(Poll::Pending)
+        Ok(if self.receipts.is_empty() && self.replica.is_wrong() { Poll::Ready(()) } else { Poll::Pending })
+    }
+
+    /// Compares the state with a saved hash, if it is that after `step`.
+    fn verify<P: Process<Buffer = B>>(&mut self, process: &mut P, step: Step, hash: u64) -> Result<(), P::Error> {
+        if self.replica.differs(process, step, hash)? {
+            self.offer = None;
+            self.replica.handle_drifted(process);
+            process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
+        }
+        Ok(())
     }
 
     /// The last step in the worker's state.
@@ -383,13 +401,7 @@ impl<B> Worker<B> {
                     process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
                 }
             }
-            ToWorker::Verify { step, hash } => {
-                if self.replica.differs(process, step, hash)? {
-                    self.offer = None;
-                    self.replica.handle_drifted(process);
-                    process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
-                }
-            }
+            ToWorker::Verify { step, hash } => self.verify(process, step, hash)?,
             ToWorker::Open(mut start) => {
                 self.learn_members(&mut start);
                 self.offer = self.replica.is_ready_for(start.step).then_some(start);

@@ -65,3 +65,16 @@ fn a_loop_goes_on_if_the_state_at_its_end_lacks_the_saved_hash() {
         script.expect(effects);
     }
 }
+
+#[test]
+fn a_learner_that_waits_for_its_commit_checks_its_state_before_it_copies_it() {
+    for (hash, copies) in [(SOUND, true), (!SOUND, false)] {
+        let mut script = Script::default();
+        let unchecked = apply_with(1, 5, SavedHash::After(hash), false);
+        script.hear([committed(4), load(4, false), unchecked, ToWorker::End(Ending::Preempted)]);
+        assert_eq!(script.next_step(None), Ok(Next::Pending));
+        assert!(script.hear([ToWorker::Verify { step: Step(5), hash }, chore(5)]).next_step(None).is_ok());
+        let effects = &script.process.effects;
+        assert_eq!(effects.iter().any(|effect| effect.starts_with("copy")), copies, "{effects:?}");
+    }
+}
