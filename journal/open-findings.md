@@ -117,6 +117,11 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 - A host whose disk is full deletes what lies before the snapshot, even if that snapshot was only in a store that the job has left.
 
+## The check from outside
+- While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and
+  the log says that the ledger has another leader. Status lists no hosts meanwhile, although they are connected.
+- The checker knows that steps were given up only if some worker had applied one. A learner that starts over for another reason is reported, even where `docs/api.md` allows it.
+
 ## Second readings
 - One returning worker outweighs a host that has had the job to itself, however many new hosts agree with that host. The oracle excuses it,
   and the limits list it, but those hosts are evidence that is not used.

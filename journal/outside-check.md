@@ -115,3 +115,49 @@ Three checks were changed after they had failed. An independent review has since
 
 A wrong guess: damage to every object followed by a takeover would reproduce the hang of seed 331. It passed 24 times in 24,
 on a later commit.
+
+## The check of snapshots, copies and endings
+**The problem.** The rules for snapshots, copies, holds, transfers and the end of a loop were new, and the check reached none of them. A
+wrong snapshot showed only if a worker happened to load it. Every job had six hosts and no spare, and no loop ever ended.
+They got a campaign of their own, `saved_data`, so the other four keep their menus and seeds.
+
+| question | set aside | chosen |
+| --- | --- | --- |
+| Is every snapshot right? | reading the store's objects: that needs the runtime's formats | `instep export`, five times a second at most during bursts of faults. Its state and cursor go into the record, and the checker compares them with its own. The loop borrows the state in three steps of ten, so a copy that is made at the wrong moment is wrong |
+| Is `"finished"` true? | comparing the workers with each other | each worker records its whole state at its loop's end, and that is judged like an export |
+| Are there enough copies? | believing `copies` in status | a blackout that empties as many disks as the table allows, the members' first. Then one that leaves a single copy, after which `recover` must cost no step |
+| Does the store stay bounded? | the documented bound of 512 MiB: at 1 MiB a step, half a minute of leaking would pass | two snapshots and 10 s of steps, after a worker has hung for 16 s |
+
+**Can these checks fail?** Ten forged exports and outcomes are caught in `make test`. The attacks were also run once on `41f3ca2`, which has none of the
+new rules. For that, `borrows_state` and the demand for the word `stalled` were taken out, since it has neither.
+
+| attack | on `41f3ca2` |
+| --- | --- |
+| hung workers | fails: the store has 174 MB, and needs 69 |
+| a throttled restore | fails: status speaks of a loss |
+| a blackout, with three hosts and members on one | fails: there are only two copies. Workers also failed with `StateMismatch` |
+| a host is away at the end, without a store | fails: it never exits |
+| the same with a store; a blackout at the last step; exports amid faults; two hosts and a blackout; more is lost after the dry run | pass. The last of these found the first fault below. `stop`, the full store and the change of store were not tried there |
+
+**What it found.** The four older campaigns passed on `1a7be90` with `S=4096` (869 faults). The new one found three faults. Each has a script in the
+simulator that fails without its fix. The reviewer wrote these fixes.
+
+| finding | cause | fix |
+| --- | --- | --- |
+| `recover --accept-data-loss` printed "goes on after step 606", and the job then had no state at all. | Learners had replayed up to a gap in the log, and the rest of the log was lost after the dry run. The command counted their memory. Its own fence then made them load again, since the step that was to check their replay was given up. | `0c117f8`: they compare their state with the hash that was saved with that step. Not counting their memory was set aside: the command would then refuse, rightly, but offer only the very beginning while eight workers had step 606. |
+| A spare's host was paused while the job finished. It woke up and waited for ever. | The leader admitted its workers on the roster from before the pause. That started the job again, with members that could not get the state. | `a8ecf74`: a finished job admits only workers that have its last step. The first script passed without the fix, since in the simulator the host read of the end before the leader heard from it. It now holds that news back. |
+| A learner replayed four steps twice, although no step that anyone had applied was given up. | The only host was killed between the agreement on a step and its `apply`. `docs/api.md` allows the second replay, but the checker can't see such a step. | `b93fcbe`: the learner compares with that step's hash, which its host still has. The checker is unchanged. |
+
+The draft of the campaign was wrong twice. It waited for status to list every host before it accepted a loss, but a leader that is still recovering
+lists none. It now waits 3 s. And it crashed when a long replay had pushed every receipt out of the part of the record that it polls, which lost the
+results of its first run of 16 jobs. The second finding was read from that run's logs. The same seeds, 4160 to 4175, were then run with the first two fixes, and gave the third finding.
+
+With the third fix, seeds 4168 to 4175 showed one more error of the check. A worker hung within the 10 ms to which times are rounded, was taken for one of before the
+attack, and was awaited in vain. The time is no longer looked at. No demand on the job changed, and the change has had
+[a second reading](second-readings.md).
+
+A learner that hangs in its first step after a load is called stalled only after 30 s, not 5. That is meant, and `docs/fleet.md` now says so.
+
+**The repeat.** After the last fixes, all five campaigns were run once on `aa33e57`, with seeds that were fixed beforehand. All 52 jobs passed;
+[docs/verification.md](../docs/verification.md) has the counts. The slowest recovery after a burst was 17 s, where the check of `605f230` had 5.7. That was on another
+machine, and these had a load of up to 80 on eight cores in the earlier runs. We did not look for the cause.
