@@ -18,6 +18,8 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
 
 ## Copies
+- **A snapshot can be committed with one copy** while the only member's host is cut off in one direction from a sound spare, and it releases the older
+  snapshot (seed 93262969 in [sweeps.md](sweeps.md)). Nothing should be released until its replacement is as safe.
 - A lost copy is replaced only by a new snapshot from members. A job that has finished, or has no members, replaces none.
 - A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
   `survives` says so, and a snapshot follows when it returns.

@@ -128,3 +128,7 @@ at notices and accepted losses. Those two commits have had no second reading the
 
 The review also compared `docs/promises.md`, `docs/recovery.md` and `docs/api.md` with the open findings. `f5f6caf` corrects the sentences that said more
 than holds, such as that a dry run binds the next command even if the ledger is lost.
+
+## The last two tightenings
+`5849aec` and `47e7a94` were read by a third person. The first only raises the step that an accepted loss must keep, and the second only
+adds a condition to an excuse, so both are stricter.

@@ -1,5 +1,32 @@
 # Long sweeps
 
+## The two runs whose ranges were fixed beforehand
+**Neither met the aim,** which is 300,000 everyday seeds with no failure, and 300,000 of the full sweep with no grave one. Each range was run
+once, and had not been used before. The second run followed a fix for the first one's wrong answers.
+
+| commit | everyday sweep | full sweep |
+| --- | --- | --- |
+| `aa33e57` | 2 of 300,000 from 90,000,000 | 6 of 300,000 from 91,000,000 |
+| `fe7a2dc` | 5 of 300,000 from 92,000,000 | 4 of 300,000 from 93,000,000 |
+
+| seed | commit | what happens | state |
+| --- | --- | --- | --- |
+| 90212559 (everyday), 91176183 | `aa33e57` | **A wrong state is saved.** A learner had replayed a step wrongly, and waited for a commit. Its host asked it to check its state, and counted that as done. The worker left the request in its inbox, and took a snapshot. | Fixed by `fe7a2dc`. Its test is of the worker's rules alone, and both seeds pass with it. |
+| 93262969 | `fe7a2dc` | **A snapshot is committed with one copy,** although a second host is sound, and the older snapshot is released. The only member's host is cut off in one direction. No step is lost in that run, but one lost disk would lose them all. An aimed sweep had shown this once before, with two faults. | Open. |
+| 91076915 | `aa33e57` | **Reported as a second history.** A coordinator with an empty ledger and another job's store is killed and corrected, and its fence lands 28 ms later. By reading, the oracle wrongly judges that fence by the new coordinator's ledger. | Open. |
+| 90281580 (everyday) | `aa33e57` | The job waits for silent members, where the oracle expects it to name a loss. | Open. |
+| 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Open. |
+| 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | Open. |
+| 92118745 (everyday) | `fe7a2dc` | A step is given up although a host holds it. | Open. |
+| 92198673 (everyday) | `fe7a2dc` | The oracle objects to who is named for a mismatch of two. | Open. |
+| 91159474, 91141429 | `aa33e57` | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | Open. |
+| 91027895, 91185924 | `aa33e57` | The job waits for a damaged commit record. | Open. |
+| 93039640 | `fe7a2dc` | The snapshot gets 2,234 steps old. | Open. |
+| 93080646 | `fe7a2dc` | The job is never steady with all of its workers. | Open. |
+| 93132072 | `fe7a2dc` | The job waits for another leader to stop, after an excused fork. | Open. |
+
+Only the first three rows were traced. The rest are known by their messages.
+
 ## The everyday sweep
 `instep-sim --everyday` leaves out second ledgers, stray runs, rollbacks of the store and changes of the store. The aim is 300,000 fresh
 seeds with no failure. On 5aff71a about one seed in 22,000 failed. The first seed of each row below was followed to its cause. Some
