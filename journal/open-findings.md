@@ -155,6 +155,8 @@ The first two were reproduced in the simulator, and the rest were found by readi
 - None of the rules of saved data has run at 15.8 GB. The figures for that size in this journal are arithmetic, or the simulator's.
 
 ## Tests
+- `make test` takes 22 minutes from a fresh clone on 32 cores, where ten are wanted. The tests that run alone are 8.5 of those.
+- `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on 059feb4: the last hosts of the trace were not yet members at its end. It was not diagnosed.
 - `make planted` has never been run whole since it grew to 140 bugs, and none of its drills has been run again. Bugs were judged in groups as they were added.
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
