@@ -148,6 +148,15 @@ The first two were reproduced in the simulator, and the rest were found by readi
   - In 481 a leader puts its lost fence back into an emptied store, 6 ms after a stray run has created another job there. `301fbb5` excuses that.
   - 2704 waits for a snapshot after two ledgers and a partition, and doesn't name the two histories. It has not been read further, and still fails on `bf49ea7`.
 
+## Structure
+These come from reading, and no failure is known to follow from them.
+- **A host counts a state as checked when it sends `Verify`,** and not when the worker answers. `fe7a2dc` only keeps a snapshot from overtaking the request in one
+  more place. The worker now handles `Verify` in three places, and ignores it inside an attempt. The host should wait for an answer.
+- `poll_released` repeats most of `Worker::verify`, and the host marks and sends a `Verify` in two places. One function should serve each pair.
+- `Witness` sends `Witnessed` from both `save` and `handle_saved`, so one record can be announced twice.
+- `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
+- `host/workers.rs` holds four ideas: giving a worker its steps, verdicts, the end of a loop, and the roster.
+
 ## Size and speed
 - The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 12,000, their tests included.
   `host/workers.rs` has 699 lines.
