@@ -155,11 +155,9 @@ These come from reading, and no failure is known to follow from them.
 - `poll_released` repeats most of `Worker::verify`, and the host marks and sends a `Verify` in two places. One function should serve each pair.
 - `Witness` sends `Witnessed` from both `save` and `handle_saved`, so one record can be announced twice.
 - `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
-- `host/workers.rs` holds four ideas: giving a worker its steps, verdicts, the end of a loop, and the roster.
 
 ## Size and speed
 - The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 12,000, their tests included.
-  `host/workers.rs` has 699 lines.
 - Looking the log up in the store doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)).
 - None of the rules of saved data has run at 15.8 GB. The figures for that size in this journal are arithmetic, or the simulator's.
 

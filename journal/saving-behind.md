@@ -25,7 +25,7 @@ meaning. Each host says in its report how its workers ended the step, so the two
   gives steps up, since its fence records the last step kept for ever. A worker that wakes up much later can still work out its receipts.
 - **The host** tells each worker two things in order: `Committed(step)` and `GivenUp(kept)`. The worker drops the receipts of steps
   that are given up before it can hear that another attempt at the same number is committed, so no receipt goes to the wrong
-  attempt. (`host/workers.rs`, `worker/receipts.rs`)
+  attempt. (`host/workers/`, `worker/receipts.rs`)
 - **A learner** is given a step once it is committed or some member has ended it with `advance`. Otherwise it could never catch up
   with a job that is always ahead of its commits.
 

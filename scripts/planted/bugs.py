@@ -17,7 +17,9 @@ COPIES = "protocol/src/coordinator/durability/copies.rs"
 DISK_COPIES = "protocol/src/coordinator/durability/disk_copies.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 AUDIT = "protocol/src/audit.rs"
-WORKERS = "protocol/src/host/workers.rs"
+WORKERS = "protocol/src/host/workers/mod.rs"
+FEEDING = "protocol/src/host/workers/feeding.rs"
+ENDING = "protocol/src/host/workers/ending.rs"
 
 # Only the second worker of a host, and only in the first tensor of a round.
 DROPPED = [Edit(SUM, "|&(_, weight)| weight > 0", "|&(who, weight)| weight > 0 && (who, tensor) != (1, 0)")]
@@ -45,9 +47,9 @@ EARLY_RECORD = [
 # The leader waits neither for a step's results to be synced, nor for its commit record.
 EARLY_COMMIT = EARLY_RECORD + UNWITNESSED
 # Hosts hand a step to workers that wait in `commit` as soon as it is agreed.
-EARLY_APPLY = [Edit(WORKERS, "awaited.step.step <= cx.committed.step", "awaited.step.step <= cx.record.agreed")]
+EARLY_APPLY = [Edit(FEEDING, "awaited.step.step <= cx.committed.step", "awaited.step.step <= cx.record.agreed")]
 # Hosts tell their workers that a step is committed as soon as it is agreed.
-EARLY_RECEIPT = [Edit(WORKERS, "let step = step.min(cx.committed.step);", "let step = step.min(cx.record.agreed);")]
+EARLY_RECEIPT = [Edit(FEEDING, "let step = step.min(cx.committed.step);", "let step = step.min(cx.record.agreed);")]
 # A worker keeps the receipts of steps that were given up, and hands them out once those numbers are committed.
 RECEIPT_BY_NUMBER = [
     Edit("protocol/src/worker/receipts.rs", "self.uncommitted.retain(|receipt| Some(receipt.start.step) <= kept);", "")
@@ -118,7 +120,7 @@ OWED = [Edit("protocol/src/cursor.rs", "self.owed.push(self.next..end);", "")]
 # A snapshot is taken for that of the step after, so a learner never applies that step.
 BEHIND = [
     Edit(
-        "protocol/src/host/workers.rs",
+        FEEDING,
         "Some(Feed::Load(manifest)) => {",
         "Some(Feed::Load(manifest)) => {"
         "let step = manifest.step.next().min(cx.committed.step);"
@@ -144,7 +146,7 @@ RESHAPE = [
 # Every worker that has the state is told to finish when the members end a loop.
 SPARE_FINISHES = [
     Edit(
-        WORKERS,
+        ENDING,
         "current && cx.record.cursor.is_exhausted(worker.introduction.pace)",
         "current && (cx.record.finished || cx.record.cursor.is_exhausted(worker.introduction.pace))",
     )
@@ -186,7 +188,7 @@ ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/aborts.rs", ".or_default() +=
 NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/aborts.rs", "self.count += 1;", "")]
 NO_MISSED_END = [never("protocol/src/host/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
 
-NO_LAST_CHECK = [Edit(WORKERS, "if has_result && !member {", "if has_result && false {")]
+NO_LAST_CHECK = [Edit(ENDING, "if has_result && !member {", "if has_result && false {")]
 
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
@@ -202,7 +204,7 @@ LOST_WRITER_AWAITED = [Edit(TAKING, "self.slices.assign(lost,", "self.slices.ass
 ORDER_NOT_REPEATED = [Edit(TAKING, "self.unsent.insert(host);", "self.unsent.remove(&host);")]
 SNAPSHOT_DEADLINE = [Edit(TAKING, "_ if is_writing ||", "_ if false ||")]
 FINISH_UNSAVED = [Edit("protocol/src/coordinator/leader.rs", "!(has_notice &&", "!((has_notice || true) &&")]
-RERUN_SAVES_NOTHING = [Edit(WORKERS, "has_ended && is_unsaved &&", "false && has_ended && is_unsaved &&")]
+RERUN_SAVES_NOTHING = [Edit(ENDING, "has_ended && is_unsaved &&", "false && has_ended && is_unsaved &&")]
 LAST_STEP_IN_SHARES = [
     Edit(SNAPSHOTS, "Sources::choose(cx, Comparison::Whole)", "Sources::choose(cx, Comparison::Shares)")
 ]

@@ -14,7 +14,9 @@ OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 ADMISSION = "protocol/src/coordinator/admission.rs"
 WITNESS = "protocol/src/host/witness.rs"
-WORKERS = "protocol/src/host/workers.rs"
+WORKERS = "protocol/src/host/workers/mod.rs"
+FEEDING = "protocol/src/host/workers/feeding.rs"
+VERDICTS = "protocol/src/host/workers/verdicts.rs"
 
 SCRIPTED = [
     scripted(
@@ -116,7 +118,7 @@ SCRIPTED = [
     ),
     scripted(
         "unchecked-replay-kept",
-        [Edit(WORKERS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
+        [Edit(VERDICTS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
         "a_replay_whose_check_is_given_up_is_done_again",
     ),
     scripted(
@@ -175,7 +177,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-check-before-an-offer",
-        [Edit(WORKERS, ".filter(|_| !worker.checks.is_checked_at(step))", ".filter(|_| false)")],
+        [Edit(FEEDING, ".filter(|_| !worker.checks.is_checked_at(step))", ".filter(|_| false)")],
         "a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes",
     ),
     scripted(

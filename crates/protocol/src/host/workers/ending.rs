@@ -1,0 +1,86 @@
+//! The end of a worker's loop: when it is told to end, and when it may leave. See journal/end-of-a-loop.md.
+
+use super::Worker;
+use crate::host::state_checks::LastCheck;
+use crate::host::{Context, Host};
+use crate::local::{Ending, JobEnd, ToWorker};
+use crate::message::Rest;
+use crate::{Serial, Step};
+
+impl Worker {
+    /// Whether its loop has ended at the job's newest step, of which there is no snapshot yet. One that has taken part
+    /// in that step leaves the snapshot to members who go on. One that has replayed it can't know that any are alive.
+    pub(super) fn stays_for_snapshot(&self, cx: &Context) -> bool {
+        let has_ended =
+            self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
+        let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached);
+        has_ended && is_unsaved && self.is_sound() && (!cx.record.can_step() || self.checks.has_replayed())
+    }
+
+    /// A worker whose loop has ended applies nothing more, whatever it has been sent.
+    pub fn stops_before(&self, step: Step) -> bool {
+        self.is_done() && self.reached < step
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        matches!(self.rest, Some(Rest::Ended | Rest::Left))
+    }
+
+    /// The worker is in a loop again, if it was resting.
+    pub(super) fn stop_resting(&mut self) {
+        if self.rest.take().is_some() {
+            (self.released, self.ended, self.finished_by) = (false, false, None);
+        }
+    }
+
+    /// A worker that is due to leave doesn't wait for ever for a commit record. See [`crate::notice`].
+    pub(super) fn release_if_detained(&mut self, cx: &mut Context, serial: Serial) {
+        let awaited = self.awaited.as_ref().map(|awaited| awaited.step.attempt);
+        let attempt = awaited.or(self.dropped.and(self.opened)).filter(|_| self.going);
+        self.detained_since = attempt.map(|_| self.detained_since.unwrap_or(cx.now));
+        if let Some((attempt, since)) = attempt.zip(self.detained_since)
+            && cx.since(since) >= crate::notice::patience(&cx.record)
+        {
+            (self.opened, self.awaited, self.dropped, self.present) = (None, None, None, false);
+            self.ended = true;
+            cx.tell(serial, ToWorker::End(Ending::Preempted));
+            cx.tell(serial, ToWorker::Forgotten(attempt));
+        }
+    }
+
+    pub(super) fn end(&mut self, cx: &mut Context, serial: Serial, ending: Ending) {
+        if !std::mem::replace(&mut self.ended, true) {
+            cx.tell(serial, ToWorker::End(ending));
+        }
+    }
+}
+
+impl Host {
+    pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
+        let cx = &mut self.cx;
+        let current = worker.sent == Some(cx.record.agreed);
+        if worker.is_done() {
+            let may_go = (!member || cx.record.finished) && !worker.stays_for_snapshot(cx);
+            let has_result = worker.rest == Some(Rest::Ended) && worker.sent.is_some();
+            let check = if has_result && !member { LastCheck::of(&cx.record, worker.reached) } else { LastCheck::Skip };
+            let is_checked = check != LastCheck::Wait || worker.going;
+            if may_go && is_checked && !std::mem::replace(&mut worker.released, true) {
+                if let LastCheck::Compare(hash) = check {
+                    cx.tell(serial, ToWorker::Verify { step: worker.reached, hash });
+                }
+                cx.tell(serial, ToWorker::Released);
+            }
+        } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {
+            worker.end(cx, serial, Ending::Preempted);
+        } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {
+            worker.end(cx, serial, Ending::Finished);
+        } else if current && cx.record.stopped {
+            worker.end(cx, serial, Ending::Stopped);
+        }
+        let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();
+        if worker.missed_end.update(cx, worker.sent, is_in_loop && worker.sent <= Some(worker.reached)) {
+            let is_over = cx.record.stopped || cx.record.cursor.is_exhausted(worker.introduction.pace);
+            cx.tell(serial, ToWorker::MissedEnd(JobEnd { last: cx.record.agreed, is_over }));
+        }
+    }
+}

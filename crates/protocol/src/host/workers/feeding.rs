@@ -1,0 +1,152 @@
+//! Giving a worker its state: snapshots to load, steps to apply, news of commits, and the next attempt.
+
+use std::sync::Arc;
+
+use super::{Awaited, Worker};
+use crate::audit::SavedHash;
+use crate::host::aborts::Aborts;
+use crate::host::supply::{self, Feed};
+use crate::host::{Action, Context, Host};
+use crate::local::{Crews, Ending, ToWorker};
+use crate::mismatch::Tenure;
+use crate::piece::Buffer;
+use crate::saved::AgreedStep;
+use crate::{Serial, Step, WorkerId};
+
+impl Worker {
+    /// Tells the worker which of the steps up to `step` are committed. It never hears of a step that it is not given,
+    /// since it would not be told if an operator gave that up, and would take the next attempt at it for committed.
+    fn confirm(&mut self, cx: &mut Context, serial: Serial, step: Step) {
+        let step = step.min(cx.committed.step);
+        if self.confirmed < step {
+            self.confirmed = step;
+            self.is_flushing &= self.given > Some(self.confirmed);
+            cx.tell(serial, ToWorker::Committed(self.confirmed));
+        }
+    }
+
+    fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
+        let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
+        let took_part = self.opened.take() == Some(attempt);
+        let saved = cx.record.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
+        let hash_now = if took_part {
+            self.checks.commits(&cx.record, step)
+        } else {
+            let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            self.checks.replays(&cx.record, step, cx.released(), is_member)
+        };
+        let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
+        self.confirm(cx, serial, step);
+        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds });
+        (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
+        if took_part {
+            self.reached = step;
+            self.aborts = Aborts::default();
+            self.tenure = Some(Tenure { first: self.tenure.map_or(epoch, |tenure| tenure.first), last: epoch });
+        }
+    }
+}
+
+impl Host {
+    pub(super) fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
+        let Self { cx, supply, .. } = self;
+        worker.confirm(cx, serial, worker.given.unwrap_or_default());
+        worker.checks.settle_tie(&cx.record);
+        if let Some(why) = worker.checks.verdict() {
+            if !std::mem::replace(&mut worker.given_up, true) {
+                cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
+                cx.tell(serial, ToWorker::Incompatible(why));
+            }
+            worker.ended = true;
+            return;
+        }
+        let is_due = |awaited: &mut Awaited| awaited.advances || awaited.step.step <= cx.committed.step;
+        if let Some(Awaited { step, is_last, .. }) = worker.awaited.take_if(is_due) {
+            worker.apply(cx, serial, &step);
+            if worker.going && is_last {
+                worker.end(cx, serial, Ending::Preempted);
+            }
+        }
+        let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.present);
+        worker.catch_up.watch(cx.now, is_awaited && !member && worker.rest.is_none());
+        let is_stalled = worker.catch_up.has_stalled(cx);
+        let away = worker.rest.is_some() || (worker.silence(cx.now).is_some() && !member) || is_stalled;
+        if worker.catch_up.is_working() && !away {
+            supply.note_progress(cx.now);
+        }
+        if worker.is_done() || worker.opened.is_some() || (away && !cx.record.finished) {
+            worker.candidate = false;
+            return;
+        }
+        // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
+        let released = cx.released();
+        while worker.sent < Some(released) {
+            let has_room =
+                worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
+            let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
+            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away) {
+                Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
+                Some(Feed::Load(manifest)) => {
+                    let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
+                    worker.confirm(cx, serial, manifest.step);
+                    worker.given = worker.given.max(Some(manifest.step));
+                    cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
+                    (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
+                    worker.checks.handle_loaded();
+                    worker.catch_up.handle_load(cx.now, &manifest);
+                }
+                None => break,
+            }
+        }
+        if worker.sent == Some(released) && !member {
+            // It may not be given the later steps yet, but its host may be the only one that can save them.
+            supply.fetch_unsaved(cx, released);
+        }
+        // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
+        let behind = released.0.saturating_sub(worker.reached.0);
+        let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
+        worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended;
+    }
+
+    pub(super) fn offer(&mut self, serial: Serial, worker: &mut Worker, crews: &mut Option<Arc<Crews>>) {
+        let cx = &mut self.cx;
+        let Some(attempt) =
+            self.attempt.as_ref().filter(|_| worker.sent == Some(cx.record.agreed) && worker.opened.is_none())
+        else {
+            return;
+        };
+        let Some(seat) = attempt.seat_of(serial) else { return };
+        // A learner that followed the members without hashing may be admitted before it is given another step.
+        let step = cx.record.agreed;
+        if let Some(hash) = cx.record.hash_after(step).filter(|_| !worker.checks.is_checked_at(step)) {
+            worker.checks.handle_compared(step);
+            cx.tell(serial, ToWorker::Verify { step, hash });
+        }
+        let mut opening = attempt.opening(cx, seat);
+        if worker.knows_members_of.replace(attempt.epoch) != Some(attempt.epoch) {
+            let all = cx
+                .record
+                .membership
+                .crews
+                .iter()
+                .map(|crew| (crew.host.id, crew.members.iter().map(|member| member.serial).collect()));
+            opening.members = Some(crews.get_or_insert_with(|| Arc::new(all.collect())).clone());
+        }
+        (worker.opened, worker.candidate) = (Some(attempt.id), false);
+        cx.tell(serial, ToWorker::Open(opening));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::CommitRecord;
+
+    #[test]
+    fn a_worker_hears_of_no_commit_beyond_the_step_that_it_is_given() {
+        let committed = Arc::new(CommitRecord { step: Step(17), ..CommitRecord::default() });
+        let mut cx = Context { committed, ..Context::default() };
+        Worker::default().apply(&mut cx, 1, &AgreedStep { step: Step(4), ..AgreedStep::default() });
+        assert_eq!(cx.out.front(), Some(&Action::Tell(1, ToWorker::Committed(Step(4)))));
+    }
+}

@@ -1,0 +1,318 @@
+//! The host's workers: what it knows of each, and what each has said.
+//!
+//! [`Host::tend_workers`] passes over them after every event. `verdicts` tells them what became of their attempts,
+//! `feeding` gives them their steps, `ending` ends their loops, and `roster` describes them to the leader.
+
+mod ending;
+mod feeding;
+mod roster;
+mod verdicts;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::aborts::Aborts;
+use super::attempt::{Attempt, Scribble};
+use super::catch_up::CatchUp;
+use super::missed_end::MissedEnd;
+use super::refusals::Dropped;
+use super::state_checks::{self, StateChecks};
+use super::{Context, Host};
+use crate::clock::ms;
+use crate::local::{Introduction, ToAgent, ToWorker};
+use crate::message::{Rest, ToLeader, Trouble};
+use crate::mismatch::Tenure;
+use crate::piece::Buffer;
+use crate::saved::AgreedStep;
+use crate::{AttemptId, Epoch, Serial, Step, Time};
+
+/// A worker beats far more often than this.
+const SILENT: Duration = ms(180);
+
+#[derive(Clone, Debug, Default)]
+pub struct Worker {
+    introduction: Introduction,
+    heard: Time,
+    /// The last step in its state once it has handled all that was sent, and the last that it is known to have.
+    sent: Option<Step>,
+    reached: Step,
+    /// It has had a state of the job's, so its own initial one is gone.
+    has_lost_initial_state: bool,
+    /// It is in its loop.
+    present: bool,
+    healing: bool,
+    checks: StateChecks,
+    catch_up: CatchUp,
+    aborts: Aborts,
+    candidate: bool,
+    /// The attempt that it was offered and has had no verdict on.
+    opened: Option<AttemptId>,
+    /// That attempt is agreed, and the worker has yet to be given its results.
+    awaited: Option<Awaited>,
+    /// A new leader has dropped that attempt, and the worker may not be told so yet.
+    dropped: Option<Dropped>,
+    /// The newest step that it has been given, even if its state has since been found wrong.
+    given: Option<Step>,
+    /// The last step that it has been told is committed.
+    confirmed: Step,
+    /// It waits for the commit of what it has been given.
+    is_flushing: bool,
+    knows_members_of: Option<Epoch>,
+    pub tenure: Option<Tenure>,
+    rest: Option<Rest>,
+    /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
+    finished_by: Option<AttemptId>,
+    released: bool,
+    /// It is to leave at the next boundary; and has been told to end its loop.
+    pub going: bool,
+    ended: bool,
+    /// Since when it has been due to leave, and held by a verdict that waits for a commit record.
+    detained_since: Option<Time>,
+    missed_end: MissedEnd,
+    /// It has been told that it has drifted too often.
+    pub given_up: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Awaited {
+    step: Arc<AgreedStep>,
+    /// The leader was told that the worker leaves after this step.
+    is_last: bool,
+    /// The worker applies it without waiting for its commit.
+    advances: bool,
+}
+
+impl Worker {
+    /// The last step in its state, once it has handled all that it can be expected to.
+    pub fn applied(&self) -> Option<Step> {
+        self.sent.map(|sent| if self.checks.may_fail_again() { sent.min(self.reached) } else { sent })
+    }
+
+    pub fn silence(&self, now: Time) -> Option<Duration> {
+        Some(now.saturating_sub(self.heard)).filter(|silence| *silence >= SILENT)
+    }
+
+    pub fn heal(&mut self) {
+        if !std::mem::replace(&mut self.healing, true) {
+            self.checks.handle_drifted();
+        }
+        self.forget_state();
+    }
+
+    pub fn handle_tie(&mut self, step: Step, hash: u64) {
+        if !std::mem::replace(&mut self.healing, true) {
+            self.checks.handle_tied(step, hash);
+        }
+        self.forget_state();
+    }
+
+    pub fn forget_state(&mut self) {
+        self.has_lost_initial_state |= self.sent.is_some();
+        (self.sent, self.candidate) = (None, false);
+    }
+
+    /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
+    pub fn will_reach(&self, cx: &Context, step: Step) -> bool {
+        let is_on_its_way = self.sent.map_or(cx.record.commit.snapshot.is_none(), |sent| sent <= step);
+        (is_on_its_way || self.waits_at(cx) == Some(step)) && !self.stops_before(step)
+    }
+
+    /// The last step in its state, if it waits for the commit or the snapshot of that. It applies nothing meanwhile.
+    pub fn waits_at(&self, cx: &Context) -> Option<Step> {
+        let is_waiting = (self.is_flushing && self.reached > self.confirmed) || self.stays_for_snapshot(cx);
+        (is_waiting && self.is_sound()).then_some(self.reached)
+    }
+
+    fn is_sound(&self) -> bool {
+        self.sent.is_some() && self.checks.is_checked_at(self.reached)
+    }
+}
+
+impl Host {
+    pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
+        self.cx.now = self.clock.advance(now);
+        self.workers
+            .insert(serial, Worker { introduction, heard: self.cx.now, going: self.leaving, ..Worker::default() });
+        self.tend_workers();
+    }
+
+    pub fn handle_gone(&mut self, serial: Serial) {
+        self.finished_by = self.workers.remove(&serial).and_then(|worker| worker.finished_by).or(self.finished_by);
+        self.tend_workers();
+    }
+
+    /// The worker's process was awake a moment ago.
+    pub fn handle_beat(&mut self, serial: Serial) {
+        let now = self.cx.now;
+        self.for_workers(&[serial], |worker| worker.heard = now);
+    }
+
+    /// The attempt whose submissions are wanted.
+    pub fn open_attempt(&self) -> Option<AttemptId> {
+        self.attempt.as_ref().map(|attempt| attempt.id)
+    }
+
+    /// What a worker has submitted for [`Self::open_attempt`] since the last call: places and encoded signatures.
+    pub fn handle_submissions<'a>(
+        &mut self,
+        serial: Serial,
+        submissions: impl IntoIterator<Item = (u64, &'a [u8])>,
+    ) -> Result<(), Scribble> {
+        let attempt = self.attempt.as_mut().ok_or(Scribble)?;
+        let seat = attempt.seat_of(serial).ok_or(Scribble)?;
+        submissions
+            .into_iter()
+            .try_for_each(|(place, signature)| attempt.handle_submission(&mut self.catalogue, seat, place, signature))
+    }
+
+    /// All that the worker submitted before it sent this must have been handed in.
+    pub fn handle_worker(&mut self, now: Time, serial: Serial, message: ToAgent) {
+        self.cx.now = self.clock.advance(now);
+        let Self { cx, workers, attempt, .. } = self;
+        let Some(worker) = workers.get_mut(&serial) else { return };
+        worker.heard = cx.now;
+        let seated = |id: AttemptId| attempt.as_ref().filter(|attempt| attempt.id == id)?.seat_of(serial);
+        match message {
+            ToAgent::Wait(id, key) => {
+                if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
+                    attempt.handle_wait(cx, seat, key);
+                }
+                return;
+            }
+            ToAgent::Close { attempt: id, hashes, last, finish } => {
+                if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
+                    attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
+                        workers.get(&serial).is_some_and(|worker| worker.going)
+                    });
+                }
+                return;
+            }
+            ToAgent::Abandon(id) | ToAgent::Abort(id) => {
+                let trouble = if message == ToAgent::Abort(id) { Trouble::Aborted } else { Trouble::Abandoned };
+                if let (Some(_), Some(attempt)) = (seated(id), attempt) {
+                    attempt.complain(cx, trouble(serial));
+                }
+                if let Some(times) = worker.aborts.handle_abort(cx.now) {
+                    cx.tell(serial, ToWorker::KeptGivingUp { times });
+                }
+            }
+            ToAgent::Copied { snapshot, place, copied } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_copied(cx, serial, place, copied);
+                }
+            }
+            ToAgent::HashedForSnapshot { snapshot, hashes } => {
+                if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
+                    saving.handle_hashed(cx, serial, Some(hashes));
+                }
+            }
+            ToAgent::Reached(step) => {
+                worker.stop_resting();
+                (worker.reached, worker.present) = (step, true);
+                worker.catch_up.handle_reached(cx, step);
+                self.failed_replays.handle_reached(step);
+            }
+            ToAgent::ReplayFailed(step) => self.failed_replays.handle_failure(&cx.committed, step),
+            ToAgent::Resume => {
+                worker.stop_resting();
+                worker.missed_end.handle_resume();
+            }
+            ToAgent::Hashed { attempt, hashes } => {
+                worker.checks.handle_hashed(cx.now, attempt, hashes);
+                // This comes in every step, and can usually wait for a tick.
+                if !state_checks::follows_snapshot(&cx.record, cx.record.agreed) {
+                    return;
+                }
+            }
+            ToAgent::Flush => {
+                worker.is_flushing = worker.given > Some(worker.confirmed);
+                cx.send(ToLeader::Flush);
+            }
+            ToAgent::Noticed => worker.going = true,
+            ToAgent::Drifted { passed } => {
+                worker.checks.handle_failed_replay(&cx.committed, passed);
+                worker.heal();
+                (worker.opened, worker.awaited) = (None, None);
+                // It has ignored any word that the job is over, and is told again.
+                worker.ended = false;
+            }
+            ToAgent::Rest(rest) => {
+                if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
+                    worker.finished_by = Some(cx.record.last_agreed);
+                }
+                worker.aborts = Aborts::default();
+                (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
+            }
+        }
+        self.tend_workers();
+    }
+
+    pub(super) fn for_workers(&mut self, serials: &[Serial], change: impl Fn(&mut Worker)) {
+        serials.iter().for_each(|serial| self.workers.get_mut(serial).into_iter().for_each(&change));
+    }
+
+    /// Tells the workers that wait, if it `concerns` them. Silent and resting ones are left out, or their sockets would fill.
+    pub(super) fn pass_on(&mut self, news: &ToWorker<Buffer>, concerns: impl Fn(&Worker) -> bool) {
+        let busy = self.attempt.as_ref().map(Attempt::busy).unwrap_or_default();
+        for (serial, worker) in &self.workers {
+            if concerns(worker)
+                && worker.silence(self.cx.now).is_none()
+                && worker.rest != Some(Rest::Aside)
+                && !worker.released
+                && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing)
+            {
+                self.cx.tell(*serial, news.clone());
+            }
+        }
+    }
+
+    /// A learner that nothing can check any more loads the state again, since it may have drifted unnoticed.
+    pub(super) fn forget_unchecked_states(&mut self) {
+        let record = &self.cx.record;
+        for worker in self.workers.values_mut() {
+            if worker.sent == Some(record.agreed) && worker.checks.is_beyond_checking(record) {
+                worker.forget_state();
+            }
+        }
+    }
+
+    /// An agreed step shows that there are live members, whose way of counting samples is the job's.
+    pub(super) fn check_paces(&mut self) {
+        let pace = self.cx.record.pace;
+        for (serial, worker) in
+            self.workers.iter_mut().filter(|(_, worker)| worker.introduction.pace != pace && !worker.ended)
+        {
+            worker.ended = true;
+            let why = format!("this worker counts samples by {:?}, and the job by {pace:?}", worker.introduction.pace);
+            self.cx.tell(*serial, ToWorker::Incompatible(why));
+        }
+    }
+
+    /// Gives every worker what it needs next, and tells the leader if that changes the roster.
+    pub(super) fn tend_workers(&mut self) {
+        let mut workers = std::mem::take(&mut self.workers);
+        let mut crews = None;
+        for (&serial, worker) in &mut workers {
+            let member = self.crew.0.contains(&serial);
+            self.settle_dropped(serial, worker, member);
+            self.feed(serial, worker, member);
+            worker.release_if_detained(&mut self.cx, serial);
+            self.offer(serial, worker, &mut crews);
+            self.see_off(serial, worker, member);
+        }
+        let is_saving = self.saving.as_ref().is_some_and(|saving| saving.step() == self.cx.record.agreed);
+        state_checks::report(
+            &mut self.cx,
+            is_saving,
+            workers.iter_mut().map(|(serial, worker)| (*serial, &mut worker.checks)),
+        );
+        self.workers = workers;
+        self.supply.end_pass(&mut self.cx, self.starting > 0);
+        self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));
+        let roster = self.roster();
+        if self.cx.leader.is_some() && self.roster_sent.as_ref() != Some(&roster) {
+            self.roster_sent = Some(roster.clone());
+            self.cx.send(ToLeader::Roster(Box::new(roster)));
+        }
+    }
+}

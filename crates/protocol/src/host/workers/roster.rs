@@ -1,0 +1,74 @@
+//! The roster: what the leader is told of the host's workers.
+
+use std::time::Duration;
+
+use super::{SILENT, Worker};
+use crate::Serial;
+use crate::clock::ms;
+use crate::host::{Host, supply};
+use crate::membership::Member;
+use crate::message::Roster;
+
+/// How long workers that have caught up wait for their host's others, so that they join in one epoch.
+const GATHERING: Duration = ms(2_000);
+
+impl Host {
+    pub(super) fn roster(&mut self) -> Roster {
+        let (cx, crew) = (&self.cx, &self.crew.0);
+        let active = |worker: &Worker| {
+            worker.rest.is_none() && !worker.going && !worker.ended && worker.silence(cx.now).is_none()
+        };
+        let stalled = self.workers.iter().filter(|(_, worker)| worker.catch_up.has_stalled(cx));
+        let stalled: Vec<Serial> = stalled.map(|(serial, _)| *serial).collect();
+        let is_learner = |serial: &Serial| !crew.contains(serial) && !stalled.contains(serial);
+        let learners = || self.workers.iter().filter(|(serial, worker)| is_learner(serial) && active(worker));
+        let pace = learners().next().map_or(cx.record.pace, |(_, worker)| worker.introduction.pace);
+        let finished_at = cx.record.finished.then_some(cx.record.agreed);
+        let is_ready = |worker: &Worker| worker.candidate && finished_at.is_none_or(|last| worker.reached == last);
+        let ready = learners().filter(|(_, worker)| is_ready(worker) && worker.introduction.pace == pace);
+        let member = |(&serial, worker): (&Serial, &Worker)| Member {
+            serial,
+            pid: worker.introduction.pid,
+            batch: worker.introduction.batch,
+        };
+        let mut candidates: Vec<Member> = ready.map(member).collect();
+        // Workers of a host that has just woken up look silent for a moment.
+        let waking = self.workers.iter().filter(|(serial, worker)| {
+            !crew.contains(serial) && worker.silence(cx.now).is_some_and(|silence| silence < 2 * SILENT)
+        });
+        let coming =
+            self.starting + (learners().filter(|(_, worker)| !worker.candidate).count() + waking.count()) as u32;
+        self.gathering = (!candidates.is_empty()).then(|| self.gathering.unwrap_or(cx.now));
+        let gathering = coming > 0 && self.gathering.is_some_and(|since| cx.since(since) < GATHERING);
+        if gathering || !self.must_reach.is_empty() {
+            candidates.clear();
+        }
+        let is_near = |worker: &Worker| {
+            worker.sent.is_some()
+                && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
+        };
+        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
+        let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
+        let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
+        let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
+        let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
+        Roster {
+            replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
+            stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
+            flushing,
+            is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
+            finished_by: self.finished_by,
+            epoch: self.crew.1,
+            alive: self.workers.keys().copied().collect(),
+            resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),
+            going: crew.iter().copied().filter(|serial| self.workers.get(serial).is_some_and(|it| it.going)).collect(),
+            candidates,
+            finished_at,
+            pace,
+            coming,
+            listening: crew.is_empty() && self.must_reach.is_empty() && learners().any(|(_, worker)| is_near(worker)),
+            founder: founder.map(|(serial, worker)| (*serial, worker.introduction.state_bytes)),
+            stalled,
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Telling workers what became of their attempts, and of the steps that a new leader has given up.
+
+use super::{Awaited, Worker};
+use crate::host::attempt::Attempt;
+use crate::host::refusals::{self, Dropped, Outcome};
+use crate::host::{Action, Context, Host};
+use crate::lineage::Shared;
+use crate::local::ToWorker;
+use crate::record::{Cause, Record, Verdict};
+use crate::{Serial, WorkerId};
+
+impl Worker {
+    /// Has a state whose check was put off compared with a saved hash, or loaded again if there is none. It is kept where
+    /// it can be, since it may be the only copy, and `instep recover` counts on it.
+    fn check_newest_state(&mut self, cx: &mut Context, serial: Serial, old: &Record) {
+        let step = cx.record.agreed;
+        // The first step that is given up has the members' hash of the state before it.
+        let Some(hash) = cx.record.hash_after(step).or(old.hash_after(step)) else { return self.forget_state() };
+        self.checks.handle_compared(step);
+        cx.tell(serial, ToWorker::Verify { step, hash });
+    }
+}
+
+impl Host {
+    /// Tells the members of an attempt that is over what became of it.
+    pub(in crate::host) fn give_verdicts(&mut self, over: &Attempt) {
+        let Self { cx, workers, supply, attempt: next, .. } = self;
+        let verdict = match cx.record.verdict(cx.id(), over.id, over.step) {
+            // No step is agreed without this host's vote, whatever the ledger has forgotten.
+            Verdict::Forgotten if over.results().is_none() => Verdict::Void,
+            verdict => verdict,
+        };
+        let mismatch = match &cx.record.cause {
+            Some(Cause::Mismatch(mismatch)) if (mismatch.step, mismatch.epoch) == (over.step, over.epoch) => {
+                Some(mismatch.clone())
+            }
+            _ => None,
+        };
+        if let Some(mismatch) = &mismatch {
+            cx.out.push_back(Action::LogMismatch(mismatch.clone()));
+        }
+        let may_carry = mismatch.is_none() && !matches!(cx.record.cause, Some(Cause::Abort(_)));
+        // The leader's description of the step is the one that replays are checked against.
+        let agreed = over.results().filter(|_| verdict == Verdict::Agreed);
+        let agreed = agreed.map(|own| cx.record.step(over.step).unwrap_or(own).clone());
+        agreed.iter().for_each(|step| supply.hold(step.clone()));
+        let is_due = |worker: &Worker| worker.opened == Some(over.id) && worker.dropped.is_none();
+        for (&serial, worker) in workers.iter_mut().filter(|(_, worker)| is_due(worker)) {
+            let goes_on = next.as_ref().is_some_and(|next| next.step == over.step && next.seat_of(serial).is_some());
+            match (verdict, &agreed) {
+                (_, Some(step)) => {
+                    worker.awaited = Some(Awaited {
+                        step: step.clone(),
+                        is_last: over.was_last(serial),
+                        advances: over.advances(serial),
+                    });
+                    continue;
+                }
+                (Verdict::Forgotten | Verdict::Agreed, None) => cx.tell(serial, ToWorker::Forgotten(over.id)),
+                // The next opening says it, and lets the worker carry its gradients.
+                _ if goes_on && may_carry && worker.sent.is_some() => {}
+                _ => cx.tell(serial, ToWorker::Void { attempt: over.id, mismatch: mismatch.clone() }),
+            }
+            // One that was removed may still be stuck in that step, so it is no candidate until it says that it is back.
+            worker.present &= cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+            worker.opened = None;
+        }
+    }
+
+    /// Tells the worker what became of an attempt that a new leader dropped, once that is certain.
+    pub(super) fn settle_dropped(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
+        let Some((dropped, outcome)) = worker.dropped.and_then(|it| Some((it, it.outcome(&self.cx)?))) else { return };
+        worker.dropped = None;
+        if worker.opened.take_if(|opened| *opened == dropped.attempt).is_none() {
+            return;
+        }
+        worker.present &= member;
+        let goes_on = self.attempt.as_ref().is_some_and(|it| it.step == dropped.step && it.seat_of(serial).is_some());
+        match outcome {
+            Outcome::Unknown => self.cx.tell(serial, ToWorker::Forgotten(dropped.attempt)),
+            // The next opening says it, and lets the worker carry its gradients.
+            Outcome::Refused if goes_on && worker.sent.is_some() => {}
+            Outcome::Refused => self.cx.tell(serial, ToWorker::Void { attempt: dropped.attempt, mismatch: None }),
+        }
+    }
+
+    /// A new leader has kept only the `shared` steps of those that we knew of from the `old` record.
+    pub(in crate::host) fn give_up_steps(&mut self, shared: Shared, old: &Record) {
+        let is_given_up = |attempt: &&mut Attempt| shared != Shared::Unknown && !shared.includes(Some(attempt.step));
+        let given_up = self.attempt.as_mut().filter(is_given_up);
+        let voted = given_up.as_ref().and_then(|attempt| attempt.results().cloned());
+        given_up.into_iter().for_each(Attempt::forget_vote);
+        let cx = &mut self.cx;
+        for (&serial, worker) in &mut self.workers {
+            if shared != Shared::Unknown && !refusals::is_fence_committed(cx) {
+                let awaited = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))).map(|it| it.step);
+                let step = awaited.or(voted.clone().filter(|step| worker.opened == Some(step.attempt)));
+                worker.dropped = worker.dropped.or(step.map(|it| Dropped { attempt: it.attempt, step: it.step }));
+            }
+            if let Some(Awaited { step, .. }) = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))) {
+                (worker.opened, worker.present) = (None, false);
+                match shared {
+                    Shared::Unknown => cx.tell(serial, ToWorker::Forgotten(step.attempt)),
+                    _ => cx.tell(serial, ToWorker::Void { attempt: step.attempt, mismatch: None }),
+                }
+            }
+            if !shared.includes(worker.given) {
+                let kept = if let Shared::UpTo(kept) = shared { kept } else { None };
+                cx.tell(serial, ToWorker::GivenUp(kept));
+                (worker.given, worker.confirmed) = (kept, worker.confirmed.min(kept.unwrap_or_default()));
+                (worker.is_flushing, worker.ended) = (false, false);
+            }
+            // If not even a snapshot is left, the job needs an initial state again, which only a new process has.
+            let changed = worker.sent.is_some() || worker.has_lost_initial_state;
+            if changed && cx.record.commit.snapshot.is_none() && !std::mem::replace(&mut worker.ended, true) {
+                let why = "the job has gone back to its very beginning, so this worker must be started again";
+                cx.tell(serial, ToWorker::Incompatible(why.into()));
+            }
+            worker.checks.keep_shared(shared);
+            // The step whose hash was to check the replay may be among those given up.
+            let is_unchecked = worker.checks.is_deferred() && worker.sent == Some(cx.record.agreed);
+            if !shared.includes(worker.sent) {
+                worker.forget_state();
+            } else if is_unchecked {
+                worker.check_newest_state(cx, serial, old);
+            }
+        }
+    }
+}
