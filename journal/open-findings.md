@@ -129,8 +129,7 @@ The first two were reproduced in the simulator, and the rest were found by readi
   and the limits list it, but those hosts are evidence that is not used.
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
-- A worker that leaves without its verdict must have been in its attempt for 3 s, unless a ledger was restored. The oracle doesn't count those
-  seconds from the notice, and never asks whether a worker that ends as `"preempted"` had one. It allows `OutcomeUnknown` at any time.
+- The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
 - A disk that has pieces and has lost its commit record joins whichever job its leader has, which trims those pieces. The oracle excuses that, and
   the limits don't list it. The leader is told that the host has unknown data, and could leave that disk alone unless a record names it.
 - The limit of two live leaders and a lost fence is partly a choice. A leader might count a record only once a host has confirmed it after the put,

@@ -2,6 +2,7 @@
 
 from .edits import Bug, Edit, never, scripted
 from .learners import LEARNERS
+from .leaving import LEAVING
 from .recovery import RECOVERY
 from .retention import RETENTION
 from .scripted import SCRIPTED
@@ -242,6 +243,7 @@ BUGS = [
     *RETENTION,
     *RECOVERY,
     *LEARNERS,
+    *LEAVING,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("one-copy-of-the-log", ONE_COPY_OF_LOG, "blackouts", ("simulator",)),
     Bug("lost-copies-not-replaced", COPIES_NOT_REPLACED, "blackouts", ("simulator",)),

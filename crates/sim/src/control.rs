@@ -129,7 +129,12 @@ impl Control {
                 }
                 self.machine.handle_store(now, id, answer);
             }
-            Input::Command(command) => drop(self.machine.handle_command(now, command)),
+            Input::Command(command) => {
+                if let Command::Evict(whom) = &command {
+                    world.oracle.notices.give(world.now, whom);
+                }
+                self.machine.handle_command(now, command);
+            }
             Input::Decide(decision, since) => {
                 if decision.accept_data_loss {
                     world.knowledge[self.pid].accepted = Some(since);

@@ -231,6 +231,7 @@ impl Agent {
             Input::Listed(connection) => self.list_pieces(world, connection),
             Input::Notice => {
                 self.noticed = true;
+                world.oracle.notices.give(world.now, &self.id);
                 self.host.handle_notice();
             }
         }

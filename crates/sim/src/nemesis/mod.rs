@@ -363,6 +363,7 @@ impl Cluster {
             Fault::NoticeWorker if pid.is_multiple_of(3) => worker.user.whim = Some(Whim::Leave),
             Fault::NoticeWorker => {
                 worker.user.noticed = true;
+                world.oracle.notices.give(world.now, &worker.id);
                 world.after(ms(1), Event::Worker(pid, worker::Input::Poke));
             }
             _ => {

@@ -4,11 +4,12 @@
 //! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
 //! `takeovers` judges fences, `records` decides when two histories are excused, and `forks` judges what follows. `receipts`
 //! decides when a step counts as committed, and `survivors` when an agreed one may be given up. `copies` counts the copies
-//! on disks.
+//! on disks, and `notices` knows who may leave.
 
 mod blame;
 mod copies;
 mod forks;
+mod notices;
 mod receipts;
 mod records;
 mod saved;
@@ -85,6 +86,7 @@ pub struct Oracle {
     epochs: BTreeMap<(JobId, Epoch), AttemptId>,
     pub records: Records,
     pub copies: Copies,
+    pub notices: notices::Notices,
     losses: Vec<Loss>,
     /// States that the job had after steps that an operator has given up. A host may not have heard of that yet.
     given_up: Vec<(Step, State)>,

@@ -255,6 +255,8 @@ impl Script {
         self.note(&format!("worker {worker} of m{host} gets its notice"), Reach::Workers);
         let pid = self.workers_of(host)[worker];
         self.user(host, worker).noticed = true;
+        let id = self.cluster.workers[pid].as_ref().expect("it runs").id;
+        self.cluster.world.oracle.notices.give(self.cluster.world.now, &id);
         self.cluster.world.after(ms(1), Event::Worker(pid, worker::Input::Poke));
     }
 

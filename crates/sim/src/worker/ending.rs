@@ -57,7 +57,9 @@ impl Worker {
                     has_reached(world.oracle.applied()) || world.is_over() || world.oracle.steps_given_up > 0;
                 demand!(has_no_step_left, Progress, "{who} stops at step {applied}, and its loop has steps to compute");
             }
-            Some(Ending::Preempted) | None => {
+            ending @ (Some(Ending::Preempted) | None) => {
+                let was_told = world.oracle.notices.since(self.id).is_some();
+                demand!(ending.is_none() || was_told, Contract, "{who} ends as preempted, and nobody told it to leave");
                 demand!(
                     rest != Rest::Ended,
                     Saved as WrongAnswer,

@@ -326,9 +326,10 @@ impl Worker {
         world.check(judged);
     }
 
-    /// A worker that is due to leave waits 3 s for its verdict, unless that may have been lost with a ledger.
+    /// A worker that is due to leave waits 3 s more for its verdict, unless that may have been lost with a ledger.
     fn may_leave_without_verdict(&self, world: &World) -> bool {
-        world.now >= self.user.step.since + ms(3_000) || world.ledgers.iter().any(Ledger::was_restored)
+        let Some(noticed) = world.oracle.notices.since(self.id) else { return false };
+        world.now >= self.user.step.since.max(noticed) + ms(3_000) || world.ledgers.iter().any(Ledger::was_restored)
     }
 
     /// An error that the user's loop doesn't catch.
