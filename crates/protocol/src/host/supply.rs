@@ -161,7 +161,9 @@ impl Supply {
 
     fn need_step(&mut self, cx: &mut Context, step: Arc<AgreedStep>) {
         let is_saved = step.step <= cx.committed.step;
-        if self.steps.contains_key(&step.step) || cx.now < if is_saved { self.retry_at } else { self.look_again_at } {
+        // Only a step that has failed waits. Another worker may be replaying the part of the log that is there.
+        let has_just_failed = self.interrupted.contains_key(&step.step) && cx.now < self.retry_at;
+        if self.steps.contains_key(&step.step) || if is_saved { has_just_failed } else { cx.now < self.look_again_at } {
             return;
         }
         self.steps.insert(step.step, (step.clone(), false));
