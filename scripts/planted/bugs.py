@@ -290,7 +290,7 @@ BUGS = [
     scripted("first-replay-believed", FIRST_REPLAY_BELIEVED, OUTSIDE_THE_MEMBERSHIP),
     scripted(
         "silent-hasher-kept",
-        [Edit("protocol/src/coordinator/leader.rs", "self.snapshots.is_taking() && Self::has_state(cx)", "false")],
+        [Edit("protocol/src/coordinator/leader.rs", "awaits_snapshot && Self::has_state(cx)", "false")],
         "a_repair_below_the_minimum_does_not_wait_for_the_hash_of_a_member_that_died_in_silence",
     ),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),

@@ -264,8 +264,10 @@ impl Leader {
         census.relief |= self.durability.unreachable_for(cx) > Liveness::lateness(cx);
         // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
         census.relief |= awaits_last_snapshot(cx);
-        // A snapshot waits for every member's hash, and no step is running that would remove a silent one.
-        census.relief |= !cx.record.can_step() && self.snapshots.is_taking() && Self::has_state(cx);
+        // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
+        // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
+        let awaits_snapshot = self.durability.is_held_back || (!cx.record.can_step() && self.snapshots.is_taking());
+        census.relief |= awaits_snapshot && Self::has_state(cx);
         census
     }
 

@@ -4,6 +4,7 @@ mod copies;
 mod decisions;
 mod failover;
 mod learners;
+mod lost_data;
 mod membership;
 mod no_harm;
 mod notice;

@@ -1,0 +1,65 @@
+//! Jobs that have lost data: who repairs it, and how soon `status` names a loss that nobody can repair.
+
+use instep_protocol::Step;
+use instep_protocol::local::Finish;
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+/// Takes the pieces of one step out of the store and off these hosts' disks.
+fn lose_step(job: &mut Script, step: Step, hosts: std::ops::Range<usize>) {
+    let lost = Vec::from_iter(job.ledger().commit.needed().filter(|it| it.key.step == step).map(|it| it.object));
+    job.damage_store(|store| store.objects.retain(|name, _| !lost.contains(name)));
+    hosts.for_each(|host| job.damage_disk(host, |disk| disk.pieces.retain(|key, _| key.step != step)));
+}
+
+#[test]
+fn a_learner_that_waits_for_a_commit_saves_the_repair_although_it_has_been_sent_later_steps() {
+    Setup { hosts: 2, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        // It flushes first.
+        job.make_step_aside(1, 0, ms(100));
+        job.run_until("it is removed", |job| job.ledger().membership.len() == 1);
+        job.run_for(secs(1));
+        lose_step(job, Step(job.snapshot().unwrap()), 0..0);
+        job.remount_store(0);
+        job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
+        let last = job.committed();
+        job.release(puts);
+        job.expect_within(secs(15), "the job goes on", |job| job.committed() > last + 3);
+    });
+}
+
+#[test]
+fn a_worker_at_a_lost_step_does_not_slow_down_the_replay_of_another_on_its_host() {
+    let setup = Setup { hosts: 1, workers_per_host: 2, store: true, state_bytes: 64 << 20, ..Setup::default() };
+    Setup { compute: ms(10), ..setup }.play(|job| {
+        job.run_until_committed(200);
+        job.kill_host(0);
+        lose_step(job, Step(190), 0..1);
+        job.start_host(0);
+        job.run_until_waiting_for("instep recover");
+        job.kill_worker(0, 1);
+        job.run_until("its replacement replays", |job| job.applied_on(0).get(1).is_some_and(|step| step.0 > 0));
+        job.expect_within(secs(3), "it has reached the lost step", |job| job.applied_on(0) == [Step(189); 2]);
+        job.settle_with_operator();
+    });
+}
+
+#[test]
+fn a_repair_does_not_wait_for_the_hashes_of_silent_members_while_the_others_flush() {
+    // With four members, each hashes only a share of the state.
+    Setup { hosts: 4, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.make_all_flush();
+        job.run_for(secs(2));
+        (1..4).for_each(|host| job.power_off_host(host));
+        job.run_for(secs(4));
+        lose_step(job, Step(job.snapshot().unwrap()), 0..0);
+        job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
+        let last = job.committed();
+        job.release(puts);
+        job.expect_within(secs(6), "the job goes on", |job| job.committed() > last + 3);
+        job.settle();
+    });
+}
