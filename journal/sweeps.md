@@ -14,9 +14,9 @@ once, and had not been used before. The second run followed a fix for the first 
 | 90212559 (everyday), 91176183 | `aa33e57` | **A wrong state is saved.** A learner had replayed a step wrongly, and waited for a commit. Its host asked it to check its state, and counted that as done. The worker left the request in its inbox, and took a snapshot. | Fixed by `fe7a2dc`. Its test is of the worker's rules alone, and both seeds pass with it. |
 | 93262969 | `fe7a2dc` | **A snapshot is committed with one copy,** although a second host is sound, and the older snapshot is released. The only member's host is cut off in one direction. No step is lost in that run, but one lost disk would lose them all. An aimed sweep had shown this once before, with two faults. | Open. |
 | 91076915 | `aa33e57` | **Reported as a second history.** A coordinator with an empty ledger and another job's store is killed and corrected, and its fence lands 28 ms later. By reading, the oracle wrongly judges that fence by the new coordinator's ledger. | Open. |
-| 90281580 (everyday) | `aa33e57` | The job waits for silent members, where the oracle expects it to name a loss. | Open. |
+| 90281580 (everyday) | `aa33e57` | The job waits for silent members, where the oracle expects it to name a loss. | [Fixed](#waits-for-repairs-and-lost-data). |
 | 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Open. |
-| 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | Open. |
+| 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | [Fixed](#waits-for-repairs-and-lost-data). |
 | 92118745 (everyday) | `fe7a2dc` | A step is given up although a host holds it. | Open. |
 | 92198673 (everyday) | `fe7a2dc` | The oracle objects to who is named for a mismatch of two. | Open. |
 | 91159474, 91141429 | `aa33e57` | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | Open. |
@@ -92,12 +92,22 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 75836816 | a796196 | Two jobs are created in turn while the ledger is rolled back. The ledger has the first and rightly asks for `instep recover`, but the oracle follows the second. |
 | 75174696 | a796196 | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
 | 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
-| 76856302 | 5ca7879, with the changes marked * | One worker has reached a lost step, and its host's pause between tries lets the other replay only 12 steps a second. Bytes keep moving, so `status` doesn't name the loss for 20 s. |
 | 76841290 | a796196 | A host's queued orders to copy a 3 GB snapshot name a source that has died. They fail a few at a time, after 3 s each, while commits wait. The leader should give all of them anew after the first failure. |
-| 76889506 | a796196 | Data is lost, and `status` says that it waits for a snapshot and doesn't name `instep recover`. The cause is not known. |
 
 Seed 73969254 also shows a weakness of the rule of seniority. One worker that had been away longest outranked four, since the two
 of them that had stayed were on one host, although the other two had taken steps with those.
+
+### Waits for repairs and lost data
+Each cause has a script in `lost_data.rs` that fails without its fix.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 76856302 on 5ca7879; 90281580 on aa33e57; 92103024 on fe7a2dc | One worker had reached a lost step, and its host then paused all downloads for up to 0.5 s after each try. Another worker there could replay only one window of steps in each pause, about 12 steps a second. Bytes kept moving, so `status` did not name the loss for 20 s. | Only a step that has failed waits for the pause. |
+| 92072842 on fe7a2dc | Commits waited for a snapshot, and the only member's disk hung. A learner on the other host waited in `flush` with a state that it could have saved. But its host had sent it later steps, and so counted that state as unchecked. | A waiting worker may save a snapshot whenever its step has a saved hash, since the snapshot is compared with that hash anyway. |
+| 76889506 on a796196 | The message suggested lost data, but a member had the state. Its snapshot could not be proved without the hashes of members that had vanished. Those were never removed, since the live member waited in `flush` and so nobody waited for them in a step. | Silent members are removed while commits are held back. |
+
+For the last, giving the unproved snapshot up at once was tried too. It made the script fail, probably because the silent members
+were then wanted gone only for the moments in which a snapshot was being taken. It was dropped, and their removal no longer depends on that.
 
 ## The full sweep
 Every run is listed. "Grave" is a lost step, wrong answer, second history, refused attempt that is committed, reused epoch or false `flush`,
