@@ -244,7 +244,7 @@ impl Leader {
     }
 
     fn take_census(&self, cx: &Context) -> Census {
-        let mut census = Census::default();
+        let mut census = Census { is_broken: self.troubles.why_broken().is_some(), ..Census::default() };
         for crew in &cx.record.membership.crews {
             census.resting += liveness::resting(cx, crew).count();
             let (Some(negotiation), Some(peer)) = (&self.negotiation, cx.fleet.get(crew.host.id)) else { continue };

@@ -64,6 +64,8 @@ pub struct Census {
     /// Members on hosts that are heard, waiting for someone.
     pub waiting: usize,
     pub resting: usize,
+    /// The attempt must be run again, which waits until every member's host is heard.
+    pub is_broken: bool,
     /// Learners that could take over have been ready for a while, or have waited as long for silent members' steps.
     pub relief: bool,
 }
@@ -225,7 +227,7 @@ impl Liveness {
             () => self.most_silent_since.or(Some(cx.now)),
         };
         let doubting = self.most_silent_since.is_some_and(|since| cx.since(since) < SELF_DOUBT);
-        let needed = census.waiting > 0 || census.resting > 0 || census.relief;
+        let needed = census.waiting > 0 || census.resting > 0 || census.is_broken || census.relief;
         if doubting || (!needed && brisk.is_none()) {
             return false;
         }

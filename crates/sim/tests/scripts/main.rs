@@ -12,6 +12,7 @@ mod recover;
 mod repairs;
 mod retention;
 mod shared_store;
+mod silences;
 mod snapshots;
 mod store_change;
 mod store_damage;

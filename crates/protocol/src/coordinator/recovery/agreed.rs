@@ -77,7 +77,8 @@ impl Recovery {
     /// | --- | --- |
     /// | is of a finished job | never |
     /// | has members | none of their hosts, which vote on every step, has answered |
-    /// | has none, or is older than `commit` | one of the witnesses has not answered |
+    /// | has none | one of the witnesses has not answered |
+    /// | is older than `commit` | always, since nobody knows who the members were |
     fn may_miss_agreed_steps(&self, known: Option<&Record>, commit: &CommitRecord) -> bool {
         let last = known.map_or(commit.logged(commit.step), |known| known.step(known.agreed));
         let is_unheard = match known {
@@ -85,7 +86,8 @@ impl Recovery {
             Some(Record { membership, .. }) if !membership.is_empty() => {
                 membership.crews.iter().all(|crew| !self.answers.contains_key(&crew.host.id))
             }
-            _ => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
+            Some(_) => commit.quorums.witnesses.iter().any(|disk| self.answers.keys().all(|host| host.disk != *disk)),
+            None => true,
         };
         is_unheard && last.is_none_or(|step| step.finishes.advance)
     }

@@ -1,0 +1,40 @@
+//! Whom the job waits for when a host is silent.
+
+use instep_protocol::local::Finish;
+use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
+
+#[test]
+fn a_silent_host_is_removed_although_the_only_other_member_has_given_its_step_up() {
+    Setup { hosts: 2, store: true, compute: secs(1), timings: 8, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.make_give_up(1, 0, 1);
+        // Both are computing. In most timings the other has not waited for a result when it gives up.
+        job.run_for(ms(60));
+        job.power_off_host(0);
+        job.expect_within(secs(3), "the host is removed", |job| job.status().members.len() == 1);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_leader_that_knows_no_membership_waits_for_a_member_that_was_no_witness() {
+    Setup { hosts: 2, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.fill_disk(1);
+        job.run_until("host 0 is the only witness", |job| {
+            job.ledger().commit.quorums.all().all(|set| !set.contains(&job.disk_id(1)))
+        });
+        job.run_steps(3);
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { host: 0 }));
+        job.run_for(ms(500));
+        let step = job.ledger().agreed;
+        job.power_off_coordinator(0);
+        job.kill_host(0);
+        job.discard(writes);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        // Host 1 dials only once it has given its silent connection up.
+        job.start_all();
+        job.run_until_committed(step.0);
+        assert_eq!(job.count("reloads after steps were given up"), 0);
+        job.settle();
+    });
+}
