@@ -13,7 +13,7 @@ use crate::transfer::Activity;
 use crate::{Epoch, HostId, Time};
 
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
-const VANISHED: Duration = ms(10_000);
+pub const VANISHED: Duration = ms(10_000);
 
 #[derive(Clone, Debug)]
 pub struct Peer {

@@ -1,6 +1,7 @@
 //! Whom the job waits for when a host is silent.
 
 use instep_protocol::local::Finish;
+use instep_protocol::message::DecisionKind;
 use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
 
 #[test]
@@ -37,4 +38,35 @@ fn a_leader_that_knows_no_membership_waits_for_a_member_that_was_no_witness() {
         assert_eq!(job.count("reloads after steps were given up"), 0);
         job.settle();
     });
+}
+
+#[test]
+fn a_starting_leader_does_not_wait_for_ever_on_the_link_of_a_member_that_has_vanished() {
+    Setup { hosts: 1, late_hosts: 1, store: true, cold: true, etcd: true, takeover_wait: secs(10), ..Setup::default() }
+        .play(|job| {
+            // No disk works, so no record names a witness.
+            job.start_coordinator(0);
+            job.decide(DecisionKind::Init, false);
+            job.fill_disk(0);
+            job.fill_disk(1);
+            let outage = job.stop_store();
+            job.start_host(0);
+            job.run_for(ms(300));
+            job.end(outage);
+            job.run_steps(3);
+            // On its next link, the host says that it holds the job.
+            job.reset_links(0);
+            job.run_steps(3);
+            job.power_off_host(0);
+            job.run_for(ms(100));
+            // A leader that has been out of touch reads the store back, and steps down.
+            let pause = job.pause_coordinator(0);
+            job.lose_newest_record();
+            job.run_for(secs(2));
+            job.end(pause);
+            job.run_until_waiting_for("to say which steps it holds");
+            job.start_host(1);
+            job.expect_within(secs(15), "the term begins", |job| !job.status().recovering);
+            job.settle();
+        });
 }

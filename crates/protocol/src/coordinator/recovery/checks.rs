@@ -9,6 +9,7 @@ use super::quorum::{self, Heard};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
+use crate::coordinator::fleet::VANISHED;
 use crate::coordinator::store_scan::Listing;
 use crate::message::{Holdup, Inventory, Promise};
 use crate::{HostId, JobId, Term};
@@ -109,8 +110,9 @@ impl Recovery {
     }
 
     /// A record from before the first witnesses has no quorum. But a connected host that holds the job may know more.
+    /// A member that has vanished keeps its link, and counts no more than a host whose link is closed.
     pub(super) fn check_holders_answered(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
-        let mut holders = cx.fleet.iter().filter(|peer| peer.hello.job == Some(job));
+        let mut holders = cx.fleet.iter().filter(|peer| peer.hello.job == Some(job) && cx.since(peer.heard) < VANISHED);
         match holders.find(|peer| !self.answers.contains_key(&peer.info().id)) {
             Some(peer) => wait(format!("host {}, to say which steps it holds. {IF_GONE}", peer.info().name)),
             None => Ok(()),
