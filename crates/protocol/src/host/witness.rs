@@ -54,7 +54,9 @@ impl Witness {
             let has_our_steps = offered.last_loss > newest.id.generation
                 || offered.contains(newest, self.committed)
                 || (self.committed == Some(Step(0)) && offered.state().is_some());
-            offered.job == newest.job && offered.id >= newest.id && has_our_steps
+            // A term that began without our record may be using its epoch numbers. The next one will skip them.
+            let has_later_epochs = offered.ballot() == newest.ballot() || offered.epoch_limit > newest.epoch_limit;
+            offered.job == newest.job && offered.id >= newest.id && has_our_steps && has_later_epochs
         };
         self.promised.admits(offered.ballot()) && self.newest.as_ref().is_none_or(is_successor)
     }

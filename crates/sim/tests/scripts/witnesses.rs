@@ -2,8 +2,8 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_protocol::record::Item;
-use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, secs};
+use instep_protocol::record::{Body, Item};
+use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// The `dropped` hosts are killed, the rest commit ten steps, and then everything stops. Returns the ledger as the
 /// dropped hosts left it.
@@ -154,6 +154,37 @@ fn a_fence_that_fills_a_deleted_number_does_not_count() {
         job.end(sleep);
         job.expect_throughout(secs(20), "the stray run is kept out", |job| job.status_of(stray).unwrap().recovering);
         job.kill_host(job.stray_host());
+        job.settle();
+    });
+}
+
+#[test]
+fn a_host_that_returns_makes_the_leader_skip_the_epochs_that_it_has_seen() {
+    Setup { hosts: 1, late_hosts: 1, cold: true, ..Setup::default() }.play(|job| {
+        job.allow_excused_fork();
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        job.kill_coordinator(0);
+        let created = job.back_up_ledger();
+        let steps = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_coordinator(0);
+        job.start_host(0);
+        job.run_until("the first step is voted", |job| job.is_holding(steps));
+        let (away, reserved) = (job.pause_host(0), job.ledger().commit.epoch_limit);
+        job.kill_coordinator(0);
+        job.discard(steps);
+        job.restore_ledger(created);
+        // A claim without a fence uses up the term that host 0 knows, and none of its epochs.
+        job.start_coordinator(0);
+        job.run_for(ms(100));
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_steps(3);
+        job.end(away);
+        job.run_until_members(2);
+        assert!(job.status().epoch >= reserved);
         job.settle();
     });
 }
