@@ -23,8 +23,9 @@ use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId, encode};
 const FAREWELLS: usize = 2048;
 /// Epochs whose reasons are kept for `instep status`.
 const HISTORY: usize = 32;
-/// Claims whose nonces are kept. A leader whose claim is older is fenced only once its records stand still.
-const CLAIMS: usize = 16;
+/// Claims whose nonces are kept. A leader whose claim is older is fenced only once its records stand still. Coordinators
+/// that keep restarting, or take turns while they wait for hosts, make many claims between two terms.
+const CLAIMS: usize = 256;
 
 /// What the ledger stores.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

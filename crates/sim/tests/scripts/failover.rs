@@ -105,3 +105,24 @@ fn unsaved_steps_are_kept_for_a_host_that_has_yet_to_dial_the_new_leader() {
         job.settle();
     });
 }
+
+#[test]
+fn a_fence_that_the_ledger_lacks_is_known_as_its_own_after_many_restarts() {
+    Setup { store: true, takeover_wait: secs(10), timings: 1, ..Setup::default() }.play(|job| {
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        let term = job.ledger().commit.id.term;
+        job.run_until("the fence is in the store", |job| {
+            job.store().records.values().any(|slot| slot.record.id.term > term)
+        });
+        let outage = job.stop_store();
+        for _ in 0..50 {
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_for(ms(20));
+        }
+        job.end(outage);
+        job.expect_within(secs(5), "a term begins", |job| job.ledger().commit.id.term > term);
+        job.settle();
+    });
+}
