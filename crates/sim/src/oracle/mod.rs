@@ -111,8 +111,6 @@ pub struct Oracle {
     states: Vec<State>,
     consumed: FxHashSet<u64>,
     pub initial_states: Vec<State>,
-    /// How many fences had landed when each of them was first loaded.
-    first_loads: FxHashMap<Vec<u64>, usize>,
     /// Every snapshot that a commit record has named.
     manifests: Vec<Arc<Manifest>>,
     /// Every object that one has named.

@@ -79,8 +79,8 @@ pub struct WorkerHistory {
     on_the_way: VecDeque<Option<Sending>>,
     /// How its last step was sent.
     sending: Option<Sending>,
-    /// If its last load was of an initial state, how many fences had landed when anyone first loaded that state.
-    fences_at_start: Option<usize>,
+    /// If its last load was of an initial state, the term that made that state the job's.
+    founding_term: Option<Ballot>,
     /// Its last step at its last flush, and what it has applied or loaded since.
     flushed: Option<Position>,
     unflushed: Vec<Position>,
@@ -332,19 +332,16 @@ impl Oracle {
         let is_known = attempt.is_some() || step == Step(0);
         demand!(is_known, Joiner, "{} loads a state that no record names for step {step}", name(&worker));
         let position = attempt.map(|attempt| Position { step, attempt });
-        let fences_at_start = position.is_none().then(|| self.fences_at_first_load(state));
+        let founding_term =
+            position.is_none().then(|| self.records.founding_term(state.hash(0..state.0.len() as u64))).flatten();
         let history = self.history(worker);
-        history.fences_at_start = fences_at_start;
+        history.founding_term = founding_term;
         history.sending = history.take_sent(None);
         history.last = position;
         history.unflushed.extend(position);
         self.report(now, position, storage)?;
         // The state is that of its own history, as was just found.
         if self.fork.is_some() && !self.is_in_log(position) { Ok(()) } else { self.loads(worker, step, state) }
-    }
-
-    fn fences_at_first_load(&mut self, initial: &State) -> usize {
-        *self.first_loads.entry(initial.0.clone()).or_insert(self.records.fences())
     }
 
     /// A worker is handed a receipt.
@@ -405,7 +402,7 @@ impl Oracle {
         let history = self.history(worker);
         let applied = std::mem::take(&mut history.unflushed);
         let flushed = std::mem::replace(&mut history.flushed, history.last);
-        let only_start = history.fences_at_start.filter(|_| applied.is_empty() && flushed.is_none());
+        let only_start = history.founding_term.filter(|_| applied.is_empty() && flushed.is_none());
         if is_whole {
             let judged = applied.into_iter().try_for_each(|position| self.report(now, Some(position), storage));
             // A flush that vouches for an unsaved step is a false flush, whichever check finds that.
@@ -416,7 +413,7 @@ impl Oracle {
             // An operator may give up steps that were flushed already.
             let mut own = applied.into_iter().chain(flushed);
             let has_cause = own.any(|position| self.records.is_dropped(position.attempt, position.step))
-                || only_start.is_some_and(|fences| self.records.has_started_over_since(fences));
+                || only_start.is_some_and(|term| self.records.has_started_over_since(term));
             demand!(
                 has_cause,
                 Saved as FalseFlush,

@@ -69,6 +69,8 @@ pub struct Records {
     unknown_results: FxHashSet<AttemptId>,
     /// The last step that each term kept from before.
     kept: Vec<(Ballot, Option<Step>)>,
+    /// For the hash of each initial state, the term that last saved it.
+    founding_terms: FxHashMap<u64, Ballot>,
     /// For each step's attempt, the landings that named it before any worker had it reported.
     namings: FxHashMap<AttemptId, Vec<usize>>,
     /// And the disks that synced a record with it.
@@ -136,6 +138,9 @@ impl Records {
         let fence = record.lineage.current();
         if fence.sequence == record.id.sequence {
             self.kept.push((fence.ballot, fence.kept));
+        }
+        if let Some(initial) = record.snapshot.as_ref().filter(|it| it.step == Step(0) && fence.kept.is_none()) {
+            self.founding_terms.insert(initial.state_hash, fence.ballot);
         }
         for attempt in self.newest_attempts(record, is_new) {
             self.namings.entry(attempt).or_default().push(self.landings.len());
@@ -226,16 +231,17 @@ impl Records {
         self.landings.iter().rev().any(|landing| landing.state >= Some(step))
     }
 
-    pub fn fences(&self) -> usize {
-        self.kept.len()
+    /// The term that last made the initial state with this hash the job's.
+    pub fn founding_term(&self, state_hash: u64) -> Option<Ballot> {
+        self.founding_terms.get(&state_hash).copied()
     }
 
-    /// Whether a fence after the first `fences` lacks the initial state that the last of those had. It has kept nothing, or
-    /// it goes on with another history.
-    pub fn has_started_over_since(&self, fences: usize) -> bool {
-        let (before, since) = self.kept.split_at(fences);
-        let is_apart = |ballot: Ballot| before.last().is_some_and(|(last, _)| !self.descends(ballot, *last));
-        since.iter().any(|(ballot, kept)| kept.is_none() || is_apart(*ballot))
+    /// Whether a fence after that of `founding` lacks the initial state of that term. It has kept nothing, or it goes on
+    /// with another history.
+    pub fn has_started_over_since(&self, founding: Ballot) -> bool {
+        let since = self.kept.iter().skip_while(|(ballot, _)| *ballot != founding);
+        let mut others = since.filter(|(ballot, _)| *ballot != founding);
+        others.any(|(ballot, kept)| kept.is_none() || !self.descends(*ballot, founding))
     }
 
     /// Whether a term has begun with this as its last step, other than `known` and those that it builds on.

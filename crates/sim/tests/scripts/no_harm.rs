@@ -119,6 +119,42 @@ fn a_flush_fails_while_the_worker_has_an_initial_state_that_is_not_the_jobs() {
 }
 
 #[test]
+fn a_flush_fails_for_an_initial_state_that_a_deposed_leader_saved_after_its_successors_fence() {
+    let setup = Setup { coordinators: 2, cold: true, hosts: 1, late_hosts: 1, ..Setup::default() };
+    setup.play(|job| {
+        job.make_all_flush();
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let first = job.pause_coordinator(0);
+        job.run_for(ms(10));
+        let created = job.back_up_ledger();
+        job.start_coordinator(1);
+        let steps = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_host(0);
+        job.run_until("the second leader has an initial state", |job| job.snapshot().is_some());
+        job.run_for(ms(50));
+        let (second, its_host) = (job.pause_coordinator(1), job.pause_host(0));
+        job.run_for(ms(10));
+        job.allow_excused_fork();
+        job.restore_ledger(created);
+        job.end(first);
+        job.start_host(1);
+        job.run_until("the new host has computed a step from a state of its own", |job| job.is_holding(steps));
+        job.kill_coordinator(0);
+        job.discard(steps);
+        let away = job.pause_host(1);
+        job.restore_ledger(created);
+        job.end(second);
+        job.end(its_host);
+        job.run_steps(3);
+        job.end(away);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_large_state_takes_its_time_to_get_another_copy() {
     let setup = Setup { hosts: 1, late_hosts: 1, state_bytes: 15 << 30, disk_delay: ms(100), ..Setup::default() };
     Setup { timings: 1, ..setup }.play(|job| {
