@@ -15,9 +15,9 @@ once, and had not been used before. The second run followed a fix for the first 
 | 93262969 | `fe7a2dc` | **A snapshot is committed with one copy,** although a second host is sound, and the older snapshot is released. The only member's host is cut off in one direction. No step is lost in that run, but one lost disk would lose them all. An aimed sweep had shown this once before, with two faults. | Open. |
 | 91076915 | `aa33e57` | **Reported as a second history.** A coordinator with an empty ledger and another job's store is killed and corrected, and its fence lands 28 ms later. By reading, the oracle wrongly judges that fence by the new coordinator's ledger. | Open. |
 | 90281580 (everyday) | `aa33e57` | The job waits for silent members, where the oracle expects it to name a loss. | [Fixed](#waits-for-repairs-and-lost-data). |
-| 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Open. |
+| 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Fixed: [the first](#waits-for-repairs-and-lost-data) and [the second](#the-last-round). |
 | 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | [Fixed](#waits-for-repairs-and-lost-data). |
-| 92118745 (everyday) | `fe7a2dc` | A step is given up although a host holds it. | Open. |
+| 92118745 (everyday) | `fe7a2dc` | A step is given up although a host holds it. | [Fixed](#the-last-round). |
 | 92198673 (everyday) | `fe7a2dc` | The oracle objects to who is named for a mismatch of two. | Open. |
 | 91159474, 91141429 | `aa33e57` | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | Open. |
 | 91027895, 91185924 | `aa33e57` | The job waits for a damaged commit record. | Open. |
@@ -84,6 +84,25 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 74370101 * | A drift and a wrong replay flipped the same bit, which left a sound state. | They flip different bits. |
 | 75241166 | An empty set of witnesses counted as a quorum of a job that no disk held. | A disk must hold it. |
 | 73053509, 73509529, 73531798, 73813582, 73813518, 73022456 | Errors of the oracle that the full sweep had found too. These seeds pass on 89cf597, and were not studied one by one. | |
+
+### The last round
+These sweeps followed the two runs whose ranges were fixed beforehand.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| d5c2965 | 400,000 from 94,000,000 | 0 |
+| d5c2965 | 600,000 from 104,000,000 | 5 |
+
+Each cause has a script that fails without its fix.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 92040997 | A member that has given its step up counts as computing. So nobody seemed to wait for a silent host, which was never removed, and the retry waited for it. | A retry that is due counts as someone waiting. |
+| 92118745 | A leader with an empty ledger knew no membership. It took the record's witnesses for all members, and gave up steps that another host held, which was still redialling. | If it knows no membership, it waits out the 3.5 s. |
+| 104277635 | Before a job's first witnesses, a starting leader waits for every connected host that holds the job. A member that had lost power stayed connected for ever. | After 10 s of silence it counts as away, as any other host does. |
+| 104325676 | A job was created twice by one `init`, in a ledger that was lost in between. A host with the first initial state returned, and the leader went on with the epoch numbers that this host had seen. | The host refuses a term that has reserved no later numbers, and the next term skips them. |
+| 104180976 | A coordinator died after putting its fence, and 48 more claims followed. The ledger kept 16, so the fence looked like a stranger's, and the job waited 10 s. | It keeps 256. |
+| 104078654, 104325046 | An error of the oracle. It took the last fence before an initial state was loaded for the term that had saved it. | It notes that term. |
 
 ### Not fixed
 | seed | commit | what happens |
