@@ -12,7 +12,6 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
   a sample, so a change to a few elements inside a large array can still be proved and saved, if the step's result has no saved hash yet.
 - A second run of a job whose last step has no saved hash believes the majority of the replays that end within 3 s of the first.
   A lone one is believed by itself, as a lone member's next step would be.
-- A member whose loop ends while the others go on is not compared with them after its last step.
 - A worker shows no progress while it copies. The leader waits 10 s and two steps for it, and twice as long after each failure.
 - While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
@@ -149,9 +148,6 @@ The first two were reproduced in the simulator, and the rest were found by readi
 
 ## Structure
 These come from reading, and no failure is known to follow from them.
-- **A host counts a state as checked when it sends `Verify`,** and not when the worker answers. `fe7a2dc` only keeps a snapshot from overtaking the request in one
-  more place. The worker now handles `Verify` in three places, and ignores it inside an attempt. The host should wait for an answer.
-- `poll_released` repeats most of `Worker::verify`, and the host marks and sends a `Verify` in two places. One function should serve each pair.
 - `Witness` sends `Witnessed` from both `save` and `handle_saved`, so one record can be announced twice.
 - `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
 

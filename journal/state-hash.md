@@ -107,3 +107,16 @@ own result can't be told apart, and are all given up at the sixth tie.
 In the simulator's second series, some workers get one word wrong in one replayed step. With the comparison taken out, 539
 of 2,000 seeds fail. It does not catch the loss of the comparison at the end of a loop; a scripted test and one with real
 processes do.
+
+## A check counts when it is answered
+A host used to count a state as checked when it sent `Verify`, and relied on the worker to handle that before anything else. The worker has
+three calls that take messages out of order. One of them let a snapshot overtake the check, and a wrong replay was saved (seed 90212559 on `aa33e57`).
+
+| option | verdict |
+| --- | --- |
+| keep the order in each of those calls | It was the first fix. Every later call would have to remember it, and inside an attempt the request was dropped. |
+| answer with the step | An answer may cross a `Load`, and would then vouch for a second replay of the same step. |
+| answer with the request's number | Chosen. Until then the worker is offered no step, is used for no snapshot, and is not released. |
+
+It costs one exchange on a local socket, beside a hash of the whole state. A worker that can't make the comparison says so, and loads the state again.
+Members that end a job together now make the last check too. They used to rely on the last snapshot, which is not taken again if that step has one.

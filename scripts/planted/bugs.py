@@ -189,7 +189,7 @@ ABORTS_UNCOUNTED = [Edit("protocol/src/coordinator/aborts.rs", ".or_default() +=
 NO_ERROR_FOR_ABORTS = [Edit("protocol/src/host/aborts.rs", "self.count += 1;", "")]
 NO_MISSED_END = [never("protocol/src/host/missed_end.rs", "cx.activity.has_stalled(Flow::Fetch, since, cx.now)")]
 
-NO_LAST_CHECK = [Edit(ENDING, "if has_result && !member {", "if has_result && false {")]
+NO_LAST_CHECK = [Edit(ENDING, "let has_result = self", "let has_result = false && self")]
 
 # A name that ends in -bare is the same bug with the runtime's second line of defence removed too.
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"

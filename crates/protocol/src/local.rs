@@ -71,6 +71,11 @@ pub enum ToAgent {
     Resume,
     /// `apply` has raised an error in the replay of this step, and the worker drops out.
     ReplayFailed(Step),
+    /// Answers [`ToWorker::Verify`]. It has not `passed` if its state differs, or is not that of the step in question.
+    Verified {
+        request: u32,
+        passed: bool,
+    },
 }
 
 /// How a worker ends a step.
@@ -183,8 +188,10 @@ pub enum ToWorker<B> {
     End(Ending),
     /// The job has finished, and its state can't be fetched. Answered with [`ToAgent::Resume`] by a loop that goes further.
     MissedEnd(JobEnd),
-    /// The job's state after `step` has this hash. A worker that has got there compares its own with it.
+    /// The job's state after `step` has this hash. The worker compares its own, and answers with [`ToAgent::Verified`].
+    /// Also says that any earlier attempt is void.
     Verify {
+        request: u32,
         step: Step,
         hash: u64,
     },
@@ -264,7 +271,7 @@ impl<B> ToWorker<B> {
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::KeptGivingUp { times } => ToWorker::KeptGivingUp { times },
             Self::Progress => ToWorker::Progress,
-            Self::Verify { step, hash } => ToWorker::Verify { step, hash },
+            Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
             Self::Incompatible(why) => ToWorker::Incompatible(why),

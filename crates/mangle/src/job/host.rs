@@ -185,6 +185,7 @@ impl Agent {
             ToWorker::Apply { step, .. } if step >= LAST_STEP => ToAgent::Rest(Rest::Ended),
             ToWorker::Load { step, .. } | ToWorker::Apply { step, .. } => ToAgent::Reached(step),
             ToWorker::Open(opening) if opening.step <= LAST_STEP => return self.computing.push((serial, opening)),
+            ToWorker::Verify { request, .. } => ToAgent::Verified { request, passed: true },
             ToWorker::Chore(chore) => {
                 let (snapshot, hashes) = (chore.snapshot, Hashes::of_one_block(STATE_BYTES, 0));
                 self.said.push_back((serial, ToAgent::HashedForSnapshot { snapshot, hashes }));

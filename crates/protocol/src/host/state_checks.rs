@@ -8,6 +8,7 @@ use crate::audit::{Audit, Hashes};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::lineage::Shared;
+use crate::local::ToWorker;
 use crate::loss::ReplayLimit;
 use crate::message::ToLeader;
 use crate::record::Record;
@@ -29,6 +30,10 @@ const REPORT_DELAY: Duration = ms(500);
 pub struct StateChecks {
     /// The last step at which the present replay was compared with a saved hash.
     compared: Option<Step>,
+    /// The worker's last request to compare its state, unless that state has been replaced since.
+    verification: Option<Verification>,
+    /// How many such requests it has had.
+    requests: u32,
     /// The last step that was replayed has not been compared, since a newer one was to follow.
     is_deferred: bool,
     /// It has replayed steps since it last loaded a snapshot or took part in a step.
@@ -40,6 +45,12 @@ pub struct StateChecks {
     reported: Option<Reported>,
     drifts: u32,
     tie: Option<Tie>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Verification {
+    step: Step,
+    has_passed: bool,
 }
 
 /// A state that the worker had when the members differed and nothing said who was right.
@@ -84,7 +95,7 @@ impl StateChecks {
         let is_due =
             step == newest && (!has_veterans || is_member || is_last || self.compared.is_none_or(is_affordable));
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
-        (self.is_deferred, self.has_replayed) = (step < newest && !is_due, true);
+        (self.is_deferred, self.has_replayed, self.verification) = (step < newest && !is_due, true, None);
         self.has_skipped |= !is_due;
         if is_due {
             self.compared = Some(step);
@@ -94,7 +105,7 @@ impl StateChecks {
 
     /// Whether the worker is to hash the result of `step`, which it took part in, before it gives the receipt.
     pub fn commits(&mut self, record: &Record, step: Step) -> bool {
-        (self.compared, self.has_replayed) = (None, false);
+        (self.compared, self.has_replayed, self.verification) = (None, false, None);
         follows_snapshot(record, step)
     }
 
@@ -115,16 +126,46 @@ impl StateChecks {
     /// at that step, and they have gone without saving the result's hash. The step's own hash is of the state before.
     pub fn is_beyond_checking(&self, record: &Record) -> bool {
         let has_veterans = record.membership.len() > record.newcomers.len();
-        !self.is_checked_at(record.agreed) && !has_veterans && record.hash_after(record.agreed).is_none()
+        let is_unchecked = !self.is_checked_at(record.agreed) && !self.is_verifying();
+        is_unchecked && !has_veterans && record.hash_after(record.agreed).is_none()
     }
 
-    /// The worker has been told to compare its state after `step` with a saved hash.
-    pub fn handle_compared(&mut self, step: Step) {
-        (self.compared, self.is_deferred) = (Some(step), false);
+    /// Has the worker compare its state after `step` with a saved `hash`, unless it has been asked already. Returns
+    /// whether it has answered that the two are equal.
+    pub fn verify(&mut self, cx: &mut Context, serial: Serial, step: Step, hash: u64) -> bool {
+        if let Some(asked) = self.verification.filter(|asked| asked.step == step) {
+            return asked.has_passed;
+        }
+        self.requests = self.requests.wrapping_add(1);
+        self.verification = Some(Verification { step, has_passed: false });
+        self.is_deferred &= step != cx.record.agreed;
+        cx.tell(serial, ToWorker::Verify { request: self.requests, step, hash });
+        false
+    }
+
+    /// Whether the answer to [`Self::verify`] is outstanding.
+    pub fn is_verifying(&self) -> bool {
+        self.verification.is_some_and(|asked| !asked.has_passed)
+    }
+
+    /// Takes the worker's answer, and returns whether its state must be loaded again. An answer to an earlier request
+    /// is about a state that has been replaced.
+    pub fn handle_verified(&mut self, request: u32, passed: bool) -> bool {
+        let Some(asked) = self.verification.as_mut().filter(|_| request == self.requests) else { return false };
+        if passed {
+            (asked.has_passed, self.compared) = (true, self.compared.max(Some(asked.step)));
+        }
+        !passed
+    }
+
+    /// The user's code may have changed the state since its last comparison, so the end of a loop gets a new one.
+    pub fn handle_rest(&mut self) {
+        self.verification.take_if(|asked| asked.has_passed);
     }
 
     pub fn handle_loaded(&mut self) {
-        (self.compared, self.is_deferred, self.has_replayed, self.has_skipped) = (None, false, false, false);
+        (self.compared, self.verification) = (None, None);
+        (self.is_deferred, self.has_replayed, self.has_skipped) = (false, false, false);
     }
 
     pub fn handle_hashed(&mut self, now: Time, attempt: AttemptId, hashes: Hashes) {
@@ -193,8 +234,7 @@ impl StateChecks {
     }
 }
 
-/// What is done about the state of a worker that is no member and whose loop has ended. A member's is compared for the
-/// last snapshot.
+/// What is done about the state of a worker whose loop has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LastCheck {
     /// The worker compares its whole state with this hash before it is released.
@@ -290,6 +330,21 @@ mod tests {
         assert!(checks.is_checked_at(Step(0)));
         assert_eq!(hashed(&mut checks, job(16 << 30, 1)), [50]);
         assert_eq!([49, 50, 56].map(|step| checks.is_checked_at(Step(step))), [false, true, false]);
+    }
+
+    #[test]
+    fn a_state_counts_as_checked_only_once_the_worker_has_answered_the_last_request() {
+        let (mut checks, cx) = (StateChecks::default(), &mut Context::default());
+        for _ in 0..2 {
+            checks.handle_loaded();
+            assert_eq!(hashed(&mut checks, job(16 << 30, 1)), [50]);
+            assert!(!checks.verify(cx, 1, Step(56), 7) && !checks.verify(cx, 1, Step(56), 7));
+        }
+        assert_eq!(cx.out.len(), 2, "each replay is asked once");
+        checks.handle_verified(1, true);
+        assert!(!checks.is_checked_at(Step(56)));
+        checks.handle_verified(2, true);
+        assert!(checks.is_checked_at(Step(56)) && checks.verify(cx, 1, Step(56), 7));
     }
 
     #[test]

@@ -158,7 +158,7 @@ impl<B> Worker<B> {
             ToWorker::Forgotten(attempt) if attempt == ours => local.outcome = Some(Outcome::Forgotten),
             ToWorker::Result { attempt, round } if attempt == ours => process.keep_results(attempt, round)?,
             // The job has moved on without this attempt.
-            ToWorker::Open(_) | ToWorker::Apply { .. } | ToWorker::Load { .. } => {
+            ToWorker::Open(_) | ToWorker::Apply { .. } | ToWorker::Load { .. } | ToWorker::Verify { .. } => {
                 local.outcome = Some(Outcome::Aborted(Refusal::ByJob));
                 self.inbox.push_front(message);
             }

@@ -183,7 +183,7 @@ impl<B> Worker<B> {
             process.send(ToAgent::Flush)?;
         }
         // The commit may be waiting for a snapshot of this very state.
-        // The host counts a state as checked once it has asked for that, so no snapshot may overtake the check.
+        // Its host offers it for one only once it has passed any check that is due.
         let applied = self.applied();
         let is_chore = |message: &ToWorker<B>| match message {
             ToWorker::Verify { step, .. } => *step <= applied,
@@ -193,22 +193,9 @@ impl<B> Worker<B> {
         let is_due =
             |message: &ToWorker<B>| (does_chores && is_chore(message)) || matches!(message, ToWorker::Holdup(_));
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
-            match message {
-                ToWorker::Verify { step, hash } => self.verify(process, step, hash)?,
-                other => self.handle_anytime(process, other)?,
-            }
+            self.handle_anytime(process, message)?;
         }
         Ok(if self.receipts.is_empty() && self.replica.is_wrong() { Poll::Ready(()) } else { Poll::Pending })
-    }
-
-    /// Compares the state with a saved hash, if it is that after `step`.
-    fn verify<P: Process<Buffer = B>>(&mut self, process: &mut P, step: Step, hash: u64) -> Result<(), P::Error> {
-        if self.replica.differs(process, step, hash)? {
-            self.offer = None;
-            self.replica.handle_drifted(process);
-            process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
-        }
-        Ok(())
     }
 
     /// The last step in the worker's state.
@@ -335,26 +322,24 @@ impl<B> Worker<B> {
     /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
         let applied = self.applied();
+        // The host takes a snapshot that it has sent for loaded, and waits for an answer about that.
+        let is_to_load = self.inbox.iter().any(|message| matches!(message, ToWorker::Load { .. }));
         let is_due = |message: &ToWorker<B>| match message {
-            ToWorker::Verify { step, .. } => *step <= applied,
+            ToWorker::Verify { step, .. } => *step <= applied || is_to_load,
             ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
             _ => false,
         };
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
+            let was_right = !self.replica.is_wrong();
+            let is_told_of_drift = matches!(message, ToWorker::Drifted);
             match message {
-                ToWorker::Verify { step, hash } => {
-                    if self.replica.differs(process, step, hash)? {
-                        process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
-                        self.inbox.push_front(ToWorker::Drifted);
-                    }
-                }
                 ToWorker::Released => return Ok(Poll::Ready(())),
-                ToWorker::Drifted => {
-                    self.replica.handle_drifted(process);
-                    self.ended = None;
-                    return Ok(Poll::Ready(()));
-                }
+                ToWorker::Drifted => self.replica.handle_drifted(process),
                 other => self.handle_anytime(process, other)?,
+            }
+            if is_told_of_drift || (was_right && self.replica.is_wrong()) {
+                self.ended = None;
+                return Ok(Poll::Ready(()));
             }
         }
         self.report_notice(process)?;
@@ -401,7 +386,6 @@ impl<B> Worker<B> {
                     process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
                 }
             }
-            ToWorker::Verify { step, hash } => self.verify(process, step, hash)?,
             ToWorker::Open(mut start) => {
                 self.learn_members(&mut start);
                 self.offer = self.replica.is_ready_for(start.step).then_some(start);
@@ -419,7 +403,7 @@ impl<B> Worker<B> {
         Ok(())
     }
 
-    /// Handles the messages that mean the same inside an attempt and outside.
+    /// Handles the messages that mean the same in whichever call the worker waits.
     fn handle_anytime<P: Process<Buffer = B>>(
         &mut self,
         process: &mut P,
@@ -428,6 +412,10 @@ impl<B> Worker<B> {
         match message {
             ToWorker::Chore(chore) => self.replica.add_chore(process, chore, self.attempt.is_some())?,
             ToWorker::Holdup(holdup) => process.note_holdup(holdup),
+            ToWorker::Verify { request, step, hash } => {
+                self.offer = None;
+                self.replica.verify(process, request, step, hash)?;
+            }
             // The user would take a wrong state for the job's result. The host says this again after the next load.
             ToWorker::End(Ending::Finished | Ending::Stopped) if self.replica.is_wrong() => {}
             ToWorker::End(ending) => self.ending = Some(ending),

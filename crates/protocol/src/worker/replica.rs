@@ -216,9 +216,21 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether the state passes for that after `step`, and doesn't have the hash that the job has saved for it.
-    pub fn differs<P: Process>(&self, process: &mut P, step: Step, saved: u64) -> Result<bool, P::Error> {
-        Ok(self.applied == step && !self.is_wrong() && process.hash_state()? != saved)
+    /// Compares the state with the hash that is saved for `step`, and answers the host's `request`.
+    pub fn verify<P: Process>(
+        &mut self,
+        process: &mut P,
+        request: u32,
+        step: Step,
+        saved: u64,
+    ) -> Result<(), P::Error> {
+        let is_comparable = self.applied == step && !self.is_wrong();
+        let passed = is_comparable && process.hash_state()? == saved;
+        if is_comparable && !passed {
+            process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
+            self.distrust(process);
+        }
+        process.send(ToAgent::Verified { request, passed })
     }
 
     /// The job has found the state wrong.

@@ -47,6 +47,7 @@ impl Process for Recorder {
             ToAgent::Abandon(attempt) => format!("send abandon #{}", attempt.index),
             ToAgent::Abort(attempt) => format!("send abort #{}", attempt.index),
             ToAgent::Drifted { passed } => format!("send drifted past {passed}"),
+            ToAgent::Verified { .. } => return Ok(()),
             other => format!("send {other:?}"),
         });
         Ok(())

@@ -26,6 +26,17 @@ impl Worker {
         matches!(self.rest, Some(Rest::Ended | Rest::Left))
     }
 
+    /// Whether a worker whose loop has ended may be released. If it has a result, this has it compared first.
+    fn poll_last_check(&mut self, cx: &mut Context, serial: Serial) -> bool {
+        let has_result = self.rest == Some(Rest::Ended) && self.sent.is_some();
+        match LastCheck::of(&cx.record, self.reached) {
+            _ if self.stays_for_snapshot(cx) => false,
+            LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
+            LastCheck::Wait if has_result => self.going,
+            _ => true,
+        }
+    }
+
     /// The worker is in a loop again, if it was resting.
     pub(super) fn stop_resting(&mut self) {
         if self.rest.take().is_some() {
@@ -60,14 +71,8 @@ impl Host {
         let cx = &mut self.cx;
         let current = worker.sent == Some(cx.record.agreed);
         if worker.is_done() {
-            let may_go = (!member || cx.record.finished) && !worker.stays_for_snapshot(cx);
-            let has_result = worker.rest == Some(Rest::Ended) && worker.sent.is_some();
-            let check = if has_result && !member { LastCheck::of(&cx.record, worker.reached) } else { LastCheck::Skip };
-            let is_checked = check != LastCheck::Wait || worker.going;
-            if may_go && is_checked && !std::mem::replace(&mut worker.released, true) {
-                if let LastCheck::Compare(hash) = check {
-                    cx.tell(serial, ToWorker::Verify { step: worker.reached, hash });
-                }
+            if !worker.released && (!member || cx.record.finished) && worker.poll_last_check(cx, serial) {
+                worker.released = true;
                 cx.tell(serial, ToWorker::Released);
             }
         } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {

@@ -119,8 +119,14 @@ impl Host {
         // A learner that followed the members without hashing may be admitted before it is given another step.
         let step = cx.record.agreed;
         if let Some(hash) = cx.record.hash_after(step).filter(|_| !worker.checks.is_checked_at(step)) {
-            worker.checks.handle_compared(step);
-            cx.tell(serial, ToWorker::Verify { step, hash });
+            // One whose loop has ended may have stopped at an earlier step.
+            if worker.is_done() {
+                return;
+            }
+            worker.checks.verify(cx, serial, step, hash);
+        }
+        if worker.checks.is_verifying() {
+            return;
         }
         let mut opening = attempt.opening(cx, seat);
         if worker.knows_members_of.replace(attempt.epoch) != Some(attempt.epoch) {

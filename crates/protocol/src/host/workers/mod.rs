@@ -238,11 +238,17 @@ impl Host {
                 // It has ignored any word that the job is over, and is told again.
                 worker.ended = false;
             }
+            ToAgent::Verified { request, passed } => {
+                if worker.checks.handle_verified(request, passed) {
+                    worker.forget_state();
+                }
+            }
             ToAgent::Rest(rest) => {
                 if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
                     worker.finished_by = Some(cx.record.last_agreed);
                 }
                 worker.aborts = Aborts::default();
+                worker.checks.handle_rest();
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
             }
         }

@@ -16,8 +16,7 @@ impl Worker {
         let step = cx.record.agreed;
         // The first step that is given up has the members' hash of the state before it.
         let Some(hash) = cx.record.hash_after(step).or(old.hash_after(step)) else { return self.forget_state() };
-        self.checks.handle_compared(step);
-        cx.tell(serial, ToWorker::Verify { step, hash });
+        self.checks.verify(cx, serial, step, hash);
     }
 }
 

@@ -59,7 +59,7 @@ fn a_loop_goes_on_if_the_state_at_its_end_lacks_the_saved_hash() {
         let mut script = Script::default();
         assert_eq!(script.hear([committed(4), load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
         script.process.effects.clear();
-        script.hear([ToWorker::Verify { step: Step(step), hash }, ToWorker::Released]);
+        script.hear([ToWorker::Verify { request: 1, step: Step(step), hash }, ToWorker::Released]);
         assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Ready(())));
         assert_eq!(script.worker.ended(), ended);
         script.expect(effects);
@@ -73,7 +73,7 @@ fn a_learner_that_waits_for_its_commit_checks_its_state_before_it_copies_it() {
         let unchecked = apply_with(1, 5, SavedHash::After(hash), false);
         script.hear([committed(4), load(4, false), unchecked, ToWorker::End(Ending::Preempted)]);
         assert_eq!(script.next_step(None), Ok(Next::Pending));
-        assert!(script.hear([ToWorker::Verify { step: Step(5), hash }, chore(5)]).next_step(None).is_ok());
+        assert!(script.hear([ToWorker::Verify { request: 1, step: Step(5), hash }, chore(5)]).next_step(None).is_ok());
         let effects = &script.process.effects;
         assert_eq!(effects.iter().any(|effect| effect.starts_with("copy")), copies, "{effects:?}");
     }
