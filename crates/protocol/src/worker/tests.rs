@@ -47,7 +47,8 @@ impl Process for Recorder {
             ToAgent::Abandon(attempt) => format!("send abandon #{}", attempt.index),
             ToAgent::Abort(attempt) => format!("send abort #{}", attempt.index),
             ToAgent::Drifted { passed } => format!("send drifted past {passed}"),
-            ToAgent::Verified { .. } => return Ok(()),
+            ToAgent::Verified { passed: true, .. } => "send passed".into(),
+            ToAgent::Verified { passed: false, .. } => "send not passed".into(),
             other => format!("send {other:?}"),
         });
         Ok(())

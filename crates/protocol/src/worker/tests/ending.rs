@@ -51,9 +51,9 @@ fn a_state_that_arrives_after_all_is_used() {
 #[test]
 fn a_loop_goes_on_if_the_state_at_its_end_lacks_the_saved_hash() {
     let cases: [(_, _, _, &[&str]); 3] = [
-        (4, SOUND, Some(Ending::Finished), &[]),
+        (4, SOUND, Some(Ending::Finished), &["send passed"]),
         (5, !SOUND, Some(Ending::Finished), &[]),
-        (4, !SOUND, None, &["send drifted past 3", "drift after 4"]),
+        (4, !SOUND, None, &["send drifted past 3", "drift after 4", "send not passed"]),
     ];
     for (step, hash, ended, effects) in cases {
         let mut script = Script::default();
@@ -77,4 +77,24 @@ fn a_learner_that_waits_for_its_commit_checks_its_state_before_it_copies_it() {
         let effects = &script.process.effects;
         assert_eq!(effects.iter().any(|effect| effect.starts_with("copy")), copies, "{effects:?}");
     }
+}
+
+#[test]
+fn a_request_to_check_the_state_ends_the_attempt_and_is_answered() {
+    let mut script = Script::computing();
+    assert_eq!(
+        script.hear([ToWorker::Verify { request: 1, step: Step(4), hash: SOUND }]).refusal(),
+        Ok(Refusal::ByJob)
+    );
+    assert_eq!(script.next_step(None), Ok(Next::Pending));
+    script.expect(&["send passed"]);
+}
+
+#[test]
+fn a_worker_whose_loop_has_ended_answers_for_a_snapshot_that_it_will_not_load() {
+    let mut script = Script::default();
+    assert_eq!(script.hear([committed(4), load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
+    script.hear([load(9, false), ToWorker::Verify { request: 1, step: Step(9), hash: SOUND }]);
+    assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Pending));
+    script.expect(&["load 4", "send Rest(Ended)", "send not passed"]);
 }
