@@ -120,3 +120,6 @@ three calls that take messages out of order. One of them let a snapshot overtake
 
 It costs one exchange on a local socket, beside a hash of the whole state. A worker that can't make the comparison says so, and loads the state again.
 Members that end a job together now make the last check too. They used to rely on the last snapshot, which is not taken again if that step has one.
+
+The answers showed a second fault at once, in 7 of 19,200 seeds. A worker whose loop ended right after a `Load` had not reported that step, and its
+host went by a report from before the load. So it asked about the wrong step, and the check was skipped in silence. A worker now names its step when it rests.

@@ -55,7 +55,9 @@ pub enum ToAgent {
     Drifted {
         passed: Step,
     },
-    Rest(Rest),
+    /// It takes no part in steps for now, and has the state after this step. An earlier `Reached` can't say which, since
+    /// that may have crossed a `Load`.
+    Rest(Rest, Step),
     /// It has had its notice, and is held in a step or for the last snapshot.
     Noticed,
     /// It has called `abort`, so every member is to compute the step again.

@@ -182,7 +182,7 @@ impl Agent {
 
     fn tell(&mut self, serial: Serial, message: ToWorker<Buffer>) {
         let answer = match message {
-            ToWorker::Apply { step, .. } if step >= LAST_STEP => ToAgent::Rest(Rest::Ended),
+            ToWorker::Apply { step, .. } if step >= LAST_STEP => ToAgent::Rest(Rest::Ended, step),
             ToWorker::Load { step, .. } | ToWorker::Apply { step, .. } => ToAgent::Reached(step),
             ToWorker::Open(opening) if opening.step <= LAST_STEP => return self.computing.push((serial, opening)),
             ToWorker::Verify { request, .. } => ToAgent::Verified { request, passed: true },

@@ -308,7 +308,7 @@ impl<B> Worker<B> {
     /// Tells the agent that the worker takes no part in steps until it polls for one again. Flush first.
     pub fn rest<P: Process<Buffer = B>>(&mut self, process: &mut P, rest: Rest) -> Result<(), P::Error> {
         self.presence = Presence::Resting(rest);
-        process.send(ToAgent::Rest(rest))
+        process.send(ToAgent::Rest(rest, self.applied()))
     }
 
     /// Tells the agent that the worker leaves before the end of a loop. Flush first, and wait with [`Self::poll_released`] next.
@@ -322,10 +322,8 @@ impl<B> Worker<B> {
     /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
         let applied = self.applied();
-        // The host takes a snapshot that it has sent for loaded, and waits for an answer about that.
-        let is_to_load = self.inbox.iter().any(|message| matches!(message, ToWorker::Load { .. }));
         let is_due = |message: &ToWorker<B>| match message {
-            ToWorker::Verify { step, .. } => *step <= applied || is_to_load,
+            ToWorker::Verify { step, .. } => *step <= applied,
             ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
             _ => false,
         };

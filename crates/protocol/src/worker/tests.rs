@@ -49,6 +49,7 @@ impl Process for Recorder {
             ToAgent::Drifted { passed } => format!("send drifted past {passed}"),
             ToAgent::Verified { passed: true, .. } => "send passed".into(),
             ToAgent::Verified { passed: false, .. } => "send not passed".into(),
+            ToAgent::Rest(rest, _) => format!("send Rest({rest:?})"),
             other => format!("send {other:?}"),
         });
         Ok(())

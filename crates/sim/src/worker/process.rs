@@ -121,7 +121,7 @@ impl Process for Simulated<'_> {
 
     fn send(&mut self, message: ToAgent) -> Result<(), Error> {
         match message {
-            ToAgent::Rest(rest) => trace!(self.world, Story, "{} rests: {rest:?}", name(&self.id)),
+            ToAgent::Rest(rest, _) => trace!(self.world, Story, "{} rests: {rest:?}", name(&self.id)),
             ToAgent::Drifted { .. } if self.user.drifted.is_none() && !self.user.misreplayed => {
                 let what = format!("{} has a sound state, but can't replay the next step", name(&self.id));
                 self.world.check(broken(Promise::Joiner, what));

@@ -89,3 +89,21 @@ impl Host {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Time;
+    use crate::host::DiskContents;
+    use crate::local::{Introduction, ToAgent};
+    use crate::membership::HostInfo;
+
+    #[test]
+    fn a_loop_has_ended_at_the_step_that_the_worker_names_and_not_at_one_that_has_crossed_a_load() {
+        let mut host = Host::new(HostInfo::default(), DiskContents::default());
+        host.handle_attached(Time::ZERO, 1, Introduction::default());
+        host.handle_worker(Time::ZERO, 1, ToAgent::Reached(Step(6)));
+        host.handle_worker(Time::ZERO, 1, ToAgent::Rest(Rest::Ended, Step(34)));
+        assert!(!host.workers[&1].stops_before(Step(34)));
+    }
+}

@@ -243,7 +243,10 @@ impl Host {
                     worker.forget_state();
                 }
             }
-            ToAgent::Rest(rest) => {
+            ToAgent::Rest(rest, applied) => {
+                if rest == Rest::Ended {
+                    worker.reached = applied;
+                }
                 if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
                     worker.finished_by = Some(cx.record.last_agreed);
                 }

@@ -89,12 +89,3 @@ fn a_request_to_check_the_state_ends_the_attempt_and_is_answered() {
     assert_eq!(script.next_step(None), Ok(Next::Pending));
     script.expect(&["send passed"]);
 }
-
-#[test]
-fn a_worker_whose_loop_has_ended_answers_for_a_snapshot_that_it_will_not_load() {
-    let mut script = Script::default();
-    assert_eq!(script.hear([committed(4), load(4, false)]).next_step(Some(4)), Ok(Next::Ended(Rest::Ended)));
-    script.hear([load(9, false), ToWorker::Verify { request: 1, step: Step(9), hash: SOUND }]);
-    assert_eq!(script.worker.poll_released(&mut script.process), Ok(Poll::Pending));
-    script.expect(&["load 4", "send Rest(Ended)", "send not passed"]);
-}
