@@ -232,6 +232,8 @@ pub struct Heartbeat {
     pub advancing: Advancing,
     /// It was told to copy pieces, and has probed these sources and members in vain.
     pub unreached: Vec<HostId>,
+    /// The leader's pings don't arrive, so it is not the fault of other hosts if they can't reach this one.
+    pub misses_leader: bool,
     /// The host has the results of this step, and of all uncommitted ones before it.
     pub holds: Option<AttemptId>,
     /// The bytes that it has saved and fetched so far.

@@ -20,8 +20,8 @@ pub struct Peer {
     pub hello: Hello,
     pub connected: Time,
     pub heard: Time,
-    /// When it connected, or its last silence ended.
-    pub heard_since: Time,
+    /// Since when it has been heard, and has heard the leader, without a gap.
+    pub in_touch_since: Time,
     pub beat: Heartbeat,
     /// When that came.
     pub beaten: Time,
@@ -112,7 +112,7 @@ impl Fleet {
             hello,
             connected: now,
             heard: now,
-            heard_since: now,
+            in_touch_since: now,
             beat: Heartbeat::default(),
             beaten: now,
             activity: Activity::default(),
@@ -136,8 +136,8 @@ impl Fleet {
     pub fn hear(&mut self, now: Time, host: HostId) -> Option<Duration> {
         let was_silent = !self.is_heard(now, host);
         let peer = self.peers.get_mut(&host)?;
-        if was_silent {
-            peer.heard_since = now;
+        if was_silent || peer.beat.misses_leader {
+            peer.in_touch_since = now;
         }
         Some(now.saturating_sub(std::mem::replace(&mut peer.heard, now)))
     }

@@ -19,6 +19,8 @@ const MOST_BYTES: u64 = 128 << 20;
 const PROBE_AFTER: Duration = ms(500);
 /// The host is cut off once its probes have had no answer for this long.
 const CUT_OFF_AFTER: Duration = ms(1_000);
+/// A host that nothing reaches says so this soon, which is before any other host blames itself for not reaching it.
+pub const MISSES_LEADER_AFTER: Duration = ms(700);
 /// So many members are probed beside the sources, which may have died.
 const PROBED_MEMBERS: usize = 3;
 

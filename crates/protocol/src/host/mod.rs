@@ -529,6 +529,7 @@ impl Host {
             holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             unreached: self.copying.unreached(&self.cx),
+            misses_leader: self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER,
             moved: self.cx.activity.moved(),
             saving: self.cx.saving_progress(),
             downloading: self.supply.image_progress(&self.cx),

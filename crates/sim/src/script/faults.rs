@@ -181,6 +181,15 @@ impl Script {
         })
     }
 
+    /// Holds up all that other hosts and coordinators send to a host. What it sends still arrives.
+    pub fn cut_towards_host(&mut self, host: usize) -> Ongoing {
+        self.begin(&format!("nothing reaches m{host}"), Reach::Machine(host), |Cluster { world, .. }, until| {
+            for other in (0..world.net.ledger()).filter(|other| *other != host) {
+                world.net.cut(other, host, until);
+            }
+        })
+    }
+
     /// The ledger answers nothing.
     pub fn stop_ledger(&mut self) -> Ongoing {
         self.begin("the ledger is down", Reach::Shared, |cluster, until| {

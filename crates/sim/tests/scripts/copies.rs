@@ -161,3 +161,70 @@ fn a_spare_that_could_not_reach_a_paused_host_counts_as_soon_as_that_host_return
         job.settle();
     });
 }
+
+fn is_copy_of_snapshot(request: Request) -> bool {
+    matches!(request, Request::ToHost { message: ToHost::Copy(order), .. } if order.id.kind == PieceKind::Slice)
+}
+
+#[test]
+fn nothing_is_committed_with_one_copy_on_a_member_that_nothing_reaches() {
+    Setup { hosts: 1, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        // The spare must not take the member's place.
+        job.pause_worker(1, 0);
+        let order = intercept_the_spares_copy(job);
+        // The member first syncs the record with the last step's hash, which would otherwise hold the next one up.
+        job.run_for(ms(600));
+        job.cut_towards_host(0);
+        job.release(order);
+        job.expect_throughout(secs(5), "every piece has both copies", |job| fewest_copies(job, 0..2) == 2);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_spare_that_is_cut_off_keeps_its_snapshot_for_half_a_minute_while_steps_go_on() {
+    Setup { hosts: 1, spares: 1, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        let order = job.intercept("the order to copy a snapshot", is_copy_of_snapshot);
+        job.cut(&[Node::Host(0)], &[Node::Host(1)]);
+        job.release(order);
+        let (old, before) = (job.snapshot(), job.committed());
+        job.expect_throughout(secs(29), "the older snapshot is kept", |job| job.snapshot() == old);
+        assert!(job.committed() > before + 150);
+        // The spare can't rebuild the newer steps, so the job survives no lost disk either way.
+        job.expect_within(secs(10), "the log has stopped growing", |job| job.snapshot() > old);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_last_snapshot_with_one_copy_never_replaces_steps_that_all_have_two() {
+    Setup { hosts: 1, spares: 1, last_step: Some(30), timings: 2, ..Setup::default() }.play(|job| {
+        job.run_until_committed(25);
+        let order = job.intercept("the order to copy the last snapshot", is_copy_of_snapshot);
+        job.release(order);
+        job.cut(&[Node::Host(0)], &[Node::Host(1)]);
+        job.run_until_waiting_for("to copy the new snapshot");
+        job.expect_within(secs(45), "the spare has left", |job| {
+            assert!(job.disk(1).pieces.keys().any(|key| key.step.0 == 25), "the spare has let the log go");
+            !job.is_running(1)
+        });
+        job.settle();
+    });
+}
+
+#[test]
+fn a_snapshot_waits_for_a_spare_that_is_silent_for_a_moment() {
+    Setup { hosts: 1, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        let order = job.intercept("the order to copy a snapshot", is_copy_of_snapshot);
+        let pause = job.pause_host(1);
+        job.release(order);
+        let (old, before) = (job.snapshot(), job.committed());
+        job.expect_throughout(secs(2), "the older snapshot is kept", |job| job.snapshot() == old);
+        assert!(job.committed() > before + 5);
+        job.end(pause);
+        job.settle();
+    });
+}

@@ -9,9 +9,12 @@
 //! | has a disk that is late | yes: it is waited for, unless enough others can take its share |
 //! | says that its disk fails or hangs | no, until it says otherwise |
 //! | is silent | no |
-//! | is no member, and can reach no host that has the pieces | no, until it reaches one |
+//! | is no member, and can reach no host that has the pieces, although the leader can | no, until it reaches one |
 //! | is leaving a job that goes on | no |
 //! | has only just connected, and has no worker yet | no, so that a host in a crash loop holds nothing up |
+//!
+//! A snapshot also deletes what it replaces, and no step waits for it. So with fewer than `--copies` copies it waits
+//! longer than a step does for a host that has some of the older data: see [`awaited_holder`].
 //!
 //! A copy that is lost later is replaced at once, by a new snapshot. New steps don't wait for that.
 
@@ -19,7 +22,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use super::MEMBER_SILENT;
 use crate::clock::ms;
+use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::Peer;
 use crate::piece::Replicas;
@@ -31,6 +36,9 @@ const MOST_LOG_DESCRIPTION: usize = 4 << 20;
 const SETTLED: Duration = ms(2_000);
 /// Nobody could reach a host while it was away. This long after its return, the others have tried again and said so.
 const PROBED_AGAIN: Duration = ms(1_000);
+/// The log grows while a snapshot waits, and a job can't finish without one. So a wait that protects no more than the
+/// older steps ends after this long.
+const LONGEST_WAIT: Duration = ms(30_000);
 
 /// Whether a host has a part in the job, so that it keeps copies and is a witness of commit records.
 pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
@@ -53,9 +61,10 @@ pub fn replica_hosts(cx: &Context) -> impl Iterator<Item = &Peer> {
     })
 }
 
-/// Whether a host that is no member can't reach hosts which are alive. A member's links are tested by every step.
+/// Whether a host that is no member can't reach hosts which hear the leader and are heard by it. A member's links are
+/// tested by every step.
 pub fn is_cut_off(cx: &Context, peer: &Peer) -> bool {
-    let has_had_time = |other: &Peer| cx.since(other.heard_since) >= PROBED_AGAIN;
+    let has_had_time = |other: &Peer| cx.since(other.in_touch_since) >= PROBED_AGAIN;
     let is_alive = |host: &HostId| cx.fleet.is_heard(cx.now, *host) && cx.fleet.get(*host).is_some_and(has_had_time);
     let has_missed_a_live_host = peer.beat.unreached.iter().any(is_alive);
     has_missed_a_live_host && cx.record.membership.crew(peer.info().id).is_none()
@@ -71,6 +80,33 @@ fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterat
 pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
     let heard: Replicas = synced.iter().copied().filter(|host| cx.fleet.is_heard(cx.now, *host)).collect();
     are_enough(cx.config.copies, &heard, replica_hosts(cx))
+}
+
+/// A host for which a new snapshot still waits, although one of its parts [has enough](has_enough) copies on `synced`.
+///
+/// Such a host has some of what the snapshot would release, and is cut off, briefly silent or only just restarted. Once
+/// the snapshot has `waited` for [`LONGEST_WAIT`], it only has to survive as many lost disks as the job does without it.
+pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Option<HostId> {
+    if synced.len() >= cx.config.copies as usize {
+        return None;
+    }
+    // When a job ends, all of its hosts say goodbye, and their disks are what is left of it.
+    let stays = |peer: &Peer| peer.goodbye.is_none() || is_cut_off(cx, peer);
+    let is_there = |peer: &&Peer| cx.since(peer.heard) < MEMBER_SILENT && !peer.beat.disk_failing && stays(peer);
+    let is_among = |hosts: &[HostId], host: HostId| hosts.iter().any(|other| other.disk == host.disk);
+    let older = || needed_replicas(&cx.record.commit);
+    let hosts = cx.fleet.iter().filter(is_there).map(|peer| peer.info().id);
+    let holder = hosts.filter(|host| !is_among(synced, *host)).find(|host| older().any(|it| is_among(it, *host)))?;
+    let is_connected = |host: &&HostId| cx.fleet.ids().any(|other| other.disk == host.disk);
+    let is_as_safe = || older().any(|replicas| replicas.iter().filter(is_connected).count() <= synced.len());
+    (waited < LONGEST_WAIT || !is_as_safe()).then_some(holder)
+}
+
+/// The hosts of each part of the snapshot and of the log after it.
+fn needed_replicas(commit: &CommitRecord) -> impl Iterator<Item = &Replicas> {
+    // A part without shards has no replica hosts.
+    let log = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
+    commit.snapshot.iter().flat_map(|snapshot| &snapshot.replicas).chain(log)
 }
 
 /// How well the committed steps are protected.
@@ -105,10 +141,8 @@ impl Protection {
         let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
         let staying: Vec<&Peer> = replica_hosts(cx).filter(stays).take(cx.config.copies as usize).collect();
 
-        // A part without shards has no replica hosts.
-        let log = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
         let (mut copies, mut lacks_copies) = (None::<u32>, false);
-        for replicas in snapshot.replicas.iter().chain(log) {
+        for replicas in needed_replicas(commit) {
             let left: Replicas = replicas.iter().copied().filter(|host| reachable.contains(host)).collect();
             copies = Some(copies.unwrap_or(u32::MAX).min(left.len() as u32));
             lacks_copies |= !are_enough(cx.config.copies, &left, staying.iter().copied());

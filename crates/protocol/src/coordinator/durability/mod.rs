@@ -386,6 +386,8 @@ impl Durability {
             )
         } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
             cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
+        } else if let Some(reason) = self.snapshot_copies.holdup(cx) {
+            reason
         } else if self.is_held_back {
             format!("{}{}", why_unprotected(cx), moving::writes(cx))
         } else if let Some(step) = self.segments.first_unsaved() {

@@ -30,6 +30,7 @@ struct Spreading {
     /// With the copies that it had at first.
     snapshot: Arc<Manifest>,
     copies: DiskCopies,
+    began: Time,
     /// When each host first failed to fetch each part.
     failures: BTreeMap<(HostId, u32), Time>,
     /// Why the snapshot can't be completed.
@@ -64,14 +65,26 @@ impl SnapshotCopies {
         if cx.sink() == Sink::Disk {
             // A snapshot that its own writers gave enough copies doesn't wait for the next `advance`.
             let begun = self.0.as_ref().filter(|spreading| Arc::ptr_eq(&spreading.snapshot, &new.manifest));
-            let copies = match begun {
-                Some(spreading) => &spreading.copies,
-                None => &Spreading::begin(cx, &new.manifest).copies,
+            let spreading = match begun {
+                Some(spreading) => spreading,
+                None => &Spreading::begin(cx, &new.manifest),
             };
-            copies.is_complete(cx).then_some(())?;
-            Arc::make_mut(&mut new.manifest).replicas = copies.replicas(cx).map(|(_, hosts)| hosts).collect();
+            if !spreading.copies.is_complete(cx) || spreading.awaited_holder(cx).is_some() {
+                return None;
+            }
+            Arc::make_mut(&mut new.manifest).replicas = spreading.copies.replicas(cx).map(|(_, hosts)| hosts).collect();
         }
         Some(new)
+    }
+
+    /// What the snapshot of the newest step is waiting for, if that is a host which can't copy it.
+    pub fn holdup(&self, cx: &Context) -> Option<String> {
+        let spreading =
+            self.0.as_ref().filter(|it| it.snapshot.step == cx.record.agreed && it.copies.is_complete(cx))?;
+        Some(format!(
+            "{}, to copy the new snapshot before its older one is deleted. If it can't reach the other hosts, stop it",
+            cx.fleet.name(spreading.awaited_holder(cx)?)
+        ))
     }
 
     /// The hosts whose copies are waited for.
@@ -100,7 +113,13 @@ impl Spreading {
     fn begin(cx: &Context, manifest: &Arc<Manifest>) -> Self {
         let parts = (0..).zip(manifest.replicas.iter().cloned());
         let copies = DiskCopies::new(cx.now, parts, manifest.id);
-        Self { snapshot: manifest.clone(), copies, failures: BTreeMap::new(), damage: None }
+        Self { snapshot: manifest.clone(), copies, began: cx.now, failures: BTreeMap::new(), damage: None }
+    }
+
+    fn awaited_holder(&self, cx: &Context) -> Option<HostId> {
+        // The job's own snapshot releases nothing when it is given further copies.
+        cx.record.commit.snapshot.as_ref().filter(|older| older.id != self.snapshot.id)?;
+        self.copies.replicas(cx).find_map(|(_, synced)| copies::awaited_holder(cx, &synced, cx.since(self.began)))
     }
 
     fn order_copies(&mut self, cx: &mut Context, manifest: &Manifest) {

@@ -20,7 +20,7 @@ fn job(hosts: DiskId) -> Context {
     let info = |disk| HostInfo { id: host(disk), ..HostInfo::default() };
     for disk in 1..=hosts {
         cx.fleet.connect(cx.now, Hello { host: info(disk), job: None, has_unknown_data: false });
-        cx.fleet.get_mut(host(disk)).unwrap().heard_since = ms(0);
+        cx.fleet.get_mut(host(disk)).unwrap().in_touch_since = ms(0);
         cx.fleet.get_mut(host(disk)).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
     let crews = vec![Crew { host: info(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
@@ -76,6 +76,35 @@ fn a_lost_copy_calls_for_a_repair_and_holds_no_step_back() {
     assert!(protection.copies == 2 && protection.lacks_copies && protection.allows_commit(&cx));
     cx.fleet.remove(host(4));
     assert!(!Protection::of(&cx).lacks_copies);
+}
+
+#[test]
+fn a_snapshot_with_too_few_copies_waits_for_a_host_that_has_the_older_one() {
+    type Change = fn(&mut Peer);
+    let rows: [(&str, Change, bool); 6] = [
+        ("cut off", |peer| peer.beat.unreached = vec![host(1)], true),
+        ("silent for a second", |peer| peer.heard = ms(9_000), true),
+        ("silent for longer", |peer| peer.heard = ms(7_000), false),
+        ("failing", |peer| peer.beat.disk_failing = true, false),
+        ("leaving", |peer| peer.goodbye = Some(ms(10_000)), false),
+        ("cut off as the job ends", |peer| (peer.goodbye, peer.beat.unreached) = (Some(ms(0)), vec![host(1)]), true),
+    ];
+    let with_older = |parts: &[&[DiskId]]| {
+        let mut cx = job(3);
+        let replicas = parts.iter().map(|disks| disks.iter().copied().map(host).collect()).collect();
+        Arc::make_mut(&mut cx.record.commit).snapshot = Some(Arc::new(Manifest { replicas, ..Manifest::default() }));
+        cx
+    };
+    for (what, change, waits) in rows {
+        let mut cx = with_older(&[&[1, 2]]);
+        change(cx.fleet.get_mut(host(2)).unwrap());
+        assert_eq!(awaited_holder(&cx, &[host(1)], LONGEST_WAIT), waits.then_some(host(2)), "{what}");
+    }
+    assert_eq!(awaited_holder(&with_older(&[&[1]]), &[host(1)], ms(0)), None);
+    assert_eq!(awaited_holder(&with_older(&[&[1, 2]]), &[1, 3, 4].map(host), ms(0)), None);
+    let no_safer = with_older(&[&[1, 2], &[1]]);
+    assert_eq!(awaited_holder(&no_safer, &[host(1)], ms(29_000)), Some(host(2)));
+    assert_eq!(awaited_holder(&no_safer, &[host(1)], LONGEST_WAIT), None);
 }
 
 #[test]
