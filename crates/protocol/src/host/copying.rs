@@ -94,6 +94,13 @@ impl Copying {
         let Some(Begun { order, fetching_since }) = self.begun.get_mut(&id) else { return };
         if let Err(missing) = outcome {
             let sources = std::mem::take(&mut order.sources);
+            // The orders that wait for the same sources would fail a few at a time. The leader may know of others by now.
+            let has_other_source = |order: &CopyOrder| order.sources.iter().any(|source| !sources.contains(source));
+            let (kept, hopeless) = self.queued.drain(..).partition(|it| it.id.kind != id.kind || has_other_source(it));
+            self.queued = kept;
+            for CopyOrder { id, .. } in hopeless {
+                cx.send(ToLeader::Copied { id, error: Some(CopyError::Fetch(missing.clone())) });
+            }
             self.probe(cx, sources);
             return self.end(cx, id, Some(CopyError::Fetch(missing)));
         }

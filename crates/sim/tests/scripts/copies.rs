@@ -228,3 +228,18 @@ fn a_snapshot_waits_for_a_spare_that_is_silent_for_a_moment() {
         job.settle();
     });
 }
+
+#[test]
+fn queued_orders_to_copy_from_a_host_that_has_died_are_all_given_anew() {
+    Setup { hosts: 1, spares: 2, state_bytes: 3 << 30, timings: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        let writes = job.hold(|request| matches!(request, Request::WriteCopy { host: 2, is_log: false }));
+        job.expect_within(secs(70), "one spare is late with a snapshot", |job| job.is_holding(writes));
+        let old = job.snapshot();
+        job.run_for(secs(2));
+        job.power_off_host(0);
+        job.release(writes);
+        job.expect_within(secs(6), "it has copied the rest from the other", |job| job.snapshot() > old);
+        job.settle();
+    });
+}
