@@ -417,7 +417,7 @@ pub struct CopiedPiece {
     pub len: u64,
     /// See [`crate::piece::Location::hash`].
     pub hash: Option<u64>,
-    /// Its place in the store, if it may be read from there too.
+    /// Its place in a store. With one, it may also be read from the store, and from the host's own disk.
     pub stored: Option<StoredAt>,
 }
 

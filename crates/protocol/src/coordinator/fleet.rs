@@ -161,13 +161,17 @@ impl Fleet {
         });
     }
 
+    /// The processes that have, or had, the same disk as this host.
+    pub fn on_disk_of(&self, host: HostId) -> impl Iterator<Item = &Peer> {
+        self.peers.range(HostId { boot: 0, ..host }..=HostId { boot: u32::MAX, ..host }).map(|(_, peer)| peer)
+    }
+
     /// A host that is heard, has the same disk id, and connected earlier. Since a directory is locked by its host, either
     /// that process has only just ended, or one directory is a copy of the other.
     pub fn earlier_twin(&self, now: Time, host: HostId) -> Option<&Peer> {
         let order = (self.get(host)?.connected, host);
-        let same_disk = self.peers.range(HostId { boot: 0, ..host }..=HostId { boot: u32::MAX, ..host });
-        let mut earlier = same_disk.filter(|(id, peer)| (peer.connected, **id) < order);
-        earlier.find(|(id, _)| self.is_heard(now, **id)).map(|(_, peer)| peer)
+        let mut earlier = self.on_disk_of(host).filter(|peer| (peer.connected, peer.info().id) < order);
+        earlier.find(|peer| self.is_heard(now, peer.info().id))
     }
 
     pub fn get(&self, host: HostId) -> Option<&Peer> {

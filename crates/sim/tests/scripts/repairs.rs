@@ -83,6 +83,44 @@ fn hosts_that_come_and_go_while_the_job_waits_do_not_fill_the_disks() {
     });
 }
 
+/// Restarts everything, and runs until the job is ready to commit its next step.
+fn restart(job: &mut Script, copies: u32) {
+    job.black_out();
+    job.start_all();
+    job.run_until("the copies count again", |job| job.status().copies == copies);
+}
+
+#[test]
+fn machines_that_keep_restarting_before_their_next_step_do_not_fill_their_disks() {
+    for (hosts, copies) in [(1, 1), (5, 3)] {
+        Setup { hosts, embedded: hosts == 1, min_workers: hosts as u32, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            restart(job, copies);
+            let step = job.ledger().agreed;
+            let slices = |job: &Script, host| {
+                job.disk(host).pieces.keys().filter(|key| key.kind == PieceKind::Slice && key.step == step).count()
+            };
+            let before = Vec::from_iter((0..hosts).map(|host| slices(job, host)));
+            (0..4).for_each(|_| restart(job, copies));
+            assert_eq!(job.ledger().agreed, step);
+            assert_eq!(Vec::from_iter((0..hosts).map(|host| slices(job, host))), before);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_restarted_host_that_has_lost_its_slices_counts_only_once_it_has_them_again() {
+    Setup { min_workers: 3, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        restart(job, 3);
+        job.damage_disk(0, |disk| disk.pieces.clear());
+        restart(job, 3);
+        assert!(job.ledger().commit.needed().all(|location| job.disk(0).pieces.contains_key(&location.key)));
+        job.settle();
+    });
+}
+
 #[test]
 fn a_learner_that_reaches_no_other_host_does_not_fill_the_disks_while_the_job_waits() {
     Setup { hosts: 4, late_hosts: 1, min_workers: 4, ..Setup::default() }.play(|job| {

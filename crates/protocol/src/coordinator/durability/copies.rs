@@ -97,7 +97,7 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     let older = || needed_replicas(&cx.record.commit);
     let hosts = cx.fleet.iter().filter(is_there).map(|peer| peer.info().id);
     let holder = hosts.filter(|host| !is_among(synced, *host)).find(|host| older().any(|it| is_among(it, *host)))?;
-    let is_connected = |host: &&HostId| cx.fleet.ids().any(|other| other.disk == host.disk);
+    let is_connected = |host: &&HostId| cx.fleet.on_disk_of(**host).next().is_some();
     let is_as_safe = || older().any(|replicas| replicas.iter().filter(is_connected).count() <= synced.len());
     (waited < LONGEST_WAIT || !is_as_safe()).then_some(holder)
 }

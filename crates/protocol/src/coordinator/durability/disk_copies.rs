@@ -112,8 +112,12 @@ impl DiskCopies {
                 continue;
             }
             let Candidates { punctual, all } = candidates.get_or_insert_with(|| self.candidates(cx, holders));
-            let mut added = punctual.place_beside(taken.clone(), wanted);
-            added.extend(all.place_beside(taken.iter().chain(&added).copied().collect(), wanted));
+            let returned =
+                restarted(cx, copies).into_iter().filter(|host| all.contains(*host) && !taken.contains(host));
+            let mut added: Replicas = returned.take(wanted - taken.len()).collect();
+            for ring in [punctual, all] {
+                added.extend(ring.place_beside(taken.iter().chain(&added).copied().collect(), wanted));
+            }
             for host in added {
                 orders.entry(host).or_default().push(part);
                 let source = if holders.contains(&host) { Source::Memory } else { Source::Network };
@@ -157,9 +161,11 @@ impl DiskCopies {
         Candidates { punctual: ring(&peers), all }
     }
 
-    /// The hosts that a part can be fetched from: those that have synced it, and a few of the `holders`.
+    /// The hosts that a part can be fetched from: those whose disks have synced it, and a few of the `holders`.
     pub fn sources(&self, cx: &Context, part: u32, holders: &BTreeSet<HostId>) -> Vec<HostInfo> {
-        let mut hosts = self.parts.get(&part).map(|copies| synced(cx, copies)).unwrap_or_default();
+        let copies = self.parts.get(&part).map_or(&[][..], Vec::as_slice);
+        let mut hosts = synced(cx, copies);
+        hosts.extend(restarted(cx, copies));
         let turn = (self.start % holders.len().max(1) as u64) as usize + part as usize;
         let onward = holders.iter().cycle().skip(turn % holders.len().max(1)).take(holders.len());
         let others = onward.filter(|host| !hosts.contains(host) && cx.fleet.is_heard(cx.now, **host));
@@ -172,6 +178,14 @@ impl DiskCopies {
 fn synced(cx: &Context, copies: &[PartCopy]) -> Replicas {
     let synced = copies.iter().filter(|copy| copy.synced.is_some()).map(|copy| copy.host);
     synced.filter(|host| cx.fleet.is_heard(cx.now, *host)).collect()
+}
+
+/// The hosts that had synced the part before they restarted, and not since. Their disks may have come back old or
+/// damaged, so such a copy counts only once its host has been told to make it again, and has found it there.
+fn restarted(cx: &Context, copies: &[PartCopy]) -> BTreeSet<HostId> {
+    let synced = Vec::from_iter(copies.iter().filter_map(|copy| copy.synced.and(Some(copy.host))));
+    let same_disks = synced.iter().flat_map(|host| cx.fleet.on_disk_of(*host)).map(|peer| peer.info().id);
+    same_disks.filter(|host| cx.fleet.is_heard(cx.now, *host) && !synced.contains(host)).collect()
 }
 
 fn may_still_sync(cx: &Context, host: HostId) -> bool {

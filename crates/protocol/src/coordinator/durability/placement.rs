@@ -43,6 +43,10 @@ impl Ring {
         self.hosts.len()
     }
 
+    pub fn contains(&self, host: HostId) -> bool {
+        self.hosts.iter().any(|(other, _)| *other == host)
+    }
+
     /// The replica hosts of the next piece: on as many machines as there are, and on different hosts beyond that.
     pub fn place(&mut self, copies: u32) -> Replicas {
         self.place_beside(Replicas::new(), copies as usize)

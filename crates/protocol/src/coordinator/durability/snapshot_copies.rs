@@ -14,8 +14,8 @@ use super::snapshots::Snapshots;
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
 use crate::coordinator::Context;
-use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, ToHost};
-use crate::piece::PieceKind;
+use crate::message::{CopiedPiece, CopyError, CopyId, CopyOrder, Sink, StoredAt, ToHost};
+use crate::piece::{Location, PieceKind};
 use crate::saved::Manifest;
 use crate::{HostId, Time};
 
@@ -50,7 +50,7 @@ impl SnapshotCopies {
         };
         self.0.take_if(|spreading| !Arc::ptr_eq(&spreading.snapshot, manifest));
         let spreading = self.0.get_or_insert_with(|| Spreading::begin(cx, manifest));
-        let is_there = |host| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < SILENT);
+        let is_there = |host| cx.fleet.on_disk_of(host).any(|peer| cx.since(peer.heard) < SILENT);
         if spreading.copies.has_lost_a_part(is_there) {
             snapshots.give_up(cx, "every host that had one of its slices was lost".into());
         } else if let Some(damage) = spreading.damage.take() {
@@ -127,10 +127,12 @@ impl Spreading {
         for (host, parts) in self.copies.assign(cx, &no_holders) {
             for part in parts {
                 let slices = manifest.locations().skip(part as usize).step_by(manifest.replicas.len());
+                // The host looks on its own disk first for a piece that has been saved.
+                let stored = |slice: &Location| Some(StoredAt { object: slice.object, offset: slice.offset });
                 let order = CopyOrder {
                     id: CopyId { kind: PieceKind::Slice, of: manifest.id, part },
                     pieces: slices
-                        .map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash, stored: None })
+                        .map(|it| CopiedPiece { key: it.key, len: it.len, hash: it.hash, stored: stored(&it) })
                         .collect(),
                     sources: self.copies.sources(cx, part, &no_holders),
                 };

@@ -2,24 +2,31 @@
 //!
 //! Disks are trimmed by step, so a further snapshot of the same step would release nothing. A job that takes no step for
 //! a while, and loses a host every few seconds, would fill its disks with them. So the snapshot that it has is given
-//! further copies, like a new one, and a commit record names it again with its new replica hosts.
+//! further copies, like a new one, and a commit record names it again with its new replica hosts. A host that has
+//! restarted with its disk only has to check the copy that it has.
 
 use std::sync::Arc;
 
 use super::super::copies::Protection;
-use crate::HostId;
 use crate::coordinator::Context;
+use crate::coordinator::fleet::Peer;
+use crate::piece::Replicas;
 use crate::saved::Manifest;
 
 /// The job's snapshot with the copies that are left, if giving it more is all the repair that the job needs.
 pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
     let commit = &cx.record.commit;
     let snapshot = commit.snapshot.as_ref().filter(|it| it.step == cx.record.agreed && commit.store.is_none())?;
-    let protection = Protection::of(cx);
-    if !protection.lacks_copies || protection.copies == 0 {
+    let stays = |peer: &Peer| peer.goodbye.is_none() && cx.fleet.is_heard(cx.now, peer.info().id);
+    let has_a_disk = |hosts: &Replicas| hosts.iter().any(|host| cx.fleet.on_disk_of(*host).any(stays));
+    // One from before an operator's decision may have been only a cache, or found by luck.
+    let is_usable = snapshot.owner.generation == commit.id.generation && snapshot.replicas.iter().all(has_a_disk);
+    if !is_usable || !Protection::of(cx).lacks_copies {
         return None;
     }
-    let stays = |host: &HostId| cx.fleet.get(*host).is_some_and(|peer| peer.goodbye.is_none());
-    let replicas = snapshot.replicas.iter().map(|hosts| hosts.iter().copied().filter(stays).collect()).collect();
-    Some(Arc::new(Manifest { replicas, ..Manifest::clone(snapshot) }))
+    let mut remains = Manifest::clone(snapshot);
+    for hosts in &mut remains.replicas {
+        hosts.retain(|host| cx.fleet.get(*host).is_none_or(|peer| peer.goodbye.is_none()));
+    }
+    Some(Arc::new(remains))
 }
