@@ -47,6 +47,52 @@ They are now left out only if the rest survive as many. The quorum rule is uncha
   3.4 s a step and 10 s a snapshot, so a repair would barely end before the next loss. Such a job needs a store. This is arithmetic, not a measurement.
 - A copying host begins no further part while 128 MiB of the log, or of a snapshot, are in its memory.
 
+### A snapshot and a host that is out of reach
+Seed 93262969 committed a snapshot with one copy, on a member's host that nothing could reach, and the sound spare deleted the older one.
+There were two mistakes.
+
+**The wrong host was blamed.** The leader still heard the member, so it took the spare's failed probes for the spare's fault. A host now says
+in its heartbeats when it has not heard the leader for 0.7 s, and nobody counts as cut off for missing such a host. This covers steps too.
+
+**A snapshot was treated like a step.** A step with fewer copies puts only itself at risk. A snapshot also deletes all that came before it.
+
+| option | verdict |
+| --- | --- |
+| Remove the exception: wait for every connected host | The simplest rule, but one firewall between a member and a spare would stop all commits for ever. |
+| Remove it for snapshots alone | The log grows until the disk is full. A spare that was never reachable, and has nothing to lose, would cause that too. |
+| A snapshot needs as many copies as the weakest piece that it replaces | That would not have helped here, where a repair was due and some pieces had one copy. And once one step is committed without the spare, it protects nothing. |
+| The spare keeps its older pieces, whatever is committed | No record would name them, so nothing could use them. |
+| A snapshot waits for any host that has older data. After 30 s it needs only as many copies as the weakest piece that it replaces | Chosen (`awaited_holder` in `copies.rs`). |
+
+So a cut of less than 30 s, or a silence of less than 3 s, deletes nothing that is not replaced. After a longer cut the job has been committing steps
+without the spare, and survives no more lost disks with the older snapshot than with the new one. If no such step was committed, the wait has no end
+of its own, and `status` names the host. That stops no step. At the end of a job the workers leave with a warning after their `timeout`, and the log has every step.
+My first version forgot that all hosts then say goodbye, and let the last snapshot through with one copy just as they left. Its script showed that.
+
+At the real size, a member that logs 5.26 GB every 3.4 s adds 46 GB to its log in those 30 s. A job with `--copies` reachable hosts never waits.
+
+**The quarter of a second stays for steps.** A silent member is removed about as soon. Waiting longer for its disk would make every loss in a
+small job stall for that long, and the step's other copies and the older data are untouched.
+
+### A source that has died
+A host works on 128 MiB of its orders at a time, and each names the sources that the leader knew when it gave it. In seed 76841290 the source
+died, and the orders for 3 GB failed in turn, after 3 s each. The leader could give all of them anew, but a host's old orders would still be
+in its queue wherever the new ones went to another host. So the host itself hands back every queued order that has no other source.
+
+### A host that restarts
+A restarted host's copies don't count, since its disk may have come back old. So after a restart of a single machine the repair was a new
+snapshot, of the same step each time if no step came between, and none of those released another.
+
+| option | verdict |
+| --- | --- |
+| Count a copy by its disk | A disk that was restored from a backup would count for pieces that it lacks. |
+| Delete snapshots of the same step by their ids | Disks free whole files, and a host doesn't know which snapshot a learner is reading. |
+| Ask the host for a list of its pieces | It reads the whole disk, and needs timeouts of its own. |
+| Order the host to copy the part, before any other host | Chosen. It finds the slices on its own disk, checks their hashes, and writes nothing. If they are gone, it fetches them like any host. |
+
+The first restart after a step still takes a snapshot, which replaces the log. Each further one reads 15.8 GB, where it wrote as much.
+On real processes, with a state of 40 MB, the disk stayed at 78 MB through five restarts.
+
 ## With a store
 **An object that gives errors** is suspect from the first, and `survives` says so. It is read again between the other objects, and is
 replaced after ten errors that each followed a successful read of something else (`scrub_reads.rs`). My first rule was three errors in
@@ -65,6 +111,12 @@ takes over an hour, so at the real size most objects are replaced before they ar
 
 It costs one small request's round trip before each receipt. In the simulator, with a store that takes 30 ms a request, a `commit` step
 went from 239 to 272 ms. `advance` doesn't wait for it (163 and 170 ms, within the runs' spread), and the next segment is put meanwhile.
+
+### A slice that loses its holders
+Only the three hosts that copied a slice can put it, and a lost one is not replaced. I left that as it is. No record names a snapshot until the leader
+has found every slice in the store, and nothing is deleted before that. So a snapshot that is lost releases nothing, and the members take another.
+It delays only a repair or the trimming of the log. At the real size each of 64 hosts puts 250 MB, which takes seconds. With a loss every 10 s,
+three neighbours are almost never lost within that time.
 
 ## The simulator
 The oracle now counts the disks that synced each new piece, and the witnesses, against the hosts that no fault has touched for 2.5 s.

@@ -6,8 +6,8 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## Snapshots
 - Seed 103053 on `195b9e5` hangs. After an accepted loss the only members have lost their states and the store lacks the snapshot, so
   a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
-- A slice that loses a holder gets no new one while it waits for the store. So a snapshot is still lost with all three holders of one
-  slice, which is likely once a quarter of the fleet is replaced during one snapshot.
+- With a store, a snapshot in progress is given up and taken again if all three holders of one slice are lost before it is put.
+  That costs time, and [no committed data](copies.md#a-slice-that-loses-its-holders).
 - A loop of the plain API that has borrowed the state at a `flush` or a `break` is found out by a fingerprint. Above 256 KiB that reads only
   a sample, so a change to a few elements inside a large array can still be proved and saved, if the step's result has no saved hash yet.
 - A second run of a job whose last step has no saved hash believes the majority of the replays that end within 3 s of the first.
@@ -17,8 +17,9 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
 
 ## Copies
-- **A snapshot can be committed with one copy** while the only member's host is cut off in one direction from a sound spare, and it releases the older
-  snapshot (seed 93262969 in [sweeps.md](sweeps.md)). Nothing should be released until its replacement is as safe.
+- A spare that is cut off from the members stops counting for steps after 2 s, and for snapshots after 30 s. It then deletes its older copies.
+  Waiting for it would let one firewall stop the job ([copies.md](copies.md#a-snapshot-and-a-host-that-is-out-of-reach)).
+- A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
 - A lost copy is replaced only by a new snapshot from members. A job that has finished, or has no members, replaces none.
 - A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
   `survives` says so, and a snapshot follows when it returns.
@@ -40,6 +41,7 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
 - On hosts' disks, the slices of a snapshot that was given up stay until a later snapshot is committed, since disks are trimmed by step.
+  So a machine that dies in the middle of every snapshot still fills its disk.
 - A full disk drops only its own held pieces, and the leader goes on holding on the others.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
   a lost record names.
@@ -53,9 +55,7 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
 
 ## The review of the saved data
-The first two were reproduced in the simulator, and the rest were found by reading ([review-saved-data.md](review-saved-data.md)).
-- Without a store, a restart of every host that has some slice still costs a new snapshot of the same step, since a restarted host's copies
-  don't count. None is deleted until a later step has a snapshot. So a single machine that keeps restarting before its next step fills its disk.
+The first was reproduced in the simulator, and the rest were found by reading ([review-saved-data.md](review-saved-data.md)).
 - A store that is filled to its last byte by an unfinished snapshot has no room for a new leader's fence, and that leader deletes nothing of
   the snapshot. The job waits for "the store, to take the fence".
 - With a store, snapshots that replace damaged ones of the same step are all kept until a later step has one.

@@ -12,7 +12,7 @@ once, and had not been used before. The second run followed a fix for the first 
 | seed | commit | what happens | state |
 | --- | --- | --- | --- |
 | 90212559 (everyday), 91176183 | `aa33e57` | **A wrong state is saved.** A learner had replayed a step wrongly, and waited for a commit. Its host asked it to check its state, and counted that as done. The worker left the request in its inbox, and took a snapshot. | Fixed by `fe7a2dc`. Its test is of the worker's rules alone, and both seeds pass with it. |
-| 93262969 | `fe7a2dc` | **A snapshot is committed with one copy,** although a second host is sound, and the older snapshot is released. The only member's host is cut off in one direction. No step is lost in that run, but one lost disk would lose them all. An aimed sweep had shown this once before, with two faults. | Open. |
+| 93262969 | `fe7a2dc` | **A snapshot is committed with one copy,** although a second host is sound, and the older snapshot is released. The only member's host is cut off in one direction. No step is lost in that run, but one lost disk would lose them all. An aimed sweep had shown this once before, with two faults. | [Fixed](copies.md#a-snapshot-and-a-host-that-is-out-of-reach), with scripts. |
 | 91076915 | `aa33e57` | **Reported as a second history.** A coordinator with an empty ledger and another job's store is killed and corrected, and its fence lands 28 ms later. By reading, the oracle wrongly judges that fence by the new coordinator's ledger. | Open. |
 | 90281580 (everyday) | `aa33e57` | The job waits for silent members, where the oracle expects it to name a loss. | [Fixed](#waits-for-repairs-and-lost-data). |
 | 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Fixed: [the first](#waits-for-repairs-and-lost-data) and [the second](#the-last-round). |
@@ -73,6 +73,7 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 75070011 | On one machine, the only worker with the state waited a minute for others that could get none. Each `instep recover` began the minute again. | It is admitted after 3 s. |
 | 75944689, 75379351 | `status` said that the log could not be replayed while another worker was downloading it. | It says so only when no learner is downloading. This has only its seeds: the script that was tried passed without the fix. |
 | 76633631 | **Committed steps were lost.** A snapshot's record was lost by the store and the ledger before any host had synced it, and what it released was already deleted. | Deleting waits for a disk ([retention.md](retention.md#deleting)). |
+| 76841290 | A host's queued orders to copy a 3 GB snapshot named a source that had died. They failed a few at a time, after 3 s each, while commits waited. | The first failure hands back all that have no other source. |
 
 ### What was wrong with the simulator
 | seeds | cause | correction |
@@ -111,7 +112,6 @@ Each cause has a script that fails without its fix.
 | 75836816 | a796196 | Two jobs are created in turn while the ledger is rolled back. The ledger has the first and rightly asks for `instep recover`, but the oracle follows the second. |
 | 75174696 | a796196 | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
 | 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
-| 76841290 | a796196 | A host's queued orders to copy a 3 GB snapshot name a source that has died. They fail a few at a time, after 3 s each, while commits wait. The leader should give all of them anew after the first failure. |
 
 Seed 73969254 also shows a weakness of the rule of seniority. One worker that had been away longest outranked four, since the two
 of them that had stayed were on one host, although the other two had taken steps with those.
