@@ -153,7 +153,9 @@ impl Probing {
         let members = cx.record.membership.crews.iter().map(|crew| &crew.host);
         let others = members.filter(|host| host.id != cx.info.id && !self.sources.contains(host));
         let before = std::mem::take(&mut self.first_probed);
-        for host in self.sources.iter().chain(others.take(PROBED_MEMBERS)) {
+        // A host that has restarted is among its own sources, and reaching itself would show nothing.
+        let sources = self.sources.iter().filter(|host| host.id != cx.info.id);
+        for host in sources.chain(others.take(PROBED_MEMBERS)) {
             self.first_probed.insert(host.id, before.get(&host.id).copied().unwrap_or(cx.now));
             cx.out.push_back(Action::ProbePeer(host.clone()));
         }
@@ -190,6 +192,14 @@ mod tests {
         assert_eq!(fetches(&mut cx), []);
         copying.handle_written(&mut cx, first, None);
         assert_eq!(fetches(&mut cx), [(3, 0)]);
+    }
+
+    #[test]
+    fn a_host_that_is_its_own_source_does_not_probe_itself() {
+        let mut cx = Context::default();
+        let sources = vec![cx.info.clone()];
+        Copying::default().probe(&mut cx, sources);
+        assert!(cx.out.is_empty());
     }
 
     #[test]
