@@ -105,7 +105,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - **Two live leaders, and a lost fence.** A rival on a copy of the ledger fences the store and refuses a step, the store loses that fence,
   and the first leader commits the refused attempt. [No leader can tell](shared-store.md#two-live-leaders-and-a-lost-fence), and it is listed as a limit.
   The oracle doesn't excuse it. A script showed it; no sweep has yet.
-- A dry run binds no later command if its ledger is then lost. `instep store --accept-data-loss` has no dry run.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. It now keeps that step from its
   learners, so that none reloads (`4f0df4b`), but no script covers a host that made that leader no promise.

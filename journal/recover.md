@@ -58,8 +58,26 @@ the loss greater without a word. Where should the dry run's result be kept?
 | **In the ledger** | Chosen. It holds until the job agrees another step, so no timer decides when it is stale. |
 
 A command that would lose more fails, and doesn't replace the forecast. Otherwise a script that retries would get the greater
-loss at its second try. A command without a dry run puts its own forecast there and prints it first, which binds it across a
-change of leader.
+loss at its second try.
+
+That left a gap, which a review found. Whoever needs `instep recover` is in the middle of a disaster, and the ledger may be lost
+between the two commands. The bare command was then bound by nothing.
+
+| option | result |
+| --- | --- |
+| Refuse the flag unless a forecast is found | It binds, but `--accept-data-loss` by itself is part of the interface. |
+| The hosts or the store keep the forecast too | The loss grows exactly when those go, and they would take the bound along. |
+| Only the operator's machine keeps it | It removes a ledger entry, but nothing binds a command from another machine or from a new container, which is an ordinary way to work. |
+| **The ledger and the operator's machine** | Chosen. A command escapes only if the ledger is lost *and* it comes from another machine. Then nothing that it can reach differs from a history with no dry run. |
+
+The machine's copy is a file named after the job, since a lost ledger usually means a new address too. The client doesn't know the job
+beforehand. So the leader announces the job and the loss, and goes on only when the command comes back with a bound: the file's, or
+else what was announced. That replaced two rules. A command without a dry run used to put a forecast of its own in the ledger, and
+the leader went on as soon as it had *sent* the announcement, which the operator might never see. Even a loss of nothing is announced,
+because steps that went with the ledger and their hosts leave no trace.
+
+`instep store` had no dry run. Without the flag it already means "move the job", and waits through an outage, so that could not become the
+dry run as it is for `recover`. It got `--dry-run`, and shares the forecast.
 
 A test with real processes also showed that a command which arrived while the term's checkpoint was on its way to the ledger was
 never answered. Recovery had no more use for it, and the leader took it for one that it had already seen.

@@ -95,6 +95,23 @@ def test_one_machine_is_recovered_by_its_directory(cluster, machine):
     assert min(offer.step for offer in events_of(cluster, "offered", [host])) == kept + 1
 
 
+def test_a_dry_run_binds_the_command_although_the_ledger_is_lost(cluster):
+    store = cluster.dir / "store"
+    host = start_alone(cluster, args=RARE_SNAPSHOTS, store=store.as_uri())
+    advance(cluster, [host], 10)
+    kill(host)
+
+    def recover(directory, *flags):
+        return cluster.command("recover", "--dir", directory, "--store", store.as_uri(), *flags)
+
+    assert "the newest that is known to be committed" in recover(host.dir).stdout
+    for path in store.rglob("*"):
+        if path.is_file() and "records" not in path.parts:
+            path.unlink()
+    refused = recover(cluster.dir / "another", "--accept-data-loss")
+    assert refused.returncode == 1 and "more would be lost" in refused.stderr
+
+
 def test_a_directory_without_a_job_is_refused_and_given_none(cluster):
     refused = cluster.command("recover", "--accept-data-loss", "--dir", cluster.dir / "typo")
     assert refused.returncode == 1 and "no job" in refused.stderr

@@ -71,8 +71,18 @@ RECOVERY = [
     ),
     scripted(
         "forecast-ignored",
-        [Edit(ACCEPT, "!loss.is_within(printed)", "false && !loss.is_within(printed)")],
+        [Edit(ACCEPT, "!loss.is_within(&printed.loss)", "false && !loss.is_within(&printed.loss)")],
         "no_more_is_given_up_than_the_dry_run_printed_even_by_another_coordinator",
+    ),
+    scripted(
+        "operators-bound-ignored",
+        [Edit(ACCEPT, "bound.into_iter().chain(in_ledger)", "in_ledger.into_iter()")],
+        "a_dry_run_binds_the_command_although_the_ledger_is_lost_in_between",
+    ),
+    scripted(
+        "ledgers-forecast-ignored",
+        [Edit(ACCEPT, "bound.into_iter().chain(in_ledger)", "bound.into_iter().chain(in_ledger.filter(|_| false))")],
+        "a_dry_run_binds_a_command_from_another_machine",
     ),
     scripted(
         "errors-taken-for-loss",

@@ -31,6 +31,7 @@ class Cluster:
         self.etcd_members: list[Process] = []
         self.env = {name: value for name, value in os.environ.items() if not name.startswith("INSTEP_")}
         self.env |= {"HARNESS_DIR": str(directory), "INSTEP_LOG": os.environ.get("INSTEP_LOG", "info")}
+        self.env["XDG_STATE_HOME"] = str(directory / "state")
         self.env |= {"PYTHONUNBUFFERED": "1", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
         self.connection_flags: list[str] = []
         """For coordinators, hosts and `status`, such as `--no-tls`."""

@@ -5,12 +5,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use instep_agent::{Options, Source};
+use instep_agent::{Options, Source, random};
 use instep_net::Security;
 use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::coordinate::{self, JobArgs, Purpose};
+use crate::forecasts;
 use crate::operate::Target;
 
 /// A decision lapses unless it is repeated.
@@ -55,13 +56,16 @@ pub struct ChangeStore {
     /// Go on even if the old store can't be reached, and give up any committed steps that only it has.
     #[arg(long)]
     accept_data_loss: bool,
+    /// Only print what --accept-data-loss would give up. That command then gives up no more.
+    #[arg(long, conflicts_with = "accept_data_loss")]
+    dry_run: bool,
     /// Give up if it isn't done by then. Steps wait while the snapshot and the log are copied.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
 }
 
 pub fn init(args: Init) -> anyhow::Result<ExitCode> {
-    decide(&args.target, DecisionKind::Init, false, args.timeout)
+    decide(&args.target, Decision::new(random(), DecisionKind::Init, false), args.timeout)
 }
 
 pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {
@@ -69,11 +73,12 @@ pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {
         ensure!(args.store.is_some() || dir.join("pieces").is_dir(), "no job has run in {}", dir.display());
         start_unless_running(dir, args.store, args.target.security.load()?)?;
     }
-    decide(&args.target, DecisionKind::Recover, args.accept_data_loss, args.timeout)
+    decide(&args.target, Decision::new(random(), DecisionKind::Recover, args.accept_data_loss), args.timeout)
 }
 
 pub fn change_store(args: ChangeStore) -> anyhow::Result<ExitCode> {
-    decide(&args.target, DecisionKind::Store(args.url), args.accept_data_loss, args.timeout)
+    let decision = Decision::new(random(), DecisionKind::Store(args.url), args.accept_data_loss);
+    decide(&args.target, Decision { is_dry_run: args.dry_run, ..decision }, args.timeout)
 }
 
 /// Runs a coordinator and a host without workers on `dir`, for as long as this process lives.
@@ -102,8 +107,7 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
 }
 
 /// Repeats one decision, through changes of leader, until it is carried out or refused.
-fn decide(target: &Target, kind: DecisionKind, accept_data_loss: bool, timeout: u32) -> anyhow::Result<ExitCode> {
-    let command = Command::Decide(Decision { id: instep_agent::random(), kind, accept_data_loss });
+fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Result<ExitCode> {
     let security = target.security.load()?;
     crate::runtime()?.block_on(async {
         let began = Instant::now();
@@ -113,17 +117,29 @@ fn decide(target: &Target, kind: DecisionKind, accept_data_loss: bool, timeout: 
         while Instant::now() < deadline {
             // A job on one machine has a new address after every restart.
             let coordinators = target.coordinators()?;
+            let command = Command::Decide(decision.clone());
             let ask = instep_coordinator::ask_within(Duration::ZERO, &coordinators, &security, &command);
             let Ok(answer) = timeout_at(deadline, ask).await else { break };
             reason = match answer {
                 Ok(Answer::Done(outcome)) => {
                     println!("{outcome}");
+                    decision.bound.iter().for_each(|bound| forecasts::forget(bound.job));
+                    return Ok(ExitCode::SUCCESS);
+                }
+                Ok(Answer::Forecast(outcome, forecast)) => {
+                    println!("{outcome}");
+                    if let Err(error) = forecasts::save(&forecast) {
+                        eprintln!("warning: only the ledger will remember this dry run: {error:#}");
+                    }
                     return Ok(ExitCode::SUCCESS);
                 }
                 Ok(Answer::Refused(why)) => bail!(why),
                 Ok(Answer::Waiting(reason)) => reason,
-                Ok(Answer::Announced(loss)) => {
-                    eprintln!("{loss}");
+                Ok(Answer::Announced(text, forecast)) => {
+                    if decision.bound.is_none() && !forecast.loss.is_nothing() {
+                        eprintln!("{text}");
+                    }
+                    decision.bind(&forecast, forecasts::load(forecast.job)?);
                     continue;
                 }
                 Ok(_) => bail!("the leader's answer makes no sense"),

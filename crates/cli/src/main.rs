@@ -4,6 +4,7 @@ mod address;
 mod coordinate;
 mod decide;
 mod export;
+mod forecasts;
 mod logs;
 mod operate;
 mod run;

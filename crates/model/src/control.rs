@@ -125,7 +125,7 @@ impl Machine for Control {
     fn handle(&mut self, input: Input) -> Vec<Output> {
         match input {
             Input::Init => {
-                let init = Decision { id: 1, kind: DecisionKind::Init, accept_data_loss: false };
+                let init = Decision::new(1, DecisionKind::Init, false);
                 self.machine.handle_command(self.now, Command::Decide(init));
             }
             Input::Hello(hello) => self.machine.handle_hello(self.now, hello),

@@ -1,11 +1,11 @@
-//! What `instep recover` would give up, and the limits on that which the ledger remembers between two commands.
+//! What `--accept-data-loss` would give up, and the limits on that which are remembered between two commands.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use crate::commit::CommitRecord;
-use crate::{AttemptId, Step};
+use crate::{AttemptId, JobId, Step};
 
 /// A reason to think that there are committed steps which the chosen commit record lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,26 +49,16 @@ impl Loss {
     }
 }
 
-/// A loss that an operator has been shown. It holds until the job agrees another step, unless it
-/// [outlasts steps](Self::outlasts_steps).
+/// A loss that an operator has been shown.
+///
+/// The ledger keeps that of the last dry run, for a command from any machine. The operator's machine keeps it too, and
+/// sends it as [`Decision::bound`](crate::message::Decision::bound), since the ledger may be lost in between.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Forecast {
+    /// The job that it is about.
+    pub job: JobId,
     /// What was printed.
     pub loss: Loss,
-    /// The one command with `--accept-data-loss` that it binds. That of a dry run is `None`, and binds whichever comes.
-    pub command: Option<u64>,
-}
-
-impl Forecast {
-    /// A dry run that found nothing lost is usually of a running job. It holds until the next `instep recover`.
-    pub fn outlasts_steps(&self) -> bool {
-        self.command.is_none() && self.loss.is_nothing()
-    }
-
-    /// Whether the command with this id may give up no more than this.
-    pub fn binds(&self, command: u64) -> bool {
-        self.command.is_none_or(|own| own == command)
-    }
 }
 
 /// How far a log can be replayed, when workers keep failing to reach its end with the saved hashes.

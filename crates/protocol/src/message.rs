@@ -13,6 +13,7 @@ use crate::cursor::Pace;
 use crate::demand::Demand;
 use crate::lineage::Ballot;
 use crate::local::Copied;
+use crate::loss::Forecast;
 use crate::loss::ReplayLimit;
 use crate::membership::{HostInfo, Member};
 use crate::mismatch::Conduct;
@@ -69,8 +70,33 @@ pub struct Decision {
     /// Drawn at random by the client, so that a repetition is not taken for a second decision.
     pub id: u64,
     pub kind: DecisionKind,
-    /// Committed steps may be given up. Without this, `Recover` only says what would be.
+    /// Committed steps may be given up.
     pub accept_data_loss: bool,
+    /// The leader only says what would be given up if that were accepted.
+    pub is_dry_run: bool,
+    /// The most that may be given up: what the operator's last dry run printed, or else what this command was first
+    /// [announced](Answer::Announced). Nothing is given up without it.
+    pub bound: Option<Forecast>,
+}
+
+impl Decision {
+    /// A command as it is first sent. `Recover` is a dry run unless it accepts a loss.
+    pub fn new(id: u64, kind: DecisionKind, accept_data_loss: bool) -> Self {
+        let is_dry_run = kind == DecisionKind::Recover && !accept_data_loss;
+        Self { id, kind, accept_data_loss, is_dry_run, bound: None }
+    }
+
+    /// Takes the bound for the job of an `announced` loss, unless it has one. `dry_run` is what the operator's machine
+    /// has kept.
+    pub fn bind(&mut self, announced: &Forecast, dry_run: Option<Forecast>) {
+        let earlier = self.bound.take().into_iter().chain(dry_run).find(|it| it.job == announced.job);
+        self.bound = earlier.or_else(|| Some(announced.clone()));
+    }
+
+    /// Whether it gives up a store that is of no use, or asks what that would cost.
+    pub fn may_give_up_store(&self) -> bool {
+        matches!(self.kind, DecisionKind::Store(_)) && (self.accept_data_loss || self.is_dry_run)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,8 +130,10 @@ pub enum Answer {
     Done(String),
     /// The decision is under way, and waits for this.
     Waiting(String),
-    /// The decision is about to be carried out, and will give up no more than this.
-    Announced(String),
+    /// The decision would give this up, and waits to be repeated with a [`Decision::bound`].
+    Announced(String, Forecast),
+    /// The dry run has ended, with this outcome.
+    Forecast(String, Forecast),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

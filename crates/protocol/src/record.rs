@@ -67,7 +67,7 @@ pub enum Body {
     Commit(Box<CommitUpdate>),
     /// The members have reached the end of their loop, and the last snapshot is of the last step.
     Finish,
-    /// `instep recover` has found what it would give up.
+    /// A dry run has found what would be given up.
     Forecast(Forecast),
     /// Workers can't replay the log to its end; or with `None`, one has after all.
     ReplayLimit(Option<ReplayLimit>),
@@ -164,7 +164,8 @@ pub struct Record {
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
 
-    /// The most that `instep recover` may give up.
+    /// The most that `--accept-data-loss` may give up. It holds until such a command is carried out or another step is
+    /// agreed. One that found nothing lost is usually of a running job, and outlasts steps.
     pub forecast: Option<Forecast>,
     /// It outlives the workers that found it, for `instep recover` to go by.
     pub replay_limit: Option<ReplayLimit>,
@@ -290,7 +291,7 @@ impl Record {
         self.newcomers.clear();
         self.deal.hands.clear();
         self.finished = false;
-        self.forecast.take_if(|forecast| !forecast.outlasts_steps());
+        self.forecast.take_if(|forecast| !forecast.loss.is_nothing());
         self.replay_limit = None;
     }
 

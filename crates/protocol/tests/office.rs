@@ -16,7 +16,7 @@ fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
     coordinator.handle_hello(now, Hello { host: host.clone(), job: None, has_unknown_data: false });
     coordinator.handle_page(now, Page::default());
     coordinator.handle_appended(now, true);
-    let init = Decision { id: 1, kind: DecisionKind::Init, accept_data_loss: false };
+    let init = Decision::new(1, DecisionKind::Init, false);
     coordinator.handle_command(now, Command::Decide(init));
     let (mut items, mut read) = (Vec::new(), None);
     while now < Duration::from_secs(1) {

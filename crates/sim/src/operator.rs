@@ -1,6 +1,7 @@
 //! The operator: the one who creates the job, changes its store, and accepts a loss.
 
 use instep_protocol::Time;
+use instep_protocol::loss::Forecast;
 use instep_protocol::message::{Answer, Decision, DecisionKind};
 
 use crate::control::Input;
@@ -22,16 +23,36 @@ pub struct Operator {
     pub has_accepted_a_loss: bool,
     /// What a leader last said to the newest decision.
     pub answer: Option<Answer>,
+    /// What the last dry run has left on the operator's machine.
+    pub forecast: Option<Forecast>,
     running: Option<Running>,
 }
 
 impl Operator {
     pub fn new(store: Option<StoreId>) -> Self {
-        Self { store, has_stopped: false, has_accepted_a_loss: false, answer: None, running: None }
+        Self { store, has_stopped: false, has_accepted_a_loss: false, answer: None, forecast: None, running: None }
     }
 
     pub fn running(&self) -> Option<&Decision> {
         self.running.as_ref().map(|running| &running.decision)
+    }
+
+    /// Keeps bounds and forecasts as the real client does. A dry run that has ended is then simply done.
+    fn hear(&mut self, id: u64, mut answer: Answer) -> Answer {
+        let Some(Running { decision, .. }) = self.running.as_mut().filter(|it| it.decision.id == id) else {
+            return answer;
+        };
+        match &answer {
+            Answer::NotLeader(_) => return answer,
+            Answer::Announced(_, forecast) => decision.bind(forecast, self.forecast.clone()),
+            Answer::Forecast(report, forecast) => {
+                self.forecast = Some(forecast.clone());
+                answer = Answer::Done(report.clone());
+            }
+            Answer::Done(_) if decision.bound.is_some() => self.forecast = None,
+            _ => {}
+        }
+        self.answer.insert(answer).clone()
     }
 
     pub fn interrupt_at(&mut self, time: Time) {
@@ -44,9 +65,13 @@ impl Operator {
 impl World {
     /// Starts a command, in place of any that is running.
     pub fn decide(&mut self, kind: DecisionKind, accept_data_loss: bool) {
-        let decision = Decision { id: self.rng.u64(..), kind, accept_data_loss };
+        let decision = Decision::new(self.rng.u64(..), kind, accept_data_loss);
+        self.begin_decision(decision);
+    }
+
+    pub fn begin_decision(&mut self, decision: Decision) {
         trace!(self, Story, "an operator decides: {decision:?}");
-        self.operator.has_accepted_a_loss |= accept_data_loss;
+        self.operator.has_accepted_a_loss |= decision.accept_data_loss;
         self.operator.answer = None;
         self.operator.running = Some(Running { decision, since: self.now, until: None });
     }
@@ -77,15 +102,15 @@ impl World {
 
     /// One answer in eight is lost, so that the command is repeated after it is done.
     pub fn hear_answer(&mut self, id: u64, answer: Answer) {
-        if self.operator.running().is_some_and(|it| it.id == id) && !matches!(answer, Answer::NotLeader(_)) {
-            self.operator.answer = Some(answer.clone());
-        }
+        let answer = self.operator.hear(id, answer);
         if !matches!(answer, Answer::Done(_) | Answer::Refused(_)) || self.one_in(8) {
             return;
         }
         let Some(running) = self.operator.running.take_if(|running| running.decision.id == id) else { return };
         trace!(self, Story, "the operator is told: {answer:?}");
-        if let (DecisionKind::Store(url), Answer::Done(_)) = (running.decision.kind, answer) {
+        if let (Decision { kind: DecisionKind::Store(url), is_dry_run: false, .. }, Answer::Done(_)) =
+            (running.decision, answer)
+        {
             self.operator.store = url.as_deref().map(StoreId::parse);
         }
     }

@@ -133,8 +133,10 @@ impl Job {
             if let Some((_, event)) = events.next_if(|(step, _)| *step <= committed && job.decision.is_none()) {
                 job.begin(event);
             }
-            if let Some(Answer::Done(_)) = job.decision.clone().and_then(|it| job.command(Command::Decide(it))) {
-                job.decision = None;
+            match job.decision.clone().and_then(|it| job.command(Command::Decide(it))) {
+                Some(Answer::Done(_)) => job.decision = None,
+                Some(Answer::Announced(_, forecast)) => job.decision.iter_mut().for_each(|it| it.bind(&forecast, None)),
+                _ => {}
             }
             let next_stop = events.peek().map_or(LAST_STEP, |(step, _)| *step);
             let last = if job.decision.is_some() { Step(0) } else { next_stop };
@@ -153,7 +155,7 @@ impl Job {
     }
 
     fn begin(&mut self, event: Event) {
-        let decide = |id, kind| Some(Decision { id, kind, accept_data_loss: false });
+        let decide = |id, kind| Some(Decision::new(id, kind, false));
         match event {
             Event::Init => self.decision = decide(1, DecisionKind::Init),
             Event::Rollback => {
@@ -170,7 +172,7 @@ impl Job {
                 }
                 self.coordinator = coordinator(self.setup, 2);
                 self.connect();
-                self.decision = Some(Decision { id: 2, kind: DecisionKind::Recover, accept_data_loss: true });
+                self.decision = Some(Decision::new(2, DecisionKind::Recover, true));
             }
             Event::ChangeStore => {
                 self.decision = decide(3, DecisionKind::Store(self.setup.store.is_none().then(|| STORE.into())));

@@ -23,15 +23,8 @@ pub struct Decisions {
     concluded: Option<(u64, Answer)>,
     /// The id of the last one during which the job's store was found to be of no use.
     store_failed_during: Option<u64>,
-    announcement: Option<Announcement>,
-}
-
-/// What a command is about to give up.
-#[derive(Clone, Debug)]
-struct Announcement {
-    decision: u64,
-    /// `None` once the command has been told.
-    text: Option<String>,
+    /// The id of the one that waits for its bound, and what it is told.
+    announcement: Option<(u64, Answer)>,
 }
 
 impl Decisions {
@@ -45,16 +38,12 @@ impl Decisions {
     }
 
     pub fn gives_up_store(&self) -> bool {
-        self.current().is_some_and(|decision| {
-            let is_accepted = matches!(decision.kind, DecisionKind::Store(_)) && decision.accept_data_loss;
-            is_accepted && self.store_failed_during == Some(decision.id)
-        })
+        self.current().is_some_and(|it| it.may_give_up_store() && self.store_failed_during == Some(it.id))
     }
 
-    /// Has the command print the text, the next time that it asks. Returns whether that has happened.
-    pub fn announce(&mut self, id: u64, text: String) -> bool {
-        self.announcement.take_if(|announcement| announcement.decision != id);
-        self.announcement.get_or_insert(Announcement { decision: id, text: Some(text) }).text.is_none()
+    /// Tells the command what it would give up, the next time that it asks.
+    pub fn announce(&mut self, id: u64, text: String, forecast: Forecast) {
+        self.announcement = Some((id, Answer::Announced(text, forecast)));
     }
 
     pub fn conclude(&mut self, id: u64, answer: Answer) {
@@ -67,28 +56,30 @@ impl Decisions {
     }
 }
 
-/// The id of the dry run of `instep recover` that is under way, if one is.
-fn dry_run(cx: &Context) -> Option<u64> {
-    cx.decisions.current().filter(|it| it.kind == DecisionKind::Recover && !it.accept_data_loss).map(|it| it.id)
-}
-
 /// A dry run binds the next command even if a running leader finds that nothing is lost, so the ledger is told first.
 pub fn due_forecast(cx: &Context, leader: &Leader) -> Option<Forecast> {
-    dry_run(cx).filter(|_| leader.has_all_it_needs(cx))?;
+    let dry_run = cx.decisions.current().filter(|it| it.is_dry_run)?;
+    // A store that works is copied, and never given up.
+    let is_safe =
+        if dry_run.may_give_up_store() { cx.own_store_trouble().is_none() } else { leader.has_all_it_needs(cx) };
     let state = cx.committed.state();
-    Some(Forecast { loss: Loss { had: state, kept: state, ..Loss::default() }, command: None })
+    is_safe.then(|| Forecast { job: cx.record.commit.job, loss: Loss { had: state, kept: state, ..Loss::default() } })
 }
 
 /// The ledger has that forecast.
-pub fn handle_forecast_recorded(cx: &mut Context) {
-    if let Some(id) = dry_run(cx) {
-        cx.decisions.conclude(id, nothing_is_lost(cx));
+pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
+    if let Some(dry_run) = cx.decisions.current().filter(|it| it.is_dry_run) {
+        let report = if dry_run.may_give_up_store() {
+            "Nothing would be given up, since the job's data can be reached where it is.".into()
+        } else {
+            nothing_is_lost(cx)
+        };
+        cx.decisions.conclude(dry_run.id, Answer::Forecast(report, forecast.clone()));
     }
 }
 
-fn nothing_is_lost(cx: &Context) -> Answer {
-    let step = cx.committed.step;
-    Answer::Done(format!("Nothing is lost: the job is at step {step}, and its members have the state."))
+fn nothing_is_lost(cx: &Context) -> String {
+    format!("Nothing is lost: the job is at step {}, and its members have the state.", cx.committed.step)
 }
 
 impl Coordinator {
@@ -112,6 +103,7 @@ impl Coordinator {
         let mut awaited = "the leader";
         let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
         let answer = match (&decision.kind, cx.record.job, committed) {
+            _ if decision.is_dry_run => None,
             (DecisionKind::Init, Some(job), _) if job.0 != decision.id => {
                 Some(Answer::Refused(format!("there is a job already, {job}")))
             }
@@ -134,7 +126,7 @@ impl Coordinator {
                 awaited = "running members, to save a snapshot in the new place";
                 (is_filled && !is_changing && !is_store_failing).then_some(Answer::Done(done))
             }
-            (DecisionKind::Recover, ..) if is_whole && decision.accept_data_loss => Some(nothing_is_lost(cx)),
+            (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(nothing_is_lost(cx))),
             _ => None,
         };
         // The report of a decision that recovery has carried out is better than any of those.
@@ -143,25 +135,23 @@ impl Coordinator {
             cx.decisions.conclude(decision.id, answer.clone());
             return answer;
         }
-        // Only recovery can go on without a closing record, in another place or in the same one.
-        let may_give_up_store = decision.accept_data_loss && matches!(decision.kind, DecisionKind::Store(_));
         cx.decisions.current = Some((decision.clone(), cx.now));
-        let announcement = cx.decisions.announcement.as_mut().filter(|it| it.decision == decision.id);
-        if let Some(text) = announcement.and_then(|announcement| announcement.text.take()) {
-            return Answer::Announced(text);
+        if let Some((_, announced)) = cx.decisions.announcement.take().filter(|(id, _)| *id == decision.id) {
+            return announced;
         }
         if leader.is_some() && decision.kind == DecisionKind::Recover && !is_carried_out && !is_whole {
             // After a mere question the job must need no more hosts than before it.
             let why = "an operator has asked what can be recovered".into();
             cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
-        } else if leader.is_some() && may_give_up_store && is_store_failing && !is_carried_out {
+        } else if leader.is_some() && decision.may_give_up_store() && is_store_failing && !is_carried_out {
+            // Only recovery can go on without a closing record, in another place or in the same one.
             cx.decisions.allow_giving_up_store();
-            self.step_down("an operator has given up what the store held".into());
+            self.step_down("an operator has asked to go on without the store".into());
         }
         let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));
         match self.cx.own_store_trouble() {
             // This operator has asked to leave the store, and is told what that takes.
-            Some(trouble) if matches!(decision.kind, DecisionKind::Store(_)) && !decision.accept_data_loss => {
+            Some(trouble) if matches!(decision.kind, DecisionKind::Store(_)) && !decision.may_give_up_store() => {
                 Answer::Waiting(format!("{trouble}. {}", super::moving::IF_STORE_IS_GONE))
             }
             _ => Answer::Waiting(reason.unwrap_or_else(|| awaited.into())),

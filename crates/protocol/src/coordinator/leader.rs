@@ -484,7 +484,7 @@ impl Leader {
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
-            Body::Forecast(_) => decisions::handle_forecast_recorded(cx),
+            Body::Forecast(forecast) => decisions::handle_forecast_recorded(cx, forecast),
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         if cx.record.attempt == cx.record.head {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_protocol::message::{Answer, Command, DecisionKind};
+use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
 
 use super::{LedgerBackup, Script, StoreId, ms};
 use crate::control::Input;
@@ -22,6 +22,19 @@ impl Script {
     /// Starts such a command, which repeats itself from now on, as the real client does.
     pub fn begin_decision(&mut self, kind: DecisionKind, accept_data_loss: bool) {
         self.cluster.world.decide(kind, accept_data_loss);
+    }
+
+    /// Gives `store --dry-run`, and runs until it has ended.
+    #[track_caller]
+    pub fn ask_what_changing_store_loses(&mut self, url: Option<String>) -> Answer {
+        let decision = Decision::new(self.cluster.world.rng.u64(..), DecisionKind::Store(url), false);
+        self.cluster.world.begin_decision(Decision { is_dry_run: true, ..decision });
+        self.await_decision()
+    }
+
+    /// The operator goes to another machine, which knows nothing of earlier dry runs.
+    pub fn change_operators_machine(&mut self) {
+        self.cluster.world.operator.forecast = None;
     }
 
     /// Runs until the running command is done or refused.

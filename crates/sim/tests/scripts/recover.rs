@@ -5,7 +5,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_protocol::piece::ObjectName;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
 
 /// A job with a store, whose state is so large that its first snapshot stays the only one for a while.
 fn with_a_long_log() -> Setup {
@@ -79,6 +79,62 @@ fn no_more_is_given_up_than_the_dry_run_printed_even_by_another_coordinator() {
 }
 
 #[test]
+fn a_dry_run_binds_a_command_from_another_machine() {
+    with_a_long_log().play(|job| {
+        lose_every_host(job);
+        lose_step(job, 6);
+        recover(job, false).unwrap();
+        job.change_operators_machine();
+        lose_step(job, 3);
+        assert!(recover(job, true).unwrap_err().contains("more would be lost"));
+    });
+}
+
+#[test]
+fn a_dry_run_binds_the_command_although_the_ledger_is_lost_in_between() {
+    with_a_long_log().play(|job| {
+        let last = lose_every_host(job);
+        lose_step(job, 6);
+        assert!(recover(job, false).unwrap().contains(&format!("steps 6 to {last} would be lost")));
+        job.kill_coordinator(0);
+        lose_step(job, 3);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        assert!(recover(job, true).unwrap_err().contains("more would be lost"));
+        assert!(recover(job, false).unwrap().contains("would go on after step 2."));
+        assert!(recover(job, true).unwrap().contains("goes on after step 2."));
+        job.settle();
+    });
+}
+
+#[test]
+fn giving_up_a_store_has_a_dry_run_that_binds_it() {
+    with_a_long_log().play(|job| {
+        job.run_until_committed(8);
+        let ask = |job: &mut Script| match job.ask_what_changing_store_loses(None) {
+            Answer::Done(report) => report,
+            other => panic!("the dry run has ended with {other:?}"),
+        };
+        assert!(ask(job).starts_with("Nothing would be given up"));
+        job.run_steps(3);
+        assert!(job.ledger().commit.store.is_some());
+
+        job.stop_store();
+        job.run_for(secs(5));
+        assert!(ask(job).contains("the newest that is known to be committed"));
+        let last = job.ledger().commit.id;
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.start_all();
+        let refused = job.decide(DecisionKind::Store(None), true);
+        assert!(matches!(&refused, Answer::Refused(why) if why.contains("--dry-run")), "{refused:?}");
+        assert!(ask(job).contains("No whole snapshot is left"));
+        assert_eq!(job.ledger().commit.id, last);
+        assert!(matches!(job.decide(DecisionKind::Store(None), true), Answer::Done(_)));
+        job.settle();
+    });
+}
+
+#[test]
 fn a_host_that_has_gone_since_the_dry_run_is_given_up_only_after_another() {
     Setup { hosts: 2, state_bytes: 1 << 30, ..Setup::default() }.play(|job| {
         job.run_until_committed(8);
@@ -106,7 +162,7 @@ fn a_command_without_a_dry_run_is_bound_by_what_it_printed_first() {
         job.begin_decision(DecisionKind::Recover, true);
         job.run_until(
             "it has printed the loss",
-            |job| matches!(job.answer(), Some(Answer::Announced(loss)) if loss.contains("steps 6 to")),
+            |job| matches!(job.answer(), Some(Answer::Announced(loss, _)) if loss.contains("steps 6 to")),
         );
         job.kill_coordinator(0);
         lose_step(job, 3);

@@ -49,7 +49,10 @@ pub struct PendingChange {
 impl PendingChange {
     /// Begins the change that an operator is asking for, if any.
     pub fn begin(cx: &mut Context) -> Option<Self> {
-        let Decision { id, kind: DecisionKind::Store(url), .. } = cx.decisions.current()?.clone() else { return None };
+        let Decision { id, kind: DecisionKind::Store(url), is_dry_run: false, .. } = cx.decisions.current()?.clone()
+        else {
+            return None;
+        };
         if url.as_deref().map(store_name) == cx.record.commit.store {
             return None;
         }

@@ -122,7 +122,7 @@ fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
     let mut coordinator = Coordinator::new(Config::default());
     coordinator.role = Role::Leading(Box::new(Leader::new(&cx, &Start::default(), cx.now)));
     coordinator.cx = cx;
-    let decision = |id, accept_data_loss| Decision { id, kind: DecisionKind::Store(None), accept_data_loss };
+    let decision = |id, accept_data_loss| Decision::new(id, DecisionKind::Store(None), accept_data_loss);
     coordinator.handle_decision(decision(1, false));
     let (Role::Leading(leader), cx) = (&mut coordinator.role, &mut coordinator.cx) else { unreachable!() };
     leader.durability.store_change = PendingChange::begin(cx);

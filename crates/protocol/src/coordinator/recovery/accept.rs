@@ -1,12 +1,13 @@
-//! Carrying out `instep recover`: what is kept, what the operator is told, and when steps may be given up.
+//! Carrying out `instep recover`, or `instep store` when the store is lost: what is kept, what the operator is told, and
+//! when steps may be given up.
 //!
 //! | the command | the leader |
 //! | --- | --- |
 //! | would lose steps that an unreadable object or a hung disk may hold | fails it |
-//! | is a dry run | puts its forecast in the ledger, and prints it |
-//! | accepts a loss beyond the forecast that binds it | fails it |
-//! | accepts a loss, and no forecast binds it | puts one in the ledger, and prints that before it goes on |
-//! | accepts a loss within its forecast | goes on |
+//! | is a dry run | puts its forecast in the ledger, and answers with it |
+//! | accepts a loss beyond the ledger's forecast, or beyond its own bound | fails it |
+//! | has no bound for this job | announces the loss, and waits for the command to come back with one |
+//! | accepts a loss within both | goes on |
 
 use super::Recovery;
 use super::plan::{IF_GONE, wait};
@@ -16,7 +17,7 @@ use crate::Step;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::loss::{Doubt, Forecast, Loss};
-use crate::message::{Answer, Decision, DecisionKind, Holdup};
+use crate::message::{Answer, Decision, Holdup};
 
 /// The checks that an operator's command has overruled, each with what the job was waiting for.
 pub type Overruled = Vec<(Doubt, String)>;
@@ -27,8 +28,6 @@ pub struct Accepted {
     pub record: CommitRecord,
     /// It gives something up, or rests on other pieces than the chosen record names.
     pub is_new_generation: bool,
-    /// What binds the command if this leader dies, and another gets it again.
-    pub forecast: Option<Forecast>,
     /// What the operator is told.
     pub report: String,
 }
@@ -70,44 +69,43 @@ impl Recovery {
         });
         let describe = |is_accepted| describe(&loss, salvaged.is_unreplayable, overruled, is_accepted) + &retried;
 
-        if !decision.accept_data_loss {
-            self.record_forecast(cx, Forecast { loss: loss.clone(), command: None })?;
+        let forecast = Forecast { job: chosen.job, loss: loss.clone() };
+        if decision.is_dry_run {
+            self.record_forecast(cx, &forecast)?;
             let next = "\nNothing has been changed. To go on, run the command again with --accept-data-loss.";
-            return self.end(cx, id, Answer::Done(describe(false) + if is_new_generation { next } else { "" }));
+            let has_work = is_new_generation || decision.may_give_up_store();
+            return self.end(cx, id, Answer::Forecast(describe(false) + if has_work { next } else { "" }, forecast));
         }
-        // `instep store` has no dry run.
-        let is_bound = decision.kind == DecisionKind::Recover;
-        let printed = cx.record.forecast.clone().filter(|it| is_bound && it.binds(id)).map(|it| it.loss);
-        if printed.as_ref().is_some_and(|printed| !loss.is_within(printed)) {
+        let [bound, in_ledger] =
+            [&decision.bound, &cx.record.forecast].map(|it| it.as_ref().filter(|it| it.job == chosen.job));
+        if bound.into_iter().chain(in_ledger).any(|printed| !loss.is_within(&printed.loss)) {
+            let how = if decision.may_give_up_store() { "with --dry-run in place of" } else { "without" };
             let why = format!(
-                "nothing has been given up, since more would be lost than `instep recover` printed before. {}\nhint: \
-                 bring back what has gone since, or run `instep recover` without the flag and then accept what it prints",
+                "nothing has been given up, since more would be lost than was printed before. {}\nhint: bring back what \
+                 has gone since, or run the command {how} --accept-data-loss and then accept what it prints",
                 describe(false)
             );
             return self.end(cx, id, Answer::Refused(why));
         }
-        if is_bound && printed.is_none() && !loss.is_nothing() {
-            self.record_forecast(cx, Forecast { loss: loss.clone(), command: Some(id) })?;
-        }
-        if is_bound && !loss.is_nothing() && !cx.decisions.announce(id, describe(false)) {
-            return wait("the operator's command, to print what it gives up");
+        // Even a loss of nothing is announced: the steps that a dry run counted on may have gone without a trace.
+        if bound.is_none() {
+            cx.decisions.announce(id, describe(false), forecast);
+            return wait("the operator's command, to say how much it may give up");
         }
         let report = describe(true);
         let mut record = salvaged.record;
         if loss.kept < record.state() {
             record.truncate(loss.kept);
         }
-        let forecast = printed.map(|loss| Forecast { loss, command: Some(id) });
-        Ok(Accepted { record, is_new_generation, forecast, report })
+        Ok(Accepted { record, is_new_generation, report })
     }
 
-    /// Waits until the ledger has the forecast. Another leader, or another process on this directory, may get the next
-    /// command.
-    fn record_forecast(&mut self, cx: &Context, forecast: Forecast) -> Result<(), Holdup> {
-        if cx.record.forecast.as_ref() == Some(&forecast) {
+    /// Waits until the ledger has the forecast. The next command may come from another machine.
+    fn record_forecast(&mut self, cx: &Context, forecast: &Forecast) -> Result<(), Holdup> {
+        if cx.record.forecast.as_ref() == Some(forecast) {
             return Ok(());
         }
-        self.forecast = Some(forecast);
+        self.forecast = Some(forecast.clone());
         wait("the ledger, to take what would be lost")
     }
 

@@ -45,7 +45,9 @@ impl Recovery {
             Some(Decision { kind: DecisionKind::Store(url), .. }) if cx.decisions.gives_up_store() => {
                 (url.clone(), true)
             }
-            Some(Decision { kind: DecisionKind::Store(url), .. }) if self.is_moving_to(cx, url.as_deref()) => {
+            Some(Decision { kind: DecisionKind::Store(url), is_dry_run: false, .. })
+                if self.is_moving_to(cx, url.as_deref()) =>
+            {
                 (url.clone(), false)
             }
             _ => (cx.config.store.clone(), false),
@@ -133,7 +135,7 @@ impl Recovery {
         }
         let is_new_generation = abandons_store || accepted.is_new_generation;
         let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
-        start.state.forecast = accepted.forecast;
+        start.state.forecast = None;
         start.outcome = Some((decision.id, accepted.report));
         Ok(Plan::Begin(Box::new(start)))
     }
