@@ -116,6 +116,8 @@ def test_a_store_that_cannot_be_reached_is_left_only_with_the_flag(cluster, targ
     refused = cluster.attempt("store", new or "--none", "--timeout", 3)
     assert refused.returncode == 1 and "--accept-data-loss" in refused.stderr
     assert cluster.status()["store"] == old
+    assert "Nothing has been changed" in cluster.operate("store", new or "--none", "--dry-run")
+    assert cluster.status()["store"] == old
 
     # The workers have the state, so the checks allow no step back.
     change_store(cluster, new, "--accept-data-loss")
