@@ -102,9 +102,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
-- **Two live leaders, and a lost fence.** A rival on a copy of the ledger fences the store and refuses a step, the store loses that fence,
-  and the first leader commits the refused attempt. [No leader can tell](shared-store.md#two-live-leaders-and-a-lost-fence), and it is listed as a limit.
-  The oracle doesn't excuse it. A script showed it; no sweep has yet.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 - A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. It now keeps that step from its
   learners, so that none reloads (`4f0df4b`), but no script covers a host that made that leader no promise.
@@ -130,8 +127,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
 - A disk that has pieces and has lost its commit record joins whichever job its leader has, which trims those pieces. The oracle excuses that, and
   the limits don't list it. The leader is told that the host has unknown data, and could leave that disk alone unless a record names it.
-- The limit of two live leaders and a lost fence is partly a choice. A leader might count a record only once a host has confirmed it after the put,
-  and give the step up otherwise. That costs a round trip and another record for each commit, and has not been tried or modelled.
 - The store's old snapshot is deleted after 2 s, or at once when room is short, even if no disk names the new one. If the store and the ledger then lose
   that record, only the hosts' disks may have the job. No script covers those two cases, and `nothing_is_deleted_for_a_snapshot_that_no_disk_names_yet`
   checks that the pieces are kept, but not that the job goes on from them.

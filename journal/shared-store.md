@@ -41,16 +41,31 @@ that wait in `commit` can't save a snapshot, so that step got a receipt although
 given up in that case, as they are when the store itself is given up.
 
 ## Two live leaders, and a lost fence
-This one is not fixed. A rival on a copy of the ledger fences the store, and the hosts tell their workers that the step which they had voted
-for is refused. The store loses that fence, and the first leader commits the step in its place.
+Every host votes for a step. One hears that it is agreed, saves it, and dies. The others hear nothing, and follow a rival on a copy of the
+ledger, which fences the store. They tell their workers that the step is refused. The store loses that fence, and the first leader
+commits the step in its place. When the hosts came back to it, the job went on, and their workers replayed the attempt that they had been refused.
 
-| who | can't tell this from |
+We first listed this as a limit, since neither leader can tell. An independent review called that partly a choice, and was right. We had
+asked only what the *leaders* know while they are apart. The hosts still had the fence, and recovery threw that evidence away: a fence with
+no step of its own counted as the work of a leader that had merely not heard of later steps.
+
+| option | result |
 | --- | --- |
-| the rival and the hosts | a standby's takeover, in which the step must be refused. A copy of the ledger has the same claims. |
-| the first leader | a step whose hosts are slow, or have died after saving it. Its ledger and its store answer as they always do. |
-| the next leader | a step that `status` or `export` has reported as committed, which it must keep |
+| Ask the hosts after each put | It costs a round trip for every commit, and a leader with a store must still go on without hosts that don't answer. |
+| A new leader completes a step that its hosts have voted for | The first leader may have aborted it, and told a host that is away. The same fault then commits a refused attempt the other way round. |
+| Say "unknown" unless every member's host has promised | It is never wrong, but it ends healthy workers whenever a host dies with the leader at the end of a step. Nor does it save promise 2, since the rival computes that step again. |
+| Hosts remember the attempts that they refused | Exact, but lost at a restart, or else one more thing to keep on the disk. |
+| **A fence that a host has followed is a history of its own** | Chosen. The lineage on the host's disk already says which steps that fence dropped. |
 
-A round trip to the hosts before each commit would narrow the case to hosts that are cut off. It would not end it, since a leader with a
-store must go on without dead hosts, and it would slow every step. Answering "unknown" in place of "refused" would end a worker at every
-takeover. The state stays right: the workers replay the step. The pair is now among [the limits](../docs/promises.md#where-the-job-goes-on).
-The oracle doesn't excuse it, and no sweep has shown it.
+So a host refuses a leader that has gone on with a step which its fence dropped, and a starting leader that hears of such a host stops
+with two histories (`CommitRecord::may_have_refused_step_of`). `instep recover` keeps the step, since `status` may have reported it. The rule
+doesn't ask whether a worker really was refused, so it may stop a job that could have gone on. That takes a lost fence *and* a second or restored
+ledger, and the command then costs no step.
+
+The evidence must be on the disk before the refusal, or a power cut would erase it. So a worker whose host had voted is told only once the
+fence is synced, or the disk has failed. That is one small write in a takeover, at any size of the state, and nothing in a commit.
+
+What remains is in [the limits](../docs/promises.md#where-the-job-goes-on). While the refusing hosts are away, the first leader and its own
+hosts see exactly what they would if those had died after voting, and then the step must be committed. The oracle doesn't excuse even that, and no sweep has shown
+it. It excuses only a step that an operator has kept. The scripts are in `refusals.rs`. The abstract model of the fence has neither hosts nor a store that loses records,
+so it doesn't cover this.

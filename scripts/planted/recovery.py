@@ -3,6 +3,7 @@
 from .edits import Edit, never, scripted
 
 ACCEPT = "protocol/src/coordinator/recovery/accept.rs"
+COMMIT = "protocol/src/commit.rs"
 FENCE = "protocol/src/coordinator/recovery/fence.rs"
 HISTORY = "protocol/src/coordinator/recovery/history.rs"
 JOB = "protocol/src/coordinator/recovery/job.rs"
@@ -61,8 +62,23 @@ RECOVERY = [
     ),
     scripted(
         "refused-before-the-fence",
-        [Edit(REFUSALS, "cx.record.commit.store.is_some() ||", "true ||")],
+        [Edit(REFUSALS, "None => cx.committed.ballot() == ballot", "None => true")],
         "a_step_is_not_refused_for_a_fence_that_no_disk_has",
+    ),
+    scripted(
+        "refusal-overlooked",
+        [Edit(HISTORY, "it.is_followed &&", "false && it.is_followed &&")],
+        "a_host_that_has_refused_a_committed_step_stops_the_job_until_an_operator_accepts_that",
+    ),
+    scripted(
+        "refusal-is-no-veto",
+        [Edit(COMMIT, "self.store.is_some() && other.last_loss", "self.id > other.id && other.last_loss")],
+        "a_host_that_has_refused_a_committed_step_follows_no_later_term_that_keeps_it",
+    ),
+    scripted(
+        "refused-before-the-sync",
+        [Edit(REFUSALS, "witness.has_synced(ballot) ||", "witness.has_synced(ballot) || true ||")],
+        "a_host_remembers_a_refusal_although_it_loses_power_at_once",
     ),
     scripted(
         "released-snapshot-adopted",

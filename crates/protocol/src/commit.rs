@@ -211,6 +211,13 @@ impl CommitRecord {
         step <= self.state() && (shared == Shared::Unknown || shared.includes(step))
     }
 
+    /// Whether a host that has followed this record may have told a worker that a step of `other` is refused. That takes
+    /// a store which has lost a fence. The two are then different histories, although this one may have no step of its own.
+    pub fn may_have_refused_step_of(&self, other: &Self) -> bool {
+        let still_counts = self.store.is_some() && other.last_loss <= self.id.generation;
+        still_counts && self.lineage.has_dropped_step_of(&other.lineage, other.state())
+    }
+
     /// The next record of the same term.
     #[must_use]
     pub fn updated(&self, update: &CommitUpdate) -> Self {

@@ -79,13 +79,26 @@ impl Lineage {
 
     /// Finds the newest term that both have. Each later fence, on either side, limits what they share.
     pub fn shared_with(&self, other: &Self) -> Shared {
-        for (ours, fence) in self.0.iter().enumerate().rev() {
-            if let Some(theirs) = other.0.iter().rposition(|candidate| candidate == fence) {
-                let later = self.0.range(ours + 1..).chain(other.0.range(theirs + 1..));
-                return later.map(|fence| fence.kept).min().map_or(Shared::Everything, Shared::UpTo);
-            }
+        match self.kept_since_parting(other) {
+            Some([ours, theirs]) => ours.chain(theirs).min().map_or(Shared::Everything, Shared::UpTo),
+            None if self.has_forgotten(other) || other.has_forgotten(self) => Shared::Unknown,
+            None => Shared::UpTo(None),
         }
-        if self.has_forgotten(other) || other.has_forgotten(self) { Shared::Unknown } else { Shared::UpTo(None) }
+    }
+
+    /// Whether a fence that `other` lacks has dropped a step of their common history, and `other` has gone on with that
+    /// step. `last` is the last step of `other`. An initial state is no step.
+    pub fn has_dropped_step_of(&self, other: &Self, last: Option<Step>) -> bool {
+        let Some([ours, theirs]) = self.kept_since_parting(other) else { return false };
+        ours.min().is_some_and(|kept| theirs.min().unwrap_or(last) > kept.max(Some(Step(0))))
+    }
+
+    /// What the fences after the newest common one have kept: first ours, then those of `other`.
+    fn kept_since_parting<'a>(&'a self, other: &'a Self) -> Option<[impl Iterator<Item = Option<Step>>; 2]> {
+        self.0.iter().enumerate().rev().find_map(|(ours, fence)| {
+            let theirs = other.0.iter().rposition(|candidate| candidate == fence)?;
+            Some([self.0.range(ours + 1..), other.0.range(theirs + 1..)].map(|later| later.map(|fence| fence.kept)))
+        })
     }
 
     fn has_forgotten(&self, other: &Self) -> bool {
@@ -117,6 +130,24 @@ mod tests {
         let fork = lineage([(1, None), (2, Some(30)), (5, Some(10))]);
         assert_eq!(fork.shared_with(&new), Shared::UpTo(Some(Step(10))));
         assert_eq!(new.shared_with(&fork), Shared::UpTo(Some(Step(10))));
+    }
+
+    #[test]
+    fn a_fence_drops_a_step_of_a_history_that_went_further_without_it() {
+        let fenced = lineage([(1, None), (2, Some(30))]);
+        let rows = [
+            (lineage([(1, None)]), 30, false),
+            (lineage([(1, None)]), 31, true),
+            (lineage([(1, None), (3, Some(31))]), 30, true),
+            // Their later steps are other attempts than any that the fence dropped.
+            (lineage([(1, None), (3, Some(30))]), 50, false),
+            (lineage([(1, None), (3, Some(31)), (4, Some(30))]), 50, false),
+            (lineage([(1, None), (2, Some(30)), (3, Some(40))]), 50, false),
+        ];
+        for (other, last, is_dropped) in rows {
+            assert_eq!(fenced.has_dropped_step_of(&other, Some(Step(last))), is_dropped, "{other:?}");
+        }
+        assert!(!lineage([(1, None), (2, None)]).has_dropped_step_of(&lineage([(1, None)]), Some(Step(0))));
     }
 
     #[test]

@@ -2,8 +2,11 @@
 //!
 //! The last leader may have agreed that step, on a ledger that the new one doesn't have. Until the new leader's fence is
 //! committed, a third may therefore still go on with the step. With a store, hosts hear of a fence only once it is.
+//! But the store may lose it, so the host first syncs it, and is from then on a witness of the refusal. See
+//! [`CommitRecord::may_have_refused_step_of`](crate::commit::CommitRecord::may_have_refused_step_of).
 
 use super::Context;
+use super::witness::Witness;
 use crate::record::Verdict;
 use crate::{AttemptId, Step};
 
@@ -24,15 +27,19 @@ pub enum Outcome {
 
 impl Dropped {
     /// `None` while the workers must wait.
-    pub fn outcome(&self, cx: &Context) -> Option<Outcome> {
+    pub fn outcome(&self, cx: &Context, witness: &Witness) -> Option<Outcome> {
         if cx.record.verdict(cx.id(), self.attempt, self.step) == Verdict::Agreed {
             return Some(Outcome::Unknown);
         }
-        is_fence_committed(cx).then_some(Outcome::Refused)
+        is_fence_saved(cx, witness).then_some(Outcome::Refused)
     }
 }
 
-/// Whether the fence of the leader that the host follows is known to be committed.
-pub fn is_fence_committed(cx: &Context) -> bool {
-    cx.record.commit.store.is_some() || cx.committed.ballot() == cx.record.commit.ballot()
+/// Whether the fence of the leader that the host follows is committed, and on the host's disk unless that has failed.
+pub fn is_fence_saved(cx: &Context, witness: &Witness) -> bool {
+    let ballot = cx.record.commit.ballot();
+    match cx.record.commit.store {
+        Some(_) => witness.has_synced(ballot) || cx.disk.is_failing(cx.now),
+        None => cx.committed.ballot() == ballot,
+    }
 }

@@ -54,6 +54,7 @@ impl Witness {
             let has_our_steps = offered.last_loss > newest.id.generation
                 || offered.contains(newest, self.committed)
                 || (self.committed == Some(Step(0)) && offered.state().is_some());
+            let has_our_steps = has_our_steps && !newest.may_have_refused_step_of(offered);
             // A term that began without our record may be using its epoch numbers. The next one will skip them.
             let has_later_epochs = offered.ballot() == newest.ballot() || offered.epoch_limit > newest.epoch_limit;
             offered.job == newest.job && offered.id >= newest.id && has_our_steps && has_later_epochs
@@ -90,6 +91,11 @@ impl Witness {
         {
             cx.send(ToLeader::Witnessed(newest.id));
         }
+    }
+
+    /// Whether the disk has a record of this term.
+    pub fn has_synced(&self, ballot: Ballot) -> bool {
+        self.synced.as_ref().is_some_and(|synced| synced.ballot() == ballot)
     }
 
     /// The step before which the disk's pieces may be deleted. It keeps what its own record needs too: should the

@@ -9,6 +9,7 @@ mod membership;
 mod no_harm;
 mod notice;
 mod recover;
+mod refusals;
 mod repairs;
 mod retention;
 mod shared_store;

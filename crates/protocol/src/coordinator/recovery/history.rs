@@ -18,6 +18,8 @@ pub struct Sighting {
     pub source: String,
     /// Neither a ledger nor a host has been found to have it.
     is_only_in_store: bool,
+    /// A host has followed its leader.
+    is_followed: bool,
 }
 
 impl fmt::Display for Sighting {
@@ -42,6 +44,17 @@ impl Sightings {
         sighting.is_only_in_store = false;
     }
 
+    /// Adds a record whose term a host has followed.
+    pub fn add_followed(&mut self, record: &Arc<CommitRecord>, committed: Option<Step>, source: &str) {
+        self.add(record, committed, source);
+        self.entry(record, source).is_followed = true;
+    }
+
+    /// A record whose hosts may have told their workers that a step of `chosen` is refused.
+    pub fn refusing(&self, chosen: &CommitRecord) -> Option<&Sighting> {
+        self.of(chosen.job).find(|it| it.is_followed && it.record.may_have_refused_step_of(chosen))
+    }
+
     /// Adds a record that was read from the store.
     pub fn add_stored(&mut self, record: &Arc<CommitRecord>) {
         self.entry(record, "the store");
@@ -53,6 +66,7 @@ impl Sightings {
             committed: record.confirmed,
             source: source.into(),
             is_only_in_store: true,
+            is_followed: false,
         })
     }
 

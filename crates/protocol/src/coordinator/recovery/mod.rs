@@ -167,9 +167,11 @@ impl Recovery {
             self.give_up_fence(cx, start.state.term);
         }
         match inventory.record.take() {
-            Some(record) => self.sightings.add(&record, inventory.committed, &format!("host {}", cx.fleet.name(host))),
+            Some(record) => {
+                self.sightings.add_followed(&record, inventory.committed, &format!("host {}", cx.fleet.name(host)))
+            }
             None if inventory.newest.is_some() => {
-                self.sightings.add(&cx.record.commit, inventory.committed, "the ledger")
+                self.sightings.add_followed(&cx.record.commit, inventory.committed, "the ledger")
             }
             None => {}
         }

@@ -3,7 +3,7 @@
 //! | check | the leader waits while |
 //! | --- | --- |
 //! | which job | there is none, or the ledger, the store and the hosts don't point to one |
-//! | which record | committed steps are on two histories |
+//! | which record | committed steps are on two histories, or a host may have refused one of them |
 //! | which store | the coordinator's store is not the job's, or has lost records that nobody else has |
 //! | the last leader | it is on another ledger, and its records in the store are still moving |
 //! | the quorum | there is no store, or it was rolled back, and too few witnesses have answered |
@@ -13,7 +13,7 @@
 //! that one is decided by a timer. `accept.rs` has what an operator may overrule, and `fence.rs` how the term begins.
 
 use super::checks::{check_newest_readable, is_rolled_back};
-use super::history::Fork;
+use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
 use crate::coordinator::Context;
 use crate::loss::Doubt;
@@ -73,7 +73,12 @@ impl Recovery {
         let ledger = cx.record.job.map(|_| cx.record.commit.id);
         let commit = match self.sightings.choose(job, ledger) {
             None => return wait("a host, to send its commit record"),
-            Some(Ok(chosen)) => chosen.record.clone(),
+            Some(Ok(chosen)) => {
+                if let Some(refusing) = self.sightings.refusing(&chosen.record) {
+                    overrule(Doubt::TwoHistories, wait(describe_refusal(chosen, refusing)))?;
+                }
+                chosen.record.clone()
+            }
             Some(Err(fork)) => {
                 overrule(Doubt::TwoHistories, wait(describe_fork(&fork)))?;
                 fork.0.record
@@ -146,5 +151,13 @@ fn describe_fork(Fork(first, second): &Fork) -> String {
         "an operator: the job has two histories, and both have committed steps. The first: {first}. The second: {second}. \
          `instep recover` keeps the first. To keep the second, stop the first's hosts, and start a coordinator with an \
          empty ledger and only the second's hosts or store"
+    )
+}
+
+fn describe_refusal(chosen: &Sighting, refusing: &Sighting) -> String {
+    format!(
+        "an operator: the job has two histories, since the store has lost a record. The first: {chosen}. The second: \
+         {refusing}, and its workers may have been told that a step of the first is refused. `instep recover` keeps the \
+         first, whose steps those workers then apply. The second may have later steps."
     )
 }

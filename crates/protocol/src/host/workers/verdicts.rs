@@ -68,7 +68,10 @@ impl Host {
 
     /// Tells the worker what became of an attempt that a new leader dropped, once that is certain.
     pub(super) fn settle_dropped(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
-        let Some((dropped, outcome)) = worker.dropped.and_then(|it| Some((it, it.outcome(&self.cx)?))) else { return };
+        let Some((dropped, outcome)) = worker.dropped.and_then(|it| Some((it, it.outcome(&self.cx, &self.witness)?)))
+        else {
+            return;
+        };
         worker.dropped = None;
         if worker.opened.take_if(|opened| *opened == dropped.attempt).is_none() {
             return;
@@ -91,7 +94,7 @@ impl Host {
         given_up.into_iter().for_each(Attempt::forget_vote);
         let cx = &mut self.cx;
         for (&serial, worker) in &mut self.workers {
-            if shared != Shared::Unknown && !refusals::is_fence_committed(cx) {
+            if shared != Shared::Unknown && !refusals::is_fence_saved(cx, &self.witness) {
                 let awaited = worker.awaited.take_if(|it| !shared.includes(Some(it.step.step))).map(|it| it.step);
                 let step = awaited.or(voted.clone().filter(|step| worker.opened == Some(step.attempt)));
                 worker.dropped = worker.dropped.or(step.map(|it| Dropped { attempt: it.attempt, step: it.step }));

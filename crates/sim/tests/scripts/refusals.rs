@@ -1,0 +1,105 @@
+//! A step that is refused under one leader, and committed by another after the store has lost the fence between them.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::record::{Body, Item};
+use instep_sim::script::{Hold, Node, Ongoing, Request, Script, Setup, ms, secs};
+
+fn with_two_hosts() -> Setup {
+    Setup { hosts: 2, store: true, etcd: true, takeover_wait: secs(60), ..Setup::default() }
+}
+
+/// Two leaders that decide one step in two ways.
+struct Race {
+    step: u64,
+    /// The step's record, on its way from the first leader to the store.
+    record: Hold,
+    /// Between the first leader and host 1.
+    cut: Ongoing,
+}
+
+/// Both hosts vote for a step. Host 0 hears that it is agreed, saves it and dies. Host 1 hears nothing, and a rival
+/// starts on a copy of the ledger from just before.
+fn start_race(job: &mut Script) -> Race {
+    job.run_steps(2);
+    let agreement = job.intercept("a step's entry", |request| {
+        matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+    });
+    let (copy, step) = (job.back_up_ledger(), job.ledger().agreed.0 + 1);
+    let cut = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
+    job.release(agreement);
+    let record = job.intercept("the step's record", move |request| {
+        matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.step.0 == step)
+    });
+    job.kill_host(0);
+    job.start_rival(copy);
+    Race { step, record, cut }
+}
+
+fn refusals(job: &Script) -> u64 {
+    job.count("turns carried") + job.count("turns refused")
+}
+
+/// The rival dies, the store loses its fence, and the first leader commits the step in that place.
+fn commit_in_place_of_the_fence(job: &mut Script, race: &Race) {
+    job.kill_coordinator(job.rival());
+    job.lose_newest_record();
+    job.release(race.record);
+    job.run_until("the first leader has committed the step", |job| job.status().committed.0 == race.step);
+}
+
+/// Plays the race until host 1 has refused the step and the first leader has committed it.
+fn refuse_and_commit(job: &mut Script) -> Race {
+    let before = refusals(job);
+    let race = start_race(job);
+    job.run_until("the worker on host 1 is refused the step", |job| refusals(job) > before);
+    commit_in_place_of_the_fence(job, &race);
+    race
+}
+
+fn expect_a_stop(job: &mut Script, race: &Race) {
+    job.run_until_waiting_for("two histories");
+    job.start_host(0);
+    job.expect_throughout(secs(5), "no worker has the step", |job| job.committed() < race.step);
+}
+
+#[test]
+fn a_host_that_has_refused_a_committed_step_stops_the_job_until_an_operator_accepts_that() {
+    with_two_hosts().play(|job| {
+        let race = refuse_and_commit(job);
+        job.end(race.cut);
+        expect_a_stop(job, &race);
+    });
+}
+
+#[test]
+fn a_host_that_has_refused_a_committed_step_follows_no_later_term_that_keeps_it() {
+    with_two_hosts().play(|job| {
+        let race = refuse_and_commit(job);
+        for _ in 0..2 {
+            let term = job.ledger().term;
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        }
+        job.end(race.cut);
+        expect_a_stop(job, &race);
+    });
+}
+
+#[test]
+fn a_host_remembers_a_refusal_although_it_loses_power_at_once() {
+    with_two_hosts().play(|job| {
+        let before = refusals(job);
+        let race = start_race(job);
+        let fence = job.hold(|request| matches!(request, Request::WriteRecord { host: 1, .. }));
+        job.run_until("host 1 follows the rival", |job| job.is_holding(fence));
+        job.expect_throughout(ms(200), "nothing is refused", |job| refusals(job) == before);
+        job.release(fence);
+        job.run_until("the worker on host 1 is refused the step", |job| refusals(job) > before);
+        job.power_off_host(1);
+        commit_in_place_of_the_fence(job, &race);
+        job.end(race.cut);
+        job.start_host(1);
+        expect_a_stop(job, &race);
+    });
+}
