@@ -256,6 +256,14 @@ impl Records {
         others.any(|(other, kept)| *kept < Some(step) || !self.descends(*other, own))
     }
 
+    /// Whether a term that builds on the attempt's own has begun without it, and a store has lost that fence.
+    pub fn is_dropped_by_lost_fence(&self, attempt: AttemptId, step: Step) -> bool {
+        let own = self.origin(attempt).ballot;
+        let later = self.kept.iter().filter(|(it, kept)| *kept < Some(step) && *it != own && self.descends(*it, own));
+        let mut fences = later.map(|(ballot, _)| &self.landings[self.takeovers[ballot].fence]);
+        fences.any(|fence| fence.is_lost && matches!(fence.authority, Authority::Store(_)))
+    }
+
     /// Whether the term of `ballot` is that of `ancestor`, or builds on it.
     pub fn descends(&self, ballot: Ballot, ancestor: Ballot) -> bool {
         self.takeovers.get(&ballot).is_some_and(|takeover| takeover.lineage.contains(&ancestor))

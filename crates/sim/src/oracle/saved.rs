@@ -117,6 +117,7 @@ impl Oracle {
         self.turn_to(position);
         if !self.is_in_log(Some(position)) {
             self.branch_for(position)?;
+            self.check_not_refused(position)?;
             let members = self.admit(application)?;
             let applied = Applied { attempt, step, epoch, members, at: now, shards, update };
             self.log.push(applied);
@@ -189,6 +190,20 @@ impl Oracle {
         manifest.step >= applied.step && path.any(|position| position.attempt == applied.attempt)
     }
 
+    /// A refused attempt is committed only if a fault took the fence that dropped it, and an operator has kept it since.
+    fn check_not_refused(&mut self, position: Position) -> Result<(), Violation> {
+        let Position { step, attempt } = position;
+        if !self.attempts[&attempt].refused {
+            return Ok(());
+        }
+        let what = format!("step {step} is committed by an attempt that a member was refused");
+        self.unless_forked(super::broken_as(Promise::Saved, super::Harm::RefusedAttemptCommitted, what), |oracle| {
+            let is_kept = oracle.losses.iter().any(|loss| oracle.ancestor(loss.base, step) == Some(position));
+            (is_kept && oracle.records.is_dropped_by_lost_fence(attempt, step))
+                .then_some("excused: an operator kept a step that a lost fence had dropped")
+        })
+    }
+
     /// Judges a step that is applied for the first time, and returns how many members it had.
     fn admit(&mut self, application: &Application) -> Result<usize, Violation> {
         let (Application { step, epoch, .. }, seen) = (*application, &self.attempts[&application.attempt]);
@@ -196,11 +211,6 @@ impl Oracle {
             step == self.applied().next() && step == seen.step,
             Saved as WrongAnswer,
             "step {step} is applied out of turn"
-        );
-        demand!(
-            !seen.refused,
-            Saved as RefusedAttemptCommitted,
-            "step {step} is committed by an attempt that a member was refused"
         );
         let onward = self.log.last().is_none_or(|last| {
             last.epoch < epoch || (last.epoch == epoch && self.attempts[&last.attempt].members == seen.members)

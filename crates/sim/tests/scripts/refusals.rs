@@ -1,6 +1,7 @@
 //! A step that is refused under one leader, and committed by another after the store has lost the fence between them.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, Node, Ongoing, Request, Script, Setup, ms, secs};
 
@@ -68,6 +69,11 @@ fn a_host_that_has_refused_a_committed_step_stops_the_job_until_an_operator_acce
         let race = refuse_and_commit(job);
         job.end(race.cut);
         expect_a_stop(job, &race);
+
+        job.allow_excused_fork();
+        let kept = format!("goes on after step {}, the newest", race.step);
+        assert!(matches!(job.decide(DecisionKind::Recover, true), Answer::Done(report) if report.contains(&kept)));
+        job.settle();
     });
 }
 
