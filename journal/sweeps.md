@@ -13,7 +13,7 @@ once, and had not been used before. The second run followed a fix for the first 
 | --- | --- | --- | --- |
 | 90212559 (everyday), 91176183 | `aa33e57` | **A wrong state is saved.** A learner had replayed a step wrongly, and waited for a commit. Its host asked it to check its state, and counted that as done. The worker left the request in its inbox, and took a snapshot. | Fixed by `fe7a2dc`. Its test is of the worker's rules alone, and both seeds pass with it. |
 | 93262969 | `fe7a2dc` | **A snapshot is committed with one copy,** although a second host is sound, and the older snapshot is released. The only member's host is cut off in one direction. No step is lost in that run, but one lost disk would lose them all. An aimed sweep had shown this once before, with two faults. | [Fixed](copies.md#a-snapshot-and-a-host-that-is-out-of-reach), with scripts. |
-| 91076915 | `aa33e57` | **Reported as a second history.** A coordinator with an empty ledger and another job's store is killed and corrected, and its fence lands 28 ms later. By reading, the oracle wrongly judges that fence by the new coordinator's ledger. | Open. |
+| 91076915 | `aa33e57` | **Reported as a second history.** A coordinator with an empty ledger and another job's store is killed and corrected, and its fence lands 28 ms later. The oracle judged that fence by the job that the new coordinator had created meanwhile. | An error of the oracle, corrected. It now goes by the ledger as it was when the fence was made. The script is in `other_jobs.rs`. |
 | 90281580 (everyday) | `aa33e57` | The job waits for silent members, where the oracle expects it to name a loss. | [Fixed](#waits-for-repairs-and-lost-data). |
 | 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Fixed: [the first](#waits-for-repairs-and-lost-data) and [the second](#the-last-round). |
 | 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | [Fixed](#waits-for-repairs-and-lost-data). |

@@ -81,6 +81,14 @@ RECOVERY = [
         "a_host_remembers_a_refusal_although_it_loses_power_at_once",
     ),
     scripted(
+        "ledgers-job-left",
+        [
+            Edit(JOB, ".filter(|(ours, theirs)| ours != theirs)", ".filter(|_| false)"),
+            Edit(JOB, "cx.record.job.or(stored)", "stored.or(cx.record.job)"),
+        ],
+        "a_coordinator_does_not_leave_its_ledgers_job_for_that_of_its_store",
+    ),
+    scripted(
         "released-snapshot-adopted",
         [never(HISTORY, "is_beside")],
         "a_leader_takes_the_ledgers_snapshot_when_a_newer_record_names_one_that_it_replaced",

@@ -90,6 +90,7 @@ impl Control {
             listed: None,
             listed_at_fence: None,
             stored_job_at_fence: None,
+            ledgers_job_at_fence: None,
             newest_attempt: 0,
             remembered: None,
             accepted: None,
@@ -267,7 +268,7 @@ impl Control {
                     world.knowledge[control].claimed = world.now;
                 }
                 if matches!(&item, Item::Checkpoint(state) if is_fence(&state.commit)) {
-                    world.knowledge[control].note_fence();
+                    world.note_fence(control);
                 }
                 call(world, Request::Append(position, after, Rc::new(item)));
             }
@@ -280,7 +281,7 @@ impl Control {
                     self.judge_steps_kept(world, record);
                 }
                 if matches!(&request, StoreRequest::CreateRecord { record, .. } if is_fence(record)) {
-                    world.knowledge[control].note_fence();
+                    world.note_fence(control);
                 }
                 let job = self.machine.record().job;
                 world.call_store(StoreCall { control, store: StoreId::parse(&url), request, job, id: Some(id) });

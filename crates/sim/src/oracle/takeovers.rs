@@ -52,6 +52,8 @@ pub struct LeaderKnowledge {
     pub listed_at_fence: Option<u64>,
     /// The job of the record with that number, if it had read it by then.
     pub stored_job_at_fence: Option<JobId>,
+    /// The job that its ledger had by then. A successor may create another there before the fence lands.
+    pub ledgers_job_at_fence: Option<JobId>,
     /// The highest index of an attempt that it has heard of, from its ledger or from a host.
     pub newest_attempt: u64,
     /// The newest record that it has had since it last led.
@@ -61,7 +63,8 @@ pub struct LeaderKnowledge {
 }
 
 impl LeaderKnowledge {
-    pub fn note_fence(&mut self) {
+    fn note_fence(&mut self, ledgers_job: Option<JobId>) {
+        self.ledgers_job_at_fence = ledgers_job;
         self.heard_at_fence.clone_from(&self.heard);
         self.listed_at_fence = self.listed;
         let newest = self.read.iter().rfind(|record| Some(record.id.sequence) == self.listed);
@@ -79,6 +82,12 @@ pub fn rebuildable(record: &CommitRecord, pieces: &FxHashSet<PieceKey>) -> Optio
 }
 
 impl World {
+    /// A coordinator has made a fence, which may land much later.
+    pub fn note_fence(&mut self, control: Pid) {
+        let leader = &mut self.knowledge[control];
+        leader.note_fence(self.ledgers[leader.ledger.0].state.job);
+    }
+
     /// A coordinator's record is about to become the newest in its authority.
     pub fn note_record(&mut self, authority: Authority, control: Pid, record: &Arc<CommitRecord>) {
         let ledger = self.knowledge[control].ledger;
@@ -298,8 +307,8 @@ impl World {
     /// its host while ours make no quorum.
     fn judge_adoption(&mut self, authority: Authority, control: Pid) -> Result<(), Violation> {
         let leader = &self.knowledge[control];
-        let job = self.ledgers[leader.ledger.0].state.job;
-        if job == Some(FOREIGN_JOB) {
+        let job = leader.ledgers_job_at_fence;
+        if [job, self.ledgers[leader.ledger.0].state.job].contains(&Some(FOREIGN_JOB)) {
             return Ok(());
         }
         demand!(job.is_none(), Saved as SecondHistory, "a coordinator leaves the job in its ledger for another");

@@ -65,6 +65,11 @@ impl Script {
         self.cluster.world.after(ms(1), Event::Control(leader, Input::Command(command)));
     }
 
+    /// Coordinators that start from now on get another job's `--store`.
+    pub fn set_foreign_store_flag(&mut self) {
+        self.set_store_flag(Some(crate::storage::FOREIGN_STORE));
+    }
+
     /// Coordinators that start from now on get this `--store`.
     pub fn set_store_flag(&mut self, store: Option<StoreId>) {
         self.cluster.world.operator.store = store;

@@ -8,6 +8,7 @@ mod lost_data;
 mod membership;
 mod no_harm;
 mod notice;
+mod other_jobs;
 mod recover;
 mod refusals;
 mod repairs;
