@@ -83,6 +83,7 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 73818203, 73600300 | A learner reported old steps after their members had died. So the job was called steady, or its last member was made to drift. | Both need all members to be running. |
 | 73969254, 74179235 * | The oracle was sure of who must be blamed, where the rule of seniority applied. | It makes the same exception as elsewhere. |
 | 74370101 * | A drift and a wrong replay flipped the same bit, which left a sound state. | They flip different bits. |
+| 75836816 | A second job was created on an emptied ledger, which was emptied again and adopted the first. The oracle went on following the second. | It follows the job of the newest fence. |
 | 75241166 | An empty set of witnesses counted as a quorum of a job that no disk held. | A disk must hold it. |
 | 73053509, 73509529, 73531798, 73813582, 73813518, 73022456 | Errors of the oracle that the full sweep had found too. These seeds pass on 89cf597, and were not studied one by one. | |
 
@@ -109,7 +110,6 @@ Each cause has a script that fails without its fix.
 | seed | commit | what happens |
 | --- | --- | --- |
 | 73373711 | a796196 | A loss that gave nothing up is accepted, and only one host's disk keeps its fence when the ledger is rolled back. When that host returns, the job reports two histories and waits for its operator, although no step differs. |
-| 75836816 | a796196 | Two jobs are created in turn while the ledger is rolled back. The ledger has the first and rightly asks for `instep recover`, but the oracle follows the second. |
 | 75174696 | a796196 | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
 | 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
 

@@ -194,6 +194,10 @@ impl World {
         let lineage = record.lineage.fences().map(|fence| fence.ballot).collect();
         let takeover = Takeover { lineage, evidence, had_quorum: had_quorum || accepted.is_some(), fence };
         self.oracle.records.begins(record.ballot(), takeover);
+        // An empty ledger may adopt an earlier job from a host's disk. That is the operator's job again.
+        if !is_new_job && self.knowledge[control].ledger == LedgerId::FLEET {
+            self.job = Some(record.job);
+        }
         if is_new_job && is_overtaken && stored_nothing && self.job != Some(record.job) {
             self.excuse_other_job(record.job, "excused: two jobs met in an emptied store");
         } else if is_new_job {
