@@ -84,6 +84,7 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 73969254, 74179235 * | The oracle was sure of who must be blamed, where the rule of seniority applied. | It makes the same exception as elsewhere. |
 | 74370101 * | A drift and a wrong replay flipped the same bit, which left a sound state. | They flip different bits. |
 | 75836816 | A second job was created on an emptied ledger, which was emptied again and adopted the first. The oracle went on following the second. | It follows the job of the newest fence. |
+| 73373711 | A loss was accepted, the ledger was rolled back and took further steps, and the one disk with the loss returned. The job stopped, although the loss had no step of its own. That is right: the leader would see the same if those steps had come first, and the operator had given them up as absent hosts'. | The oracle allows that wait, if the ledger's term could not know of the loss. |
 | 75241166 | An empty set of witnesses counted as a quorum of a job that no disk held. | A disk must hold it. |
 | 73053509, 73509529, 73531798, 73813582, 73813518, 73022456 | Errors of the oracle that the full sweep had found too. These seeds pass on 89cf597, and were not studied one by one. | |
 
@@ -109,7 +110,6 @@ Each cause has a script that fails without its fix.
 ### Not fixed
 | seed | commit | what happens |
 | --- | --- | --- |
-| 73373711 | a796196 | A loss that gave nothing up is accepted, and only one host's disk keeps its fence when the ledger is rolled back. When that host returns, the job reports two histories and waits for its operator, although no step differs. |
 | 75174696 | a796196 | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
 | 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
 

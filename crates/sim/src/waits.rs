@@ -126,7 +126,12 @@ impl Cluster {
         let in_sight = self.in_sight(with_hosts.iter().chain(self.leaders_memory()));
         let Some(newest) = in_sight.iter().max_by_key(|record| record.id) else { return waits };
         let fork = world.oracle.records.excuse_for_any_fork();
-        waits.extend(fork.map(Wait::TwoHistories));
+        // A loss is a history too, if the ledger has begun a term without knowing of it, and has other steps.
+        let missed_loss = ledger.newest_record().filter(|own| own.id.generation < newest.last_loss).and_then(|own| {
+            let is_apart = world.oracle.has_step_beyond(own, newest);
+            world.oracle.records.excuse_for_term(own.ballot(), newest.ballot()).filter(|_| is_apart)
+        });
+        waits.extend(fork.or(missed_loss).map(Wait::TwoHistories));
         // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
         let ahead = in_sight.iter().filter(|it| it.id.generation >= newest.last_loss && it.state() > newest.state());
         for record in [newest].into_iter().chain(ahead) {

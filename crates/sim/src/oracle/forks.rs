@@ -150,6 +150,11 @@ impl Oracle {
         (is_missed && !is_void).then_some(known.step)
     }
 
+    /// Whether `record` has a step that `other` lacks.
+    pub fn has_step_beyond(&self, record: &CommitRecord, other: &CommitRecord) -> bool {
+        Position::of(record).is_some_and(|last| self.ancestor(Position::of(other), last.step) != Some(last))
+    }
+
     /// A host that knew the step `committed` of `record` to be committed now follows the leader that has `offered`.
     pub fn host_follows(
         &self,

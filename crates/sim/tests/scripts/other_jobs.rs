@@ -2,6 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::message::DecisionKind;
+use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Request, Setup, secs};
 
 #[test]
@@ -53,5 +54,55 @@ fn a_job_that_is_adopted_again_after_another_was_created_may_wait_for_its_operat
         job.lose_disk(0);
         job.settle_with_operator();
         assert_eq!(job.count("losses accepted"), 1);
+    });
+}
+
+#[test]
+fn a_loss_that_the_ledger_has_gone_on_without_needs_the_operator_again() {
+    Setup::default().play(|job| {
+        job.black_out();
+        let before = job.back_up_ledger();
+        let steps = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_coordinator(0);
+        job.start_host(2);
+        job.decide(DecisionKind::Recover, true);
+        job.black_out();
+        job.discard(steps);
+
+        job.restore_ledger(before);
+        job.start_coordinator(0);
+        (0..2).for_each(|host| job.start_host(host));
+        job.allow_excused_fork();
+        job.run_for(secs(3));
+        let reached = job.ledger().commit.step;
+        job.start_host(2);
+        job.run_until_waiting_for("two histories");
+        job.settle_with_operator();
+        assert!(job.ledger().commit.lineage.current().kept >= Some(reached));
+    });
+}
+
+#[test]
+fn a_ledger_that_has_gone_on_with_steps_that_a_loss_gave_up_needs_the_operator_again() {
+    Setup { min_workers: 3, state_bytes: 1 << 30, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        let before = job.back_up_ledger();
+        job.damage_disk(2, |disk| disk.pieces.retain(|key, _| key.step.0 < 2));
+        job.allow_excused_fork();
+        job.start_coordinator(0);
+        job.start_host(2);
+        job.decide(DecisionKind::Recover, true);
+        job.black_out();
+
+        job.restore_ledger(before);
+        job.start_coordinator(0);
+        (0..2).for_each(|host| job.start_host(host));
+        job.run_for(secs(3));
+        job.start_host(2);
+        job.run_until_waiting_for("two histories");
+        job.settle_with_operator();
     });
 }
