@@ -103,8 +103,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 
 ## Recovery
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
-- A host that gets an agreed step just after it has answered a starting leader doesn't count as its holder. It now keeps that step from its
-  learners, so that none reloads (`4f0df4b`), but no script covers a host that made that leader no promise.
 
 ## Changing the store
 - Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store`

@@ -56,7 +56,7 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | seeds | cause | fix |
 | --- | --- | --- |
 | 71027365 | A learner tried a log with a gap and a lost snapshot in turn, and downloaded the same steps each time. That counted as progress, so `status` never said for long that data was lost. | The steps that have arrived are kept. |
-| 71004975, 73322995, and with the next row 73402424, 73041894, 73333888 | A host got an unsaved step just after it had told a starting leader what it held. A learner applied it, and the leader gave it up. | The step is held back until the host hears from a leader. The script has a host that promised; one that didn't has only its seed. |
+| 71004975, 73322995, and with the next row 73402424, 73041894, 73333888 | A host got an unsaved step just after it had told a starting leader what it held. A learner applied it, and the leader gave it up. | The step is held back until the host hears from a leader. |
 | 71181154 | A starting leader waited only for the newest record's witnesses. A learner's host whose disk was full was none. | It also waits for listeners, for hosts that have just been removed, and for the witnesses of the ledger's record. |
 | 75621352 * | A leader that woke from a pause gave steps up before a learner that no record named had dialled again. | Unless its process has just started, it waits a second. |
 | 71183546, 73023677 | A host of a finished job stayed 10 s for learners that needed what nobody had. | It leaves. |
@@ -164,6 +164,7 @@ Aimed sweeps give every run the same few faults, which makes these failures seve
 | 4135, before `c3fc4e1` | A fence was put again after hosts had told of later steps. | `65e57b8` |
 | 213710 on `b3fd42b`; 80337567 | Another job's record was deleted with a run of ours. | `10c7eda`, `a35214f` |
 | 81255598 (A) | Epochs did not skip past a fence that was lost below a damaged record. | `a76cc81` |
+| 82519446 on `1864c1f` | A fence was made from an old listing while the next, which had shown another job, still read the record before the newest. | `d062c81` |
 | 80450568 | An agreed step was committed after the other history had deleted our snapshot. | `1d7a4a2` |
 
 One more involves no store. In 82103780 a learner with a large state replayed the newest step wrongly without hashing, was then admitted, and was
@@ -196,7 +197,6 @@ These have only been sorted by their messages. Some may have been fixed with the
 | what happens | seeds |
 | --- | --- |
 | **Grave:** pieces are let go that step 10 needs, after the store has gone back, while the job waits with two histories. Nothing is deleted at that moment, so it is probably a deletion from before the rollback that the store carries out 11 s late. That is not confirmed. | `1864c1f`: 82502384 |
-| **Grave:** a fence was made from an old listing while the next, which had shown another job, still read the record before the newest. That listing is now dropped at once, but no script covers it. | `1864c1f`: 82519446 |
 | The job waits for a lost shard of the log, although the oracle finds no need or a need of another kind. | `5aff71a`: 72050786, 80075456, 80110932, 80180291, 81005477 (A), 81002014 (A). `9fc26c2`+: 80320557, 80328187, 81243896 (A). `bf49ea7`+: 81344808 (C). `b18b6c6`+: 80865612. `b03f772`: 82217527 (a slice), 81405851 (D). `1864c1f`: 82529215 |
 | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | `5aff71a`: 72051255, 80009096, 80062344. `9fc26c2`+: 81111452 (B), 81207565 (A) |
 | The job waits for a coordinator with its store. | `5aff71a`: 72194561, 80092945, 80168702. `bf49ea7`+: 80441293. `a76cc81`: 80732638. `b18b6c6`+: 80829998 |

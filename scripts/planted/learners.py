@@ -36,6 +36,11 @@ LEARNERS = [
         "a_learner_is_not_given_a_step_that_arrives_after_its_host_has_told_a_starting_leader_what_it_holds",
     ),
     scripted(
+        "unreported-step-applied-without-a-promise",
+        [Edit(SUPPLY, "&& cx.has_answered_inquiry", "&& cx.has_answered_inquiry && cx.leader.is_none()")],
+        "a_host_that_made_the_starting_leader_no_promise_holds_late_steps_back_until_it_hears_its_own",
+    ),
+    scripted(
         "only-witnesses-awaited",
         [Edit(AGREED, "witnesses.chain(in_state)", "witnesses.chain(in_state.take(0))")],
         "a_starting_leader_waits_for_a_learner_that_holds_agreed_steps_and_is_no_witness",

@@ -12,6 +12,7 @@ STATE_CHECKS = "protocol/src/host/state_checks.rs"
 RECORDS = "protocol/src/coordinator/durability/records.rs"
 REFUSALS = "protocol/src/host/refusals.rs"
 SALVAGE = "protocol/src/coordinator/recovery/salvage.rs"
+STORE_SCAN = "protocol/src/coordinator/store_scan.rs"
 WORKER = "protocol/src/worker/mod.rs"
 
 RECOVERY = [
@@ -87,6 +88,11 @@ RECOVERY = [
             Edit(JOB, "cx.record.job.or(stored)", "stored.or(cx.record.job)"),
         ],
         "a_coordinator_does_not_leave_its_ledgers_job_for_that_of_its_store",
+    ),
+    scripted(
+        "old-listing-kept",
+        [Edit(STORE_SCAN, "self.result.take_if(|old| ", "self.result.take_if(|old| false && ")],
+        "no_fence_is_made_from_an_old_listing_while_the_next_reads_another_jobs_records",
     ),
     scripted(
         "released-snapshot-adopted",

@@ -2,8 +2,9 @@
 
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
+use instep_protocol::message::ToLeader;
 use instep_protocol::record::Item;
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
 
 /// Leaves a learner alone with an old snapshot. The newest snapshot is lost, and so is one step in the middle of the log.
 fn strand_a_learner(job: &mut Script) {
@@ -75,6 +76,28 @@ fn a_learner_is_not_given_a_step_that_arrives_after_its_host_has_told_a_starting
         let loads = job.count("snapshots loaded");
         job.run_steps(3);
         assert_eq!(job.count("snapshots loaded"), loads);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_host_that_made_the_starting_leader_no_promise_holds_late_steps_back_until_it_hears_its_own() {
+    advancing_with_a_spare().play(|job| {
+        run_until_the_spare_follows(job);
+        job.hold(|request| matches!(request, Request::Put { .. }));
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 1 }));
+        job.run_until("a step waits to be saved", |job| job.ledger().pending.len() > 2);
+        let pause = job.pause_coordinator(0);
+        let rival = job.start_rival(LedgerBackup::EMPTY);
+        job.intercept("an answer without a promise", |request| {
+            matches!(request, Request::ToCoordinator { host: 1, message: ToLeader::Inventory(it), .. } if it.promised != it.asked)
+        });
+        let last = job.applied_on(1)[0].max(job.ledger().commit.step);
+        job.release(fetches);
+        job.expect_throughout(ms(200), "the learner gets no unsaved step", |job| job.applied_on(1)[0] <= last);
+        job.kill_coordinator(rival);
+        job.end(pause);
+        job.run_until("it gets them", |job| job.applied_on(1)[0] > last);
         job.settle();
     });
 }

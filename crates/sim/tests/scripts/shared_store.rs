@@ -252,3 +252,27 @@ fn a_damaged_record_of_another_job_in_the_place_of_our_fence_is_a_known_limit() 
         job.run_until("it is replaced", |job| job.count("commit records repaired") > 0);
     });
 }
+
+#[test]
+fn no_fence_is_made_from_an_old_listing_while_the_next_reads_another_jobs_records() {
+    with_a_store().play(|job| {
+        job.kill_coordinator(0);
+        job.run_for(ms(500));
+        job.lose_newest_record();
+        let answers =
+            job.hold(|it| matches!(it, Request::ToCoordinator { coordinator: 0, message: ToLeader::Inventory(_), .. }));
+        job.start_coordinator(0);
+        job.run_until_waiting_for("the store lacks the newest commit record");
+
+        let listing = job.intercept("the next listing", |request| {
+            matches!(request, Request::Store { coordinator: 0, request: StoreRequest::ListRecords })
+        });
+        create_another_job(job, 2);
+        job.release(listing);
+        job.intercept("the read of the record before the newest", |request| {
+            matches!(request, Request::Store { coordinator: 0, request: StoreRequest::GetRecord(1) })
+        });
+        job.release(answers);
+        job.run_for(ms(500));
+    });
+}
