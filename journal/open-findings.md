@@ -102,6 +102,11 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
+- Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
+  after two ledgers and a partition, a listed limit, a worker may replay an attempt that it was refused, and nothing stops the job. The other side's workers
+  have their receipts by then. This was found by reading. With a store [the job stops](shared-store.md#two-live-leaders-and-a-lost-fence).
+- A worker is told that steps which it has applied are given up before its host has synced that fence, and so is one whose host's disk has failed. A power cut
+  then erases the evidence, should the store lose the fence too and another leader commit those steps.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
 
 ## Changing the store
@@ -114,7 +119,8 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 
 ## The check from outside
 - While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and
-  the log says that the ledger has another leader. Status lists no hosts meanwhile, although they are connected.
+  the log says that the ledger has another leader. Status lists no hosts meanwhile, although they are connected. The turns double, up to four minutes.
+  They are how a standby that reaches the missing hosts gets the office. To claim it only then, a standby would have to know what the leader waits for, and the ledger doesn't say.
 - The checker knows that steps were given up only if some worker had applied one. A learner that starts over for another reason is reported, even where `docs/api.md` allows it.
 
 ## Second readings
