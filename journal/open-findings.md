@@ -91,14 +91,16 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - Without a store, a dry run of `instep recover` on a finished job whose hosts have left waits for a host.
 
 ## PyTorch
-- A GAN whose generator's loss reaches the discriminator gets only a warning, and so does a `backward` after `advance` in a job that has trained. Both may be meant. There is no
-  warning if the generator's loss comes first and the discriminator's gradient is not cleared after it.
-- A loop that freezes or thaws only once is noticed by a joiner only while a worker that ran that step is a member. After a restart of all workers it is lost, as on resuming in plain PyTorch.
-  A joiner whose first step is the first with the new flags may take that one step before it is refused.
-- A change between two steps is dropped if steps change that buffer too, as an evaluation in training mode needs. Only between two loops does it get a warning.
-- An optimizer's wrapper that doesn't call `Optimizer.__init__` is loaded by its own `load_state_dict` alone, and references to its groups may go stale.
-- The adapter can't see a `GradScaler` that the loop uses and `join` was not given. The optimizer then gets scaled gradients, as it
-  would in plain PyTorch without `scaler.step`.
+- Python attributes that are in no `state_dict`, such as `training` or a dropout rate, are not replicated. A loop that sets one only once, or keeps an
+  average of the weights outside `extra_state`, has another on a joiner, and nothing says so.
+- Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
+- A GAN that doesn't freeze and trains its halves in alternate steps is found out only in the second kind of step. If the generator goes first, one wrong step
+  is committed. It is not found out if the flags differ between those steps, or if both losses reach both optimizers and nothing is cleared.
+- An edit of a gradient through `.data` is an error only in a step in which it changes something, and is not seen with `overlap=False` or once that
+  gradient waits for `advance`. It then applies to the worker's own gradient.
+- An error about something that the loop did only once, after `advance`, ends that worker. A restart goes on from the next step, without that change.
+- A wrapper's own `state_dict` is not used, so an object in it that is neither an optimizer nor made of plain values is not saved. Only the hashes show that.
+- An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery

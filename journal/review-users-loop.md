@@ -46,3 +46,48 @@ Only a worker that has missed steps can differ, so only it waits, once, and only
 **A second `join`.** Refusing every one would refuse a program that joins once for each epoch. So it is refused only after a loop that has finished or ended by `break`, and with other objects.
 
 **An `apply` that raises.** One failure may be Ctrl-C, and must not make `status` name `instep recover`. Two on one host, at the same step, count.
+
+## A second review of the adapter
+Another reader took the adapter's open findings, and then ordinary habits. The measure was the same loop in plain PyTorch or DDP, also on a joiner and
+after a restart. The first two choices above were replaced, and the adapter no longer has any warning: each stood for a model that differed.
+
+| habit | what happened | now |
+| --- | --- | --- |
+| A `GradScaler` that `join` was not given | Gradients 65,536 times too large | `UsageError` |
+| `clip_grad_norm_` in the loop | Each worker's part was clipped, where DDP clips the average. Only the guide said so | `UsageError`, or `local_edits=True` |
+| Lookahead, whose `load_state_dict` loads only the inner optimizer | A restart failed with a `KeyError`. By reading, a snapshot lacked the slow weights, and a scheduler changed groups that nothing read | Works |
+| A hand-written optimizer with `self.count += 1` | A snapshot lacked the counter, and the job could not go on after a kill | Works |
+| Freezing or thawing once in the loop | Lost on a restart, in silence | Works, and is an error between two steps |
+| Freezing after `join`, and thawing in `on_apply` | The callback was shown the layer as thawed already, so it stayed frozen | Works |
+| A forward pass in training mode between steps, or in `on_commit` | Its statistics were dropped | `UsageError`, or `job.evaluation()` |
+| A GAN that doesn't freeze; a late `backward`; going on without `advance` | Warnings | `UsageError` |
+| A GAN that clears every gradient before each loss, as StarGAN does | The discriminator's own gradient was dropped, in silence | `UsageError`, or `shared_losses=True` |
+| A module that keeps its input as a buffer | Resetting the buffer overwrote the data set | Works |
+| An integer buffer that goes down, and a worker with no samples | That worker's old value won the maximum | Works |
+| A rate that is a `numpy.float32`, set in the loop | The guard didn't see it | `UsageError` |
+| A buffer that changes its shape; a `step` that needs arguments; a scaler with f16 parameters | By reading, an error only in `apply`, with the step in the log | `UsageError` before that |
+
+These held, bit for bit, through a restart from a snapshot, a replay and a join: accumulation, checkpointing, tied weights, BatchNorm, `zero_grad` at the
+top of the step, `torch.compile` (with `aot_eager`), averaged weights, `ReduceLROnPlateau` in `on_apply`, and freezing between epochs.
+
+**Freezing once.** No worker can tell "once" from "in every step", since setting a flag again leaves no trace.
+
+| option | verdict |
+| --- | --- |
+| A joiner compares its flags with the members' (the earlier rule) | After a restart of all there is nobody to compare with. It also tied a step |
+| Reset the flags in each step, like the buffers | A freeze would last one step, in silence |
+| Save the flags that each step began with | Wrong for the one step after each change, which is where a planned stop is likely to be |
+| Submit each step's changes, and keep them in the state (chosen) | It costs no further tensor and no wait. A change after `advance` is in no step, so it must be an error |
+
+That error also refuses a GAN that thaws after `advance` in every step, which used to be right. One could learn which flags a loop puts back, but a restart
+just after the first such step would still have to guess. Moving that line above `advance` changes nothing else, so we took the error.
+A line between two loops is run by a joiner too, but late, after it has loaded later changes. So each change carries its step, and the later one in the program wins.
+
+**Buffers between steps.** Carrying statistics into the next step would match plain PyTorch for one worker, but a joiner would dilute the reset of a codebook.
+An error with `job.evaluation()` as the way out also removed the rule that learnt which buffers are statistics.
+
+**Clipping in the loop.** Only edits that are not linear differ from DDP, but an edit's kind can't be seen. Wrapping PyTorch's clipping functions would miss
+hand-written ones. Raising only with several members would let a program pass on a laptop and fail on the fleet. So every edit but clearing is an error.
+
+**Wrappers.** Finding state that `state_dict` omits by a trial step would need a copy of the optimizer, and finding it in `apply` would cost the step. Saving the
+attributes needs neither. A wrapper's own `state_dict` is not used, since some omit the slow weights and some key them by `id()`.

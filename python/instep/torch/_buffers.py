@@ -2,10 +2,11 @@
 
 The state holds a shadow of each. The model's own are scratch: submitted at the step's end, then reset from the shadows.
 
-A change between two steps is therefore dropped. That is harmless for statistics, which an evaluation in training mode
-moves. For a buffer that no step changes, such as a temperature or a mask, it is an error.
+A change between two steps would be undone, so it is an error.
 """
 
+import contextlib
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,9 @@ from .._replica import Update
 from .._step import Step
 from .._tensors import Layout
 from ._wire import BUFFER, CHANGED, tensor_like
+
+_LEAST = torch.iinfo(torch.int64).min
+_FINAL_SHAPE = "hint: give it a tensor of its final shape and type before join(), or register it with persistent=False"
 
 
 class Buffers:
@@ -30,10 +34,8 @@ class Buffers:
             if id(live) in saved and not _overlaps(live, parameters)
         }
         self._saved_count = _count_saved(model)
-        self._statistics = {name for name in self._shadows if _is_of_a_norm_layer(model, name)}
-        """Those that are known to change inside steps."""
-        self._has_computed = False
-        self._changed_between_steps: set[str] = set()
+        self._own = {name: self._live(name) for name in self._shadows}
+        """The tensors that may be written to. One that a module has put in their place may be part of the data."""
 
     def _live(self, name: str) -> torch.Tensor:
         # Looked up each time, since a module may replace a buffer instead of writing to it.
@@ -54,47 +56,63 @@ class Buffers:
             shadow.copy_(self._live(name).detach())
 
     def reset(self) -> None:
-        for name, shadow in self._shadows.items():
-            self._live(name).detach().copy_(shadow)
+        self._write(self._shadows)
+
+    def _write(self, values: dict[str, torch.Tensor]) -> None:
+        for name, value in values.items():
+            if self._live(name) is not self._own[name]:
+                module, _, attribute = name.rpartition(".")
+                setattr(self._model.get_submodule(module), attribute, self._own[name])
+            self._own[name].detach().copy_(value)
+
+    def copies(self) -> dict[str, torch.Tensor]:
+        return {name: self._live(name).detach().clone() for name in self._shadows}
+
+    @contextlib.contextmanager
+    def restored(self) -> Iterator[None]:
+        """Puts the buffers back as they were when the block began."""
+        values = self.copies()
+        try:
+            yield
+        finally:
+            self._write(values)
 
     def check_between_steps(self) -> None:
-        """Raises `UsageError` for a change that `reset` must not drop. Before a first step, it can only be noted."""
-        self._changed_between_steps |= self._differing(self._shadows.keys() - self._statistics)
-        if self._has_computed and (dropped := self._changed_between_steps - self._statistics):
-            raise _changed_outside(min(dropped))
+        """Raises `UsageError` for a change that `reset` would drop."""
+        self.check_unchanged(self._shadows)
 
-    def changed_statistic(self) -> str | None:
-        """The name of a buffer that steps change, if it differs from the state's now."""
-        return min(self._differing(self._statistics), default=None)
+    def check_unchanged(self, values: dict[str, torch.Tensor]) -> None:
+        for name, value in values.items():
+            if _differ(self._live(name), value):
+                raise UsageError(
+                    f"the buffer {name} was changed outside a step, where the next step would undo it\n"
+                    "hint: change it before join(), inside a step or in on_apply=. To evaluate, call model.eval(), "
+                    "or use `with job.evaluation():`, which puts the buffers back"
+                )
 
-    def check_step(self, step: Step) -> None:
+    def check_step(self) -> None:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
         if _count_saved(self._model) != self._saved_count:
-            raise UsageError(
-                "a buffer was added to the model or removed since join(), and a worker that catches up would miss it\n"
-                "hint: give it a tensor of its final shape before join(), or register it with persistent=False"
-            )
-        if step.samples and (suspects := self._changed_between_steps - self._statistics):
-            if dropped := suspects - self._differing(suspects):
-                raise _changed_outside(min(dropped))
-
-    def _differing(self, names: set[str]) -> set[str]:
-        return {name for name in names if not torch.equal(self._live(name), self._shadows[name])}
+            raise UsageError(f"a buffer was added to the model or removed since join()\n{_FINAL_SHAPE}")
+        for name, shadow in self._shadows.items():
+            if (self._live(name).shape, self._live(name).dtype) != (shadow.shape, shadow.dtype):
+                raise UsageError(f"the buffer {name} has changed its shape or type since join()\n{_FINAL_SHAPE}")
 
     def submit(self, step: Step) -> None:
         if not self._shadows:
             return
         changed = np.zeros(len(self._shadows), np.int32)
         for index, (name, shadow) in enumerate(self._shadows.items()):
-            live = self._live(name) if step.samples else shadow
-            changed[index] = not torch.equal(live, shadow)
+            live = self._live(name)
+            changed[index] = bool(step.samples) and _differ(live, shadow)
             if live.is_floating_point():
-                step.submit(BUFFER + name, live, "sample_mean")
+                # A weight of zero would not cancel an infinite value.
+                step.submit(BUFFER + name, live if step.samples else torch.zeros_like(live), "sample_mean")
             else:
-                step.submit(BUFFER + name, live.to(torch.int64), "max")
+                # An old value must not outweigh a smaller new one.
+                values = live.to(torch.int64)
+                step.submit(BUFFER + name, values if changed[index] else torch.full_like(values, _LEAST), "max")
         step.submit(CHANGED, changed, "max")
-        self._statistics.update(name for name, flag in zip(self._shadows, changed, strict=True) if flag)
-        self._has_computed |= bool(step.samples)
 
     def apply(self, update: Update) -> None:
         if not self._shadows:
@@ -106,11 +124,11 @@ class Buffers:
         self.reset()
 
 
-def _changed_outside(name: str) -> UsageError:
-    return UsageError(
-        f"the buffer {name} was changed outside a step, where the next step would undo it\n"
-        "hint: change it before join(), or in on_apply="
-    )
+def _differ(live: torch.Tensor, shadow: torch.Tensor) -> bool:
+    if torch.equal(live, shadow):
+        return False
+    # A NaN is not equal to itself.
+    return live.shape != shadow.shape or bool(((live != shadow) & ~(live.isnan() & shadow.isnan())).any())
 
 
 def _count_saved(model: torch.nn.Module) -> int:
@@ -119,10 +137,6 @@ def _count_saved(model: torch.nn.Module) -> int:
         for module in model.modules()
         for name, buffer in module._buffers.items()
     )
-
-
-def _is_of_a_norm_layer(model: torch.nn.Module, name: str) -> bool:
-    return hasattr(model.get_submodule(name.rpartition(".")[0]), "track_running_stats")
 
 
 def _has_memory(tensor: torch.Tensor) -> bool:

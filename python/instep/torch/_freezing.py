@@ -1,40 +1,116 @@
-"""Which parameters `on_apply` has frozen or thawed. A worker that loads a later snapshot never ran that call."""
+"""Which parameters are frozen. A worker that loads a snapshot never ran the line that froze them, so this is state.
+
+| where `requires_grad` is changed | how the other workers learn of it |
+| --- | --- |
+| in `on_apply` | They run it too, or load a state that has its changes. |
+| in a step, before `advance` | The change is submitted with the step. |
+| outside the loops | Every worker runs that line, however late it joins. The next step submits the change as well. |
+| between two steps | They can't in time for the next step, so it is an error. |
+"""
 
 import contextlib
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+
+from .._errors import UsageError
+from .._tensors import Array
+
+# How a step submits a change. The maximum over the workers is taken, and 0 is no change.
+_MADE_OUTSIDE, _MADE_IN_STEP = 1, 2
+
+
+class _Change(NamedTuple):
+    requires_grad: bool
+    step: int
 
 
 class Freezing:
-    """Holds only the changes, so that a job can still be started again with other parameters frozen."""
+    """Holds only the changes since `join`, so that a job can still be started again with other parameters frozen."""
 
     def __init__(self, parameters: dict[str, torch.nn.Parameter]) -> None:
         self._parameters = parameters
         self._initial = self._live()
-        self._changes: dict[str, bool] = {}
+        self._changes: dict[str, _Change] = {}
+        """The job's, each with its step, or with 0 if it was made outside the loops."""
+        self._outside: dict[str, _Change] = {}
+        """This worker's changes outside the loops, each with the step at which the loop before it had ended."""
+        self._expected = self._live()
+
+    def state_dict(self) -> dict[str, Any]:
+        return {name: tuple(change) for name, change in sorted(self._changes.items())}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        self._changes = {name: _Change(*change) for name, change in state.items()}
+        self._follow(self._parameters)
+
+    def begin_loop(self, after_step: int) -> None:
+        """Notes what the program has changed outside the loops. A joiner gets here long after `after_step`."""
+        changed = self._differing(self._expected)
+        self._outside |= {name: _Change(flag, after_step) for name, flag in changed.items()}
+        self._follow(changed)
+
+    def to_submit(self) -> Array:
+        """Two rows with an entry for each parameter: whether this step freezes it, and whether it thaws it."""
+        self._expected = self._live()
+        rows = np.zeros((2, len(self._parameters)), np.int32)
+        for index, (name, flag) in enumerate(self._expected.items()):
+            if flag != self._wanted(name):
+                rows[int(flag), index] = _MADE_IN_STEP
+            elif flag != self._jobs(name):
+                rows[int(flag), index] = _MADE_OUTSIDE
+        return rows
+
+    def apply(self, step: int, rows: Array) -> None:
+        """Makes the changes that the members have submitted."""
+        for name, frozen, thawed in zip(self._parameters, *rows, strict=True):
+            if made := max(frozen, thawed):
+                self._changes[name] = _Change(bool(thawed == made), step if made == _MADE_IN_STEP else 0)
+                self._follow([name])
+
+    @contextlib.contextmanager
+    def watching(self, step: int) -> Iterator[None]:
+        """`on_apply` is shown the job's flags, since a worker that only replays may have others."""
+        own, jobs = self._live(), {name: self._jobs(name) for name in self._parameters}
+        self._set(jobs)
+        yield
+        changed = self._differing(jobs)
+        self._changes |= {name: _Change(flag, step) for name, flag in changed.items()}
+        self._set(own)
+        self._follow(changed)
+
+    def check_between_steps(self) -> None:
+        """Raises `UsageError` if a flag has changed since the step was submitted."""
+        if changed := self._differing(self._expected):
+            raise UsageError(
+                f"requires_grad of {min(changed)} was changed between two steps, where a worker that catches up "
+                "would miss it\nhint: change it before advance(), which still applies the gradients that exist, or "
+                "at the top of the next step"
+            )
+
+    def _jobs(self, name: str) -> bool:
+        return self._changes[name].requires_grad if name in self._changes else self._initial[name]
+
+    def _wanted(self, name: str) -> bool:
+        """The job's flag, unless this worker's change outside the loops comes later in the program."""
+        own, jobs = self._outside.get(name), self._changes.get(name)
+        if own is not None and (jobs is None or jobs.step <= own.step):
+            return own.requires_grad
+        return self._jobs(name)
+
+    def _follow(self, names: Iterable[str]) -> None:
+        flags = {name: self._wanted(name) for name in names}
+        self._set(flags)
+        self._expected |= flags
 
     def _live(self) -> dict[str, bool]:
         return {name: parameter.requires_grad for name, parameter in self._parameters.items()}
 
+    def _differing(self, flags: dict[str, bool]) -> dict[str, bool]:
+        return {name: flag for name, flag in self._live().items() if flag != flags[name]}
+
     def _set(self, flags: dict[str, bool]) -> None:
         for name, flag in flags.items():
             self._parameters[name].requires_grad_(flag)
-
-    def state_dict(self) -> dict[str, Any]:
-        return dict(self._changes)
-
-    def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._set({name: self._initial[name] for name in self._changes} | state)
-        self._changes = dict(state)
-
-    @contextlib.contextmanager
-    def watching(self) -> Iterator[None]:
-        """The callback is shown the job's flags, since the loop's own differ on a worker that only replays."""
-        loops, jobs = self._live(), self._initial | self._changes
-        self._set(jobs)
-        yield
-        changed = {name: flag for name, flag in self._live().items() if flag != jobs[name]}
-        self._changes = dict(sorted((self._changes | changed).items()))
-        self._set(loops | changed)

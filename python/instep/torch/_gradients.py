@@ -5,23 +5,20 @@ its hook has fired as often as in every earlier step of this many samples. One w
 user edits, is sent last. If a gradient does change after it has gone, the attempt is aborted and done again.
 
 A gradient that exists is applied, as in plain PyTorch, even if the loop has frozen its parameter since.
-
-A loop that freezes or thaws in one step only, as by `if step.number == 100`, leaves a worker that missed that step with
-other flags. Both still submit the same tensors, so such a worker compares its flags with the members' once.
 """
 
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 import numpy as np
 import torch
 from torch.utils.hooks import RemovableHandle
 
-from .._errors import Refused, UsageError
-from .._native import Handle
+from .._errors import UsageError
 from .._step import Step
-from .._tensors import Array
 from ._passes import Passes
+from ._scaling import Scaling
 from ._training import Training
 from ._wire import GRADIENT, USED
 
@@ -30,8 +27,7 @@ from ._wire import GRADIENT, USED
 class _Gradient:
     name: str
     parameter: torch.nn.Parameter
-    optimizer: int
-    hook: RemovableHandle | None = None
+    index: int
     usual: dict[int, int] = field(default_factory=dict)
     """Firings, by the number of samples in the step, which a resize changes along with the number of micro-batches."""
     unpredictable: bool = False
@@ -56,90 +52,100 @@ class _Gradient:
 
 
 class Gradients:
-    def __init__(self, training: Training, wire_dtype: torch.dtype | None, overlap: bool) -> None:
+    def __init__(
+        self,
+        training: Training,
+        wire_dtype: torch.dtype | None,
+        *,
+        overlap: bool,
+        local_edits: bool,
+        shared_losses: bool,
+    ) -> None:
+        parameters = training.parameters.items()
+        self._all = [_Gradient(GRADIENT + name, each, index) for index, (name, each) in enumerate(parameters)]
         owners = {identity: index for index, stepped in enumerate(training.stepped) for identity in stepped}
-        self._all = [_Gradient(GRADIENT + name, each, owners[id(each)]) for name, each in training.parameters.items()]
+        self._passes = Passes([owners[id(each)] for _, each in parameters])
+        self._checks_passes = len(training.stepped) > 1 and not shared_losses
         self._usage = training.usage
-        self._passes = Passes()
+        self._freezing = training.freezing
+        self._scaling = Scaling(training.scaler)
         self._wire_dtype = wire_dtype
         self._overlap = overlap
+        self._local_edits = local_edits
         self._step: Step | None = None
         self._redoing = False
-        self._last_offered = 0
-        self._has_missed_steps = False
-        """Since it last compared its flags."""
-        self._flags_to_compare: Handle[Array] | None = None
+        self._hooks: list[RemovableHandle] = []
+        for gradient in self._all:
+            if gradient.parameter.is_floating_point():
+                self._add_hooks(gradient)
+
+    def _add_hooks(self, gradient: _Gradient) -> None:
+        """A frozen parameter is thawed for this, since the loop may thaw it in the middle of any step."""
+        parameter: Any = gradient.parameter
+        was_thawed, parameter.requires_grad = parameter.requires_grad, True
+        self._hooks.append(parameter.register_post_accumulate_grad_hook(partial(self._on_gradient, gradient)))
+        if self._checks_passes:
+            self._hooks.append(parameter.register_hook(lambda _: self._note_if_cleared(gradient)))
+        parameter.requires_grad = was_thawed
 
     def begin(self, step: Step) -> None:
         self.discard()
+        self._scaling.begin_step()
         self._step = step
-        self._has_missed_steps |= step.number not in (self._last_offered, self._last_offered + 1)
-        self._last_offered, self._flags_to_compare = step.number, None
-        for gradient in self._all:
-            if gradient.hook is None and gradient.parameter.requires_grad:
-                hook = partial(self._on_gradient, gradient)
-                gradient.hook = gradient.parameter.register_post_accumulate_grad_hook(hook)  # type: ignore[no-untyped-call]
 
     def discard(self) -> None:
         """Forgets the step, so that nothing of it is counted in another."""
         self._step = None
-        self._passes.clear()
+        self._passes.end_step()
         for gradient in self._all:
             gradient.parameter.grad = None
             gradient.firings, gradient.sent = 0, False
             gradient.last_seen = gradient.checksum = None
 
     def has_any(self) -> bool:
-        """Whether the loop has left a gradient in any parameter."""
-        return any(gradient.parameter.grad is not None for gradient in self._all)
+        """Whether the loop has left a gradient other than zeros in any parameter."""
+        return any(each.parameter.grad is not None and each.parameter.grad.to_dense().any() for each in self._all)
 
     def close(self) -> None:
         self.discard()
-        for gradient in self._all:
-            if gradient.hook is not None:
-                gradient.hook.remove()
+        self._scaling.close()
+        for hook in self._hooks:
+            hook.remove()
 
     def finish(self, step: Step) -> None:
         """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
-        self._check_not_cleared()
-        self._passes.warn_of_leak()
-        self._redoing = self._learn(len(step.samples))
+        edited = {gradient.index for gradient in self._all if gradient.edited()}
+        self._check(edited)
+        self._redoing = self._learn(len(step.samples), edited)
         if self._redoing:
             step.abort()
-        flags = np.zeros((3, len(self._all)), np.int32)
-        used, thawed, frozen = flags
+        used = np.zeros(len(self._all), np.int32)
         recent = self._usage.recent(step.number)
         for index, gradient in enumerate(self._all):
             parameter = gradient.parameter
             if not gradient.sent and (parameter.requires_grad or parameter.grad is not None or recent[index]):
                 self._send(step, gradient)
             used[index] = _counts(step, parameter.grad)
-        # A worker that has computed nothing may not have set its flags either.
-        if used.any():
-            thawed[:] = [gradient.parameter.requires_grad for gradient in self._all]
-            frozen[:] = 1 - thawed
-        handle = step.submit(USED, flags, "max")
-        # Waiting ties the step, so it is done only in a job that freezes.
-        is_freezing = frozen[recent].any() or self._usage.has_recent_freezing(step.number)
-        if self._has_missed_steps and used.any() and is_freezing:
-            self._flags_to_compare = handle
+        step.submit(USED, np.vstack([used, self._freezing.to_submit()]), "max")
         self.discard()
 
-    def check_freezing(self, step: Step) -> None:
-        """Gives the step up if this worker has missed a change of `requires_grad`. All must have been submitted."""
-        if self._flags_to_compare is None:
-            return
-        try:
-            _, thawed, frozen = self._flags_to_compare.wait()
-        except Refused:
-            return
-        for index in np.flatnonzero(thawed & frozen):
-            step.abort()
-            raise UsageError(
-                f"{self._all[index].name.removeprefix(GRADIENT)} is frozen on some workers and not on others, and this "
-                "one has missed steps\nhint: call requires_grad_() in on_apply=, or else in every step of the loop"
-            )
-        self._has_missed_steps = False
+    def _check(self, edited: set[int]) -> None:
+        """Raises `UsageError` if the average of such gradients is not what the same loop would apply under DDP."""
+        if any(gradient.parameter.grad is not None for gradient in self._all):
+            self._scaling.check()
+        self._check_not_cleared()
+        for index in sorted(edited):
+            if self._all[index].is_cleared():
+                self._passes.note_cleared(index)
+            elif not self._local_edits:
+                raise UsageError(
+                    f"the gradient of {self._all[index].name.removeprefix(GRADIENT)} was changed after backward(), "
+                    "when it is still this worker's own and not the average\n"
+                    "hint: to clip the average, pass clip_grad_norm= to join(). Change it in other ways in a hook of "
+                    "optimizer.register_step_pre_hook(). To change each worker's own, pass local_edits=True"
+                )
+        if self._checks_passes:
+            self._passes.check([gradient.parameter.requires_grad for gradient in self._all])
 
     def _check_not_cleared(self) -> None:
         """A loop that clears its gradients too early would never train. Later on, it may be dropping a bad batch."""
@@ -152,12 +158,17 @@ class Gradients:
                 "hint: take zero_grad() out of the loop; every step begins and ends without gradients"
             )
 
+    def _note_if_cleared(self, gradient: _Gradient) -> None:
+        """Called before a pass adds to the gradient."""
+        if gradient.firings and gradient.is_cleared():
+            self._passes.note_cleared(gradient.index)
+
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
         step = self._step
         if step is None or parameter.grad is None:
             return
         gradient.firings += 1
-        self._passes.note(gradient.optimizer, is_repeated=gradient.firings > 1)
+        self._passes.note_gradient(gradient.index)
         gradient.last_seen = parameter.grad, parameter.grad._version
         # A redo takes no risk, since every member pays for an abort.
         may_go_early = self._overlap and not gradient.unpredictable and not self._redoing
@@ -167,11 +178,12 @@ class Gradients:
             gradient.sent = True
             self._send(step, gradient)
 
-    def _learn(self, samples: int) -> bool:
+    def _learn(self, samples: int, edited: set[int]) -> bool:
         """Notes how each hook fired, and says whether any gradient changed after it was sent."""
         any_stale = False
         for gradient in self._all:
-            unusual = gradient.edited() or gradient.firings != gradient.usual.setdefault(samples, gradient.firings)
+            usual = gradient.usual.setdefault(samples, gradient.firings)
+            unusual = gradient.index in edited or gradient.firings != usual
             gradient.unpredictable |= unusual
             any_stale |= unusual and gradient.sent
         return any_stale

@@ -109,7 +109,7 @@ class Guard:
                         settings[name] = repr(len(value))
                     elif isinstance(value, torch.Tensor):
                         settings[name] = repr(value.tolist())
-                    elif isinstance(value, int | float | tuple | None):
+                    elif isinstance(value, int | float | str | tuple | list | np.generic | np.ndarray | None):
                         settings[name] = repr(value)
         return settings
 
@@ -222,5 +222,5 @@ def _complain(name: str) -> NoReturn:
     raise UsageError(
         f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"
         "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() and the "
-        "scaler's unscale_() out of the loop, and move other changes to on_apply="
+        "scaler's unscale_() out of the loop, and move other changes, such as a scheduler for epochs, to on_apply="
     )

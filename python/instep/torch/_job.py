@@ -1,7 +1,6 @@
 """`join` for PyTorch: the core's job and step, with the gradients and the optimizer taken care of."""
 
 import contextlib
-import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import torch
@@ -17,16 +16,13 @@ from ._gradients import Gradients
 from ._training import Training
 
 _DROPPED = (
-    "the loop went on without advance() or commit(), so its gradients are dropped and the step is offered again. "
-    "To accumulate gradients, call backward() several times in one step. To give a step up on purpose, call abort()"
+    "the loop went on without advance() or commit(), so its gradients would be dropped and the step offered again\n"
+    "hint: to accumulate gradients, call backward() several times in one step. To give a step up, call abort()"
 )
 _TOO_LATE = (
-    "backward() was called after advance() or commit(), so its gradients are dropped. Compute every gradient of a "
-    "step, for all optimizers, before that call"
-)
-_STATISTICS = (
-    "the buffer {} was changed outside the loop, and the next step goes on from the job's value. "
-    "Recompute statistics, as update_bn does, after the last loop or in on_apply="
+    "backward() was called after advance() or commit(), so its gradients would be dropped\n"
+    "hint: compute every gradient of a step, for all optimizers, before that call. If these are not meant for "
+    "training, call zero_grad() after them"
 )
 
 
@@ -98,14 +94,11 @@ class Step:
         # After Ctrl-C or a timeout, `advance` or `commit` may be called again to learn the verdict.
         elif not self._submitted:
             self._training.guard.check()
-            self._training.buffers.check_step(self._step)
-            if self._gradients.has_any():
-                self._training.scaling.check()
+            self._training.buffers.check_step()
             self._gradients.finish(self._step)
             self._training.buffers.submit(self._step)
             self._training.buffers.reset()
             self._submitted = True
-            self._gradients.check_freezing(self._step)
 
 
 class Job:
@@ -117,6 +110,8 @@ class Job:
         self._gradients = gradients
         self._in_loop = False
         self._offered: Step | None = None
+        self._loop_end: int | None = 0
+        """The `until` of the last loop, if it ran to that end. A worker that joined late is far past that step."""
         self.worker = job.worker
         self.upcoming = job.upcoming
 
@@ -151,8 +146,8 @@ class Job:
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
             self._training.buffers.check_between_steps()
-            if name := self._training.buffers.changed_statistic():
-                warnings.warn(_STATISTICS.format(name), stacklevel=2)
+        self._training.freezing.begin_loop(self.applied if self._loop_end is None else self._loop_end)
+        self._loop_end = None
         self._in_loop = True
         with _with_advice():
             for step in self._job.steps(until):
@@ -160,30 +155,32 @@ class Job:
                 self._gradients.begin(step)
                 offered = self._offered = Step(step, self._training, self._gradients)
                 yield offered
-                if not offered._submitted:
-                    if step.refusal is None and self._gradients.has_any():
-                        warnings.warn(_DROPPED, stacklevel=2)
-                    # The loop has walked away from the step, and `on_commit` must not see what it left.
-                    self._gradients.discard()
-                    self._training.buffers.reset()
-                elif self._gradients.has_any():
-                    self._report_late_gradients(step)
-                # A replay would cover a change up, and the last snapshot would save it.
-                self._training.guard.check()
-                self._training.buffers.check_between_steps()
+                self._end_step(offered)
                 self._offered = None
-        self._in_loop = False
+        self._in_loop, self._loop_end = False, until
         self._training.buffers.reset()
         self._gradients.discard()
         self._training.guard.lend()
 
-    def _report_late_gradients(self, step: _step.Step) -> None:
-        """They may be an evaluation's, unless the job has never had any others."""
+    def _end_step(self, step: Step) -> None:
+        """Raises `UsageError` for what the next step would drop, a replay would cover up or a snapshot would save."""
         if self._training.guard.is_suspended:
             return
-        if self.applied == step.number and not self._training.usage.has_trained():
-            raise UsageError(_TOO_LATE)
-        warnings.warn(_TOO_LATE, stacklevel=3)
+        self._training.guard.check()
+        if step._submitted:
+            if self._gradients.has_any():
+                raise UsageError(_TOO_LATE)
+            self._training.buffers.check_between_steps()
+            self._training.freezing.check_between_steps()
+        elif step.refusal is None and self._gradients.has_any():
+            raise UsageError(_DROPPED)
+        # The loop may have walked away from the step, and `on_commit` must not see what it left.
+        self._gradients.discard()
+        self._training.buffers.reset()
+
+    def evaluation(self) -> contextlib.AbstractContextManager[None]:
+        """For forward passes in training mode that are no part of training: it puts the buffers back afterwards."""
+        return self._training.buffers.restored()
 
     def flush(self) -> bool:
         """Waits until every step that this worker has applied is committed, as `instep.Job.flush` does."""
@@ -238,8 +235,10 @@ def _guarded(on_commit: Callable[[Receipt], object], training: Training) -> Call
     """`on_commit` may run just before `apply`, which would cover up a change that it makes to the model."""
 
     def call(receipt: Receipt) -> None:
+        buffers = training.buffers.copies()
         on_commit(receipt)
         training.guard.check()
+        training.buffers.check_unchanged(buffers)
 
     return call
 
@@ -255,6 +254,8 @@ def join(
     clip_grad_norm: float | None = None,
     wire_dtype: torch.dtype | None = None,
     overlap: bool = True,
+    local_edits: bool = False,
+    shared_losses: bool = False,
     extra_state: Mapping[str, Stateful] | None = None,
     on_apply: Callable[[Update], object] | None = None,
     samples: int | None = None,
@@ -271,6 +272,9 @@ def join(
         clip_grad_norm: The largest norm of the averaged gradient, over the parameters of all optimizers.
         wire_dtype: The type that gradients are sent and logged in, such as `torch.bfloat16`. By default, their own.
         overlap: False submits nothing before `advance`.
+        local_edits: Lets the loop change a gradient after `backward`, when it is this worker's own and not the average.
+        shared_losses: With several optimizers, says that it is meant if one of them gets gradients from a loss of its
+            own and also from another's, or if the gradients of a `backward` are cleared.
         extra_state: More objects to replicate and save, such as an average of the weights.
         on_apply: Called after the optimizer in every step, also while catching up. It may change the state,
             deterministically, and read the results of the tensors that the loop submitted.
@@ -304,4 +308,5 @@ def join(
         on_resize=on_resize,
         borrows_state=True,
     )
-    return Job(job, training, Gradients(training, wire_dtype, overlap))
+    gradients = Gradients(training, wire_dtype, overlap=overlap, local_edits=local_edits, shared_losses=shared_losses)
+    return Job(job, training, gradients)

@@ -10,6 +10,18 @@ def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.nn.Parameter]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
 
+def inner_optimizers(optimizer: torch.optim.Optimizer) -> list[torch.optim.Optimizer]:
+    """Those that it wraps, at any depth."""
+    found = []
+    for value in vars(optimizer).values():
+        for each in (
+            value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple) else [value]
+        ):
+            if isinstance(each, torch.optim.Optimizer) and each is not optimizer:
+                found += [each, *inner_optimizers(each)]
+    return list(dict.fromkeys(found))
+
+
 def save_optimizer(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
     """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash."""
     saved = optimizer.state_dict()
@@ -37,7 +49,7 @@ def _in_place(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> contex
     """Makes a load refill the optimizer's groups, its state and its tensor settings, which PyTorch would replace.
 
     Every worker loads when it joins. A program that has kept a group or a tensor `lr`, or an optimizer that wraps
-    another, would then change objects that nothing reads. This is a hook, since a wrapper may link to what it finds
+    another, would then change objects that nothing reads. This is a hook, since a subclass may link to what it finds
     after the load.
     """
     if not hasattr(optimizer, "_optimizer_load_state_dict_post_hooks"):
@@ -48,13 +60,13 @@ def _in_place(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> contex
         for group, loaded, values in zip(groups, optimizer.param_groups, saved["param_groups"], strict=True):
             # The saved tensors are the group's own, refilled, wherever those fit.
             tensors = {key: value for key, value in values.items() if isinstance(value, torch.Tensor)}
-            _replace_items(group, loaded | tensors)
-        _replace_items(state, dict(optimizer.state))
+            replace_items(group, loaded | tensors)
+        replace_items(state, dict(optimizer.state))
         optimizer.param_groups, optimizer.state = groups, state
 
     return optimizer.register_load_state_dict_post_hook(refill, prepend=True)
 
 
-def _replace_items(target: dict[Any, Any], items: dict[Any, Any]) -> None:
+def replace_items(target: dict[Any, Any], items: dict[Any, Any]) -> None:
     target.clear()
     target.update(items)

@@ -1,42 +1,62 @@
-"""Notices a GAN whose generator's loss adds to the discriminator's gradient.
+"""Notices a loop that was written to step each optimizer after its own loss, as a GAN's is.
 
-A plain loop steps the discriminator before it computes that loss, so the addition does no harm. Here all optimizers are
-stepped at the end, and the discriminator would be trained on both losses. A loop with several losses may mean just
-that, so it is a warning.
+Here all optimizers are stepped at the end of the step. A generator's loss would then train the discriminator too, and a
+`zero_grad` between the two losses would drop a gradient that the plain loop had used by then.
 """
 
-import warnings
+from collections import defaultdict
+from collections.abc import Sequence
 
 import torch
 
+from .._errors import UsageError
+
+_HINT = (
+    "hint: every optimizer is stepped in advance(). If this is a GAN, freeze the discriminator with "
+    "requires_grad_(False) while the generator's loss is computed, and take zero_grad() out of the loop. If it is "
+    "meant, pass shared_losses=True to join()"
+)
+
 
 class Passes:
-    """Which backward passes of one step have reached which optimizers."""
+    """Which backward passes have reached which optimizers. Parameters and optimizers are known by their indices."""
 
-    def __init__(self) -> None:
-        self._first: dict[int, int] = {}
-        """By optimizer, the first pass that gave it a gradient."""
-        self._repeats: set[tuple[int, int]] = set()
-        """Each optimizer and pass in which a gradient was added to an earlier one."""
+    def __init__(self, owners: Sequence[int]) -> None:
+        self._owners = owners
+        self._reached: dict[int, set[int]] = defaultdict(set)
+        """For each pass of this step, in their order, the optimizers that it has reached."""
+        self._added: dict[int, set[int]] = defaultdict(set)
+        """For each parameter, the passes that its gradient is the sum of."""
+        self._kinds: dict[int, set[frozenset[int]]] = defaultdict(set)
+        """For each parameter, what those passes reached, in this step and in earlier ones."""
+        self._thawed: list[bool] = []
 
-    def clear(self) -> None:
-        self._first.clear()
-        self._repeats.clear()
+    def end_step(self) -> None:
+        self._reached.clear()
+        self._added.clear()
 
-    def note(self, optimizer: int, *, is_repeated: bool) -> None:
-        """Called from a hook, for a gradient of this optimizer."""
+    def note_gradient(self, parameter: int) -> None:
+        """Called from a hook."""
         number = torch._C._current_graph_task_id()
-        self._first.setdefault(optimizer, number)
-        if is_repeated:
-            self._repeats.add((optimizer, number))
+        self._reached[number].add(self._owners[parameter])
+        self._added[parameter].add(number)
 
-    def warn_of_leak(self) -> None:
-        for earlier, began in self._first.items():
-            for later, number in self._first.items():
-                if began < number and (earlier, number) in self._repeats:
-                    warnings.warn(
-                        f"the first backward() that reached optimizer {later} also added to the gradients of optimizer "
-                        f"{earlier}, which is stepped only in advance(). If that is a GAN's discriminator, freeze it "
-                        "with requires_grad_(False) while the generator's loss is computed",
-                        stacklevel=5,
-                    )
+    def note_cleared(self, parameter: int) -> None:
+        self._added.pop(parameter, None)
+
+    def check(self, thawed: list[bool]) -> None:
+        """Raises `UsageError` if a pass was cleared away, or an optimizer has both a loss of its own and another's."""
+        if self._added and self._reached.keys() - set().union(*self._added.values()):
+            raise UsageError(f"the gradients of one backward() were cleared before any optimizer used them\n{_HINT}")
+        # After a thaw, the same loss reaches more optimizers.
+        if thawed != self._thawed:
+            self._thawed = thawed
+            self._kinds.clear()
+        for parameter, passes in self._added.items():
+            kinds = self._kinds[parameter]
+            kinds.update(frozenset(self._reached[number]) for number in passes)
+            if others := [wide - narrow for wide in kinds for narrow in kinds if narrow < wide]:
+                raise UsageError(
+                    f"optimizer {self._owners[parameter]} has a loss of its own, and the backward() for optimizer "
+                    f"{min(others[0])} has also added to its gradients\n{_HINT}"
+                )

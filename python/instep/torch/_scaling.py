@@ -1,4 +1,4 @@
-"""Notices a loop that gives `join` a scaler and never scales its loss. Its gradients would be divided all the same."""
+"""Checks that the loss is scaled by the scaler that `join` was given, and by no other, since only that one unscales."""
 
 from typing import Any
 
@@ -8,23 +8,35 @@ from .._errors import UsageError
 
 
 class Scaling:
-    """Stands in for the scaler's `scale` method until its first call, which leaves no other trace."""
+    """Wraps `GradScaler.scale` until `close`. A call leaves no other trace, and the scaler may be unknown to `join`."""
 
     def __init__(self, scaler: GradScaler | None) -> None:
-        self._unused = scaler if scaler is not None and scaler.is_enabled() else None
-        if self._unused is not None:
-            vars(self._unused)["scale"] = self._scale
+        self._given = {scaler} if scaler is not None and scaler.is_enabled() else set()
+        self._used: set[GradScaler] = set()
+        self._original = original = GradScaler.scale
 
-    def _scale(self, outputs: Any) -> Any:
-        scaler = self._unused
-        assert scaler is not None
-        vars(scaler).pop("scale", None)
-        return scaler.scale(outputs)
+        def scale(scaler: GradScaler, outputs: Any) -> Any:
+            if scaler.is_enabled():
+                self._used.add(scaler)
+            return original(scaler, outputs)
+
+        GradScaler.scale = scale  # type: ignore[method-assign, assignment]
+
+    def begin_step(self) -> None:
+        self._used.clear()
 
     def check(self) -> None:
-        """Called when the loop has computed gradients."""
-        if self._unused is not None and "scale" in vars(self._unused):
+        """Called when the loop has computed a step's gradients."""
+        if self._used - self._given:
+            raise UsageError(
+                "the loss was scaled by a GradScaler that join() was not given, so the gradients would be far too "
+                "large\nhint: use one scaler for all losses, and pass it as scaler="
+            )
+        if self._given - self._used:
             raise UsageError(
                 "join() was given a scaler, but the loss was not scaled, so the gradients would be far too small\n"
                 "hint: call scaler.scale(loss).backward()"
             )
+
+    def close(self) -> None:
+        GradScaler.scale = self._original  # type: ignore[method-assign]

@@ -1,5 +1,6 @@
 """The replicated state of a PyTorch run, and the one function that changes it."""
 
+import inspect
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, TypeVar
 
@@ -10,11 +11,11 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from .._errors import StateMismatch, UsageError
 from .._replica import Stateful, Update
 from ._arithmetic import Arithmetic
+from ._attributes import Attributes
 from ._buffers import Buffers
 from ._freezing import Freezing
 from ._guard import Guard
-from ._optimizers import load_optimizer, parameters_of, save_optimizer
-from ._scaling import Scaling
+from ._optimizers import inner_optimizers, load_optimizer, parameters_of, save_optimizer
 from ._usage import Usage
 from ._wire import GRADIENT, USED, tensor_like
 
@@ -38,16 +39,13 @@ class Training:
         extra_state: Mapping[str, Stateful],
         on_apply: Callable[[Update], object] | None,
     ) -> None:
-        if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
-            raise UsageError("ReduceLROnPlateau needs a metric: put it in extra_state=, and step it in on_apply=")
         if clip_grad_norm is not None and not clip_grad_norm > 0:
             raise UsageError(f"clip_grad_norm must be positive, not {clip_grad_norm!r}")
-        if any(getattr(scheduler, "optimizer", optimizers[0]) not in optimizers for scheduler in schedulers):
-            raise UsageError("a scheduler belongs to an optimizer that was not given to join()")
-        for optimizer in optimizers:
-            if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam):
-                raise UsageError(f"{type(optimizer).__name__} can't be used: it gets dense gradients, and no closure")
+        layers = [layer for optimizer in optimizers for layer in (optimizer, *inner_optimizers(optimizer))]
+        _check_can_step(layers, schedulers, scaler)
         self.parameters = _optimized(model, optimizers)
+        if {each for layer in layers for each in parameters_of(layer)} != set(self.parameters.values()):
+            raise UsageError("an optimizer wraps one with other parameters than its own, which would get no average")
         self.buffers = Buffers(model)
         self.usage = Usage(len(self.parameters))
         self.grad_norm: float | None = None
@@ -55,40 +53,42 @@ class Training:
         self._model = model
         self._instep_owners = [model, *optimizers]
         self._instep_has_guard = True
-        self._optimizers = _by_name("optimizer", optimizers)
+        self._optimizers = optimizers
+        self._innermost = _by_name("optimizer", [layer for layer in layers if not inner_optimizers(layer)])
         self.stepped = self._read_stepped()
         """For each optimizer, the identities of its parameters."""
         self._schedulers = schedulers
-        self._scaler = scaler
+        self.scaler = scaler
         self._clip_grad_norm = clip_grad_norm
         self._on_apply = on_apply
         device = next(iter(self.parameters.values())).device
         self._arithmetic = Arithmetic(device)
-        self._freezing = Freezing(self.parameters)
+        self.freezing = Freezing(self.parameters)
         if scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
             scaler.scale(torch.zeros((), device=device))
-        self.scaling = Scaling(scaler)
         users: dict[str, Stateful] = {**_by_name("scheduler", schedulers)}
         users |= {} if scaler is None else {"scaler": scaler}
+        custom = [layer for layer in layers if not type(layer).__module__.startswith("torch.optim.")]
+        users |= _by_name("custom optimizer", [Attributes(layer) for layer in custom])
         users |= {f"extra/{name}": part for name, part in extra_state.items()}
-        self._parts: dict[str, Stateful] = {"arithmetic": self._arithmetic, "freezing": self._freezing}
+        self._parts: dict[str, Stateful] = {"arithmetic": self._arithmetic, "freezing": self.freezing}
         self._parts |= {"usage": self.usage, **users}
-        self.guard = Guard(model, optimizers, users)
+        self.guard = Guard(model, list(self._innermost.values()), users)
 
     def state_dict(self) -> dict[str, Any]:
-        optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._optimizers.items()}
+        optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
         parts = {name: part.state_dict() for name, part in self._parts.items()}
         return {"model": self.buffers.model_state()} | optimizers | parts
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        if odd := state.keys() ^ {"model", *self._optimizers, *self._parts}:
+        if odd := state.keys() ^ {"model", *self._innermost, *self._parts}:
             raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
         for name, part in self._parts.items():
             part.load_state_dict(state[name])
         self._model.load_state_dict(state["model"])
         self.buffers.adopt()
-        for name, optimizer in self._optimizers.items():
+        for name, optimizer in self._innermost.items():
             load_optimizer(optimizer, state[name])
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
@@ -97,11 +97,12 @@ class Training:
     def apply(self, update: Update) -> None:
         self.guard.suspend()
         with self._arithmetic.as_the_job(update.step):
-            with_gradient, _, frozen = update[USED]
+            with_gradient = update[USED][0]
             # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
             for (name, parameter), used in zip(self.parameters.items(), with_gradient, strict=True):
                 parameter.grad = tensor_like(parameter, update[GRADIENT + name]) if used else None
-            self.usage.record(update.step, with_gradient, frozen)
+            self.usage.record(update.step, with_gradient)
+            self.freezing.apply(update.step, update[USED][1:])
             self._optimize()
             if not self.skipped:
                 self.buffers.apply(update)
@@ -110,32 +111,60 @@ class Training:
             if self._on_apply is not None:
                 # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
                 self.buffers.reset()
-                with self._freezing.watching():
+                with self.freezing.watching(update.step):
                     self._on_apply(update)
                 self.buffers.adopt()
+                self.buffers.reset()
                 if self._read_stepped() != self.stepped:
                     raise UsageError(_OTHER_PARAMETERS)
-            for optimizer in self._optimizers.values():
-                optimizer.zero_grad(set_to_none=True)
+            for parameter in self.parameters.values():
+                parameter.grad = None
         self.guard.remember()
 
     def _read_stepped(self) -> list[set[int]]:
-        return [set(map(id, parameters_of(optimizer))) for optimizer in self._optimizers.values()]
+        return [set(map(id, parameters_of(optimizer))) for optimizer in self._optimizers]
 
     def _optimize(self) -> None:
         gradients = {parameter: parameter.grad for parameter in self.parameters.values() if parameter.grad is not None}
-        scaler = self._scaler if gradients else None
+        scaler = self.scaler if gradients else None
         if scaler is not None:
-            for optimizer in self._optimizers.values():
+            for optimizer in self._optimizers:
                 scaler.unscale_(optimizer)
         self.skipped = not all(gradient.isfinite().all() for gradient in gradients.values())
         if self._clip_grad_norm is not None:
             self.grad_norm = float(torch.nn.utils.clip_grad_norm_(list(gradients), self._clip_grad_norm))
         if not self.skipped:
-            for optimizer in self._optimizers.values():
+            for optimizer in self._optimizers:
                 optimizer.step()
         if scaler is not None:
             scaler.update()
+
+
+def _check_can_step(
+    optimizers: Sequence[torch.optim.Optimizer], schedulers: Sequence[LRScheduler], scaler: GradScaler | None
+) -> None:
+    """Refuses what would otherwise fail in `apply`, with the step already in the log."""
+    if any(isinstance(scheduler, ReduceLROnPlateau) for scheduler in schedulers):
+        raise UsageError("ReduceLROnPlateau needs a metric: put it in extra_state=, and step it in on_apply=")
+    if any(getattr(scheduler, "optimizer", optimizers[0]) not in optimizers for scheduler in schedulers):
+        raise UsageError("a scheduler belongs to an optimizer that was not given to join()")
+    for optimizer in optimizers:
+        if isinstance(optimizer, torch.optim.LBFGS | torch.optim.SparseAdam) or _needs_arguments(type(optimizer).step):
+            raise UsageError(f"{type(optimizer).__name__} can't be used: it gets dense gradients, and no closure")
+        is_half = any(each.dtype == torch.float16 and each.requires_grad for each in parameters_of(optimizer))
+        if is_half and scaler is not None and scaler.is_enabled():
+            raise UsageError("a GradScaler can't unscale float16 gradients: keep the model in float32, under autocast")
+    for scheduler in schedulers:
+        if _needs_arguments((kind := type(scheduler)).step):
+            raise UsageError(f"{kind.__name__}.step needs arguments: put it in extra_state=, and step it in on_apply=")
+
+
+def _needs_arguments(method: Callable[..., object]) -> bool:
+    try:
+        inspect.signature(method).bind("self")
+    except TypeError:
+        return True
+    return False
 
 
 def _by_name(kind: str, parts: Sequence[T]) -> dict[str, T]:

@@ -17,12 +17,8 @@ _RECENT_STEPS = 100
 class Usage:
     def __init__(self, parameters: int) -> None:
         self._last_step = np.zeros(parameters, np.int64)
-        self._last_freezing = 0
-        """The last step in which a member had frozen a parameter that was still being sent."""
 
-    def record(self, step: int, used: Array, frozen: Array) -> None:
-        if (self.recent(step) & (frozen != 0)).any():
-            self._last_freezing = step
+    def record(self, step: int, used: Array) -> None:
         self._last_step[used != 0] = step
 
     def has_trained(self) -> bool:
@@ -33,12 +29,8 @@ class Usage:
         """For each parameter, whether it had a gradient shortly before `step`."""
         return self._last_step >= max(1, step - _RECENT_STEPS)
 
-    def has_recent_freezing(self, step: int) -> bool:
-        """Whether a member had frozen such a parameter shortly before `step`."""
-        return self._last_freezing >= max(1, step - _RECENT_STEPS)
-
     def state_dict(self) -> dict[str, Any]:
-        return {"last_step": self._last_step, "last_freezing": self._last_freezing}
+        return {"last_step": self._last_step}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        self._last_step, self._last_freezing = state["last_step"], state["last_freezing"]
+        self._last_step = state["last_step"]

@@ -8,7 +8,7 @@ from .._tensors import Array, from_torch
 GRADIENT = "torch/grad/"
 BUFFER = "torch/buffer/"
 USED = "torch/used"
-"""Three flags a parameter, in rows: some worker has a gradient for it, some has it thawed, and some has it frozen."""
+"""Three flags a parameter, in rows: some worker has a gradient for it, some has frozen it, and some has thawed it."""
 CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
 
