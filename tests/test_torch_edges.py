@@ -138,7 +138,7 @@ def test_a_step_call_left_in_the_loop_is_an_error(leftover):
 def test_a_gradient_edited_after_backward_counts_as_edited(overlap, refusals):
     model, optimizer = line()
     refused = []
-    with instep.torch.join(model, optimizer, batch=1, overlap=overlap) as job:
+    with instep.torch.join(model, optimizer, batch=1, overlap=overlap, local_edits=True) as job:
         for step in job.steps(until=5):
             model(torch.ones(3)).backward()
             if step.number >= 3:

@@ -192,13 +192,14 @@ def test_a_later_batch_may_be_dropped_by_clearing_its_gradients():
     assert run.optimizer.state[run.model.weight]["step"] == 2
 
 
-def test_accumulating_gradients_over_several_turns_of_the_loop_gets_a_warning():
+def test_accumulating_gradients_over_several_turns_of_the_loop_is_an_error():
     run = Run()
-    with pytest.warns(UserWarning, match="gradients are dropped"), run.join() as job:
+    with pytest.raises(instep.UsageError, match="without advance"), run.join() as job:
         for turn, step in enumerate(job.steps(until=1)):
             run.backward()
             if turn % 2:
                 step.advance()
+    assert job.applied == 0
 
 
 EDITS = {"clamp": (lambda data: data.clamp_(-2, 2), [-5, 5]), "reverse": (lambda data: data.neg_(), [6, -10])}
@@ -209,7 +210,7 @@ def test_a_gradient_that_is_edited_through_data_counts_as_edited(edit):
     change, expected = EDITS[edit]
     model = torch.nn.Linear(2, 1, bias=False)
     torch.nn.init.zeros_(model.weight)
-    with instep.torch.join(model, torch.optim.SGD([model.weight], lr=1), batch=1) as job:
+    with instep.torch.join(model, torch.optim.SGD([model.weight], lr=1), batch=1, local_edits=True) as job:
         for step in job.steps(until=3):
             # The clamp changes nothing in the first step.
             model(torch.tensor([step.number, -1.0 if step.number == 1 else -4.5])).backward()
@@ -261,10 +262,10 @@ def test_a_scaler_that_the_loop_never_uses_is_an_error():
     assert job.applied == 0
 
 
-def test_statistics_that_are_recomputed_between_two_loops_get_a_warning():
+def test_statistics_that_are_recomputed_between_two_loops_are_an_error():
     model = torch.nn.BatchNorm1d(3)
     with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
         assert all(step.advance() for step in job.steps(until=1))
         torch.optim.swa_utils.update_bn([torch.rand(2, 3)], model)
-        with pytest.warns(UserWarning, match="changed outside the loop"):
+        with pytest.raises(instep.UsageError, match="buffer running_mean was changed outside"):
             assert all(step.advance() for step in job.steps(until=2))

@@ -4,7 +4,6 @@ import contextlib
 import copy
 import sys
 import time
-import warnings
 
 import pytest
 import torch
@@ -25,6 +24,10 @@ def backward(model):
 
 def join(model, optimizer=None, **options):
     return instep.torch.join(model, optimizer or torch.optim.SGD(model.parameters(), lr=0.1), batch=1, **options)
+
+
+def error_unless(is_sound, message):
+    return contextlib.nullcontext() if is_sound else pytest.raises(instep.UsageError, match=message)
 
 
 def weights(model):
@@ -137,15 +140,19 @@ def test_a_change_to_a_buffer_that_the_next_step_would_undo_is_an_error(when):
     assert job.applied == {"before the loop": 0, "after a step": 1, "after the last step": 3}[when]
 
 
-def test_an_evaluation_in_training_mode_may_move_statistics():
+def test_an_evaluation_in_training_mode_may_move_statistics_if_it_says_so():
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.utils.spectral_norm(torch.nn.Linear(3, 3)), torch.nn.BatchNorm1d(3))
     with join(model) as job:
-        model(torch.rand(2, 3))
+        with job.evaluation():
+            model(torch.rand(2, 3))
         for step in job.steps(until=3):
             backward(model)
+            with job.evaluation():
+                model(torch.rand(2, 3))
             step.advance()
-            model(torch.rand(2, 3))
+            with job.evaluation():
+                model(torch.rand(2, 3))
     assert job.outcome == "finished" and model[1].num_batches_tracked == 3
 
 
@@ -194,53 +201,74 @@ def test_a_loop_that_calls_backward_only_after_advance_is_an_error():
             backward(model)
 
 
-def test_a_further_backward_after_advance_gets_a_warning():
+@pytest.mark.parametrize("is_cleared", [False, True])
+def test_a_further_backward_after_advance_is_an_error_unless_its_gradients_are_cleared(is_cleared):
     model = network()
-    with pytest.warns(UserWarning, match="after advance"), join(model) as job:
+    with error_unless(is_cleared, "after advance"), join(model) as job:
         for step in job.steps(until=1):
             backward(model)
             step.advance()
             backward(model)
+            if is_cleared:
+                model.zero_grad(set_to_none=False)
 
 
-@pytest.mark.parametrize("loop", ["leaking", "freezing", "micro-batches"])
-def test_a_generators_loss_that_reaches_the_discriminator_gets_a_warning(loop):
+@pytest.mark.parametrize(
+    ("steps", "is_sound"),
+    [
+        (["critic generator"], False),
+        (["generator critic"], False),
+        (["critic", "generator"], False),
+        (["critic clear_all generator"], False),
+        (["critic clear_all freeze generator"], False),
+        (["critic freeze generator"], True),
+        (["generator clear_critic critic"], True),
+        (["critic", "generator clear_critic"], True),
+        (["generator generator"], True),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("is_meant", [False, True])
+def test_a_gan_whose_losses_would_be_mixed_up_is_an_error(steps, is_sound, is_meant):
     generator, critic = model = network()
+    actions = {
+        "critic": lambda: critic(generator(torch.ones(3)).detach()).backward(),
+        "generator": lambda: backward(model),
+        "freeze": lambda: critic.requires_grad_(False),
+        "clear_critic": lambda: critic.zero_grad(set_to_none=False),
+        "clear_all": model.zero_grad,
+    }
     optimizers = [torch.optim.SGD(half.parameters()) for half in model]
-    with warnings.catch_warnings(record=True) as seen, join(model, optimizers) as job:
-        warnings.simplefilter("always")
-        for step in job.steps(until=1):
-            fake = generator(torch.ones(3))
-            critic(fake if loop == "micro-batches" else fake.detach()).backward()
-            critic.requires_grad_(loop != "freezing")
-            backward(model)
+    with error_unless(is_sound or is_meant, "discriminator"), join(model, optimizers, shared_losses=is_meant) as job:
+        for step in job.steps(until=len(steps)):
+            for action in steps[step.number - 1].split():
+                actions[action]()
             step.advance()
-    assert any("discriminator" in str(warning.message) for warning in seen) == (loop == "leaking")
+    assert job.applied == len(steps) - (not is_sound and not is_meant)
 
 
 def change_a_flag_in_step_two(is_thawing, in_every_step):
     model = network()
     model[0].requires_grad_(not is_thawing)
-    try:
-        with join(model, on_commit=lambda receipt: log("receipt", members=len(receipt.members))) as job:
-            log("joined")
-            for step in job.steps():
-                if flagged("done"):
-                    break
-                if step.number == 2 or (in_every_step and step.number > 2):
-                    model[0].requires_grad_(is_thawing)
-                backward(model)
-                # The joiner is to arrive while the frozen layer is still being sent.
-                if step.number > 4:
-                    await_flag("both have joined")
-                    time.sleep(0.1)
-                step.commit()
-    except instep.UsageError as error:
-        log("refused", message=str(error))
+    with join(model) as job:
+        log("joined")
+        for step in job.steps():
+            if flagged("done"):
+                break
+            if step.number == 2 or (in_every_step and step.number > 2):
+                model[0].requires_grad_(is_thawing)
+            backward(model)
+            # The joiner is to arrive while the frozen layer is still being sent.
+            if step.number > 4:
+                await_flag("both have joined")
+                time.sleep(0.1)
+            before = weights(model[0])
+            if step.commit():
+                log("receipt", step=step.number, has_moved=weights(model[0]) != before)
 
 
 @pytest.mark.parametrize(("is_thawing", "in_every_step"), [(False, False), (True, False), (False, True)])
-def test_a_joiner_that_has_missed_a_change_of_requires_grad_takes_no_step(cluster, is_thawing, in_every_step):
+def test_a_joiner_gets_a_change_of_requires_grad_that_it_has_missed(cluster, is_thawing, in_every_step):
     args = {"is_thawing": is_thawing, "in_every_step": in_every_step}
     cluster.coordinator()
     cluster.host(change_a_flag_in_step_two, args=args)
@@ -248,14 +276,10 @@ def test_a_joiner_that_has_missed_a_change_of_requires_grad_takes_no_step(cluste
     joiner = cluster.host(change_a_flag_in_step_two, args=args)
     cluster.wait_events("joined", count=2)
     cluster.flag("both have joined")
-    if in_every_step:
-        cluster.wait_events("receipt", count=2, host=joiner.name)
-    else:
-        (error,) = cluster.wait_events("refused")
-        assert error.host == joiner.name and "0.weight" in error.message
-        assert {receipt.members for receipt in cluster.events("receipt")} == {1}
+    cluster.wait_events("receipt", count=2, host=joiner.name)
     cluster.flag("done")
     cluster.finish()
+    assert {receipt.has_moved for receipt in cluster.events("receipt") if receipt.step > 1} == {is_thawing}
 
 
 def join_three_times():
