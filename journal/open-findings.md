@@ -30,13 +30,13 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
 ## Holding and deleting data
-- If no disk syncs a new snapshot's record within 2 s, or room is short, the old snapshot is deleted all the same. Should the store and the ledger
-  then both lose that record, and every worker die, the steps are lost although the new snapshot's objects are there. Nothing looks for a snapshot that no record names.
 - `test_the_store_does_not_grow_with_the_number_of_steps[directory]` failed once on an idle machine, on 6386242: 10 s after the job was held, the
   store still had too many files. Six runs on a busy machine passed, and the cause is not known. The next finding is a candidate.
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
   within the bound, and a full store drops it at once.
 - Another job's commit record can still be deleted in a store that was emptied, in [two narrow cases](shared-store.md#deleting-another-jobs-records).
+- While no host's disk works, the store keeps only the snapshot before the newest. If the store and the ledger lose every record since that one was
+  committed, and every worker dies, the job waits although the newest snapshot's objects are there. Nothing looks for a snapshot that no record names.
 - A damaged commit record is never deleted, since it may be another job's.
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
@@ -133,9 +133,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
 - A disk that has pieces and has lost its commit record joins whichever job its leader has, which trims those pieces. The oracle excuses that, and
   the limits don't list it. The leader is told that the host has unknown data, and could leave that disk alone unless a record names it.
-- The store's old snapshot is deleted after 2 s, or at once when room is short, even if no disk names the new one. If the store and the ledger then lose
-  that record, only the hosts' disks may have the job. No script covers those two cases, and `nothing_is_deleted_for_a_snapshot_that_no_disk_names_yet`
-  checks that the pieces are kept, but not that the job goes on from them.
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.
@@ -148,7 +145,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 
 ## Structure
 These come from reading, and no failure is known to follow from them.
-- `Witness` sends `Witnessed` from both `save` and `handle_saved`, so one record can be announced twice.
 - `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
 
 ## Size and speed

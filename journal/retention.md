@@ -58,8 +58,25 @@ at once, so snapshots that keep failing no longer pile up. An earlier term's unk
 Deleting at the very moment of the commit was too early, as seed 76633631 of the everyday sweep showed. Everything was killed 28 ms after a
 record with a new snapshot, and the store and the ledger then lost that record. No host had synced it, so every record that was left named
 objects that were gone, and all 24 committed steps were lost. We first made each host keep what its own disk's record needs. That was not enough,
-since with a store the disks are only a cache and may lack a piece. So the leader now also waits until one host has synced the record. It waits 2 s at
-most, and not at all when room is short, because a job with a store must not depend on any disk.
+since with a store the disks are only a cache and may lack a piece. So the leader now also waits until one host has synced the record.
+
+At first it waited 2 s at most, and not at all when room was short, because a job with a store must not depend on any disk. A second reading pointed out that
+a timer then decided whether steps could be lost. The previous snapshot and its log are now a fallback (`retention/fallback.rs`), which counts as needed.
+
+| what ends the fallback if no disk syncs | against |
+| --- | --- |
+| Nothing | The store grows for as long as no disk works. |
+| One later record, or eight | They come within a second or three, so this is a shorter timer in disguise. |
+| Nothing need end it, if recovery looks for snapshots that no record names | A manifest would have to be stored with each snapshot, and the choice of a history would get a new kind of evidence. |
+| **The next snapshot** | Chosen. While no disk works, the store holds one more snapshot and one more interval of log: 47 GB at the real size, where the log is twice the state. |
+
+A shortage of room doesn't end it. If another snapshot fits, the job takes that, and goes on without any disk. Otherwise it waits, says how much room it needs, and says
+that a disk would do as well. That is the price: a full store and no working disk now stop a job that went on before.
+
+The first attempt kept the message with which a host announced the sync. Without the timer, one that was lost with a connection would have kept a full store
+full. Hosts now say in every heartbeat which snapshot their disk names. That also serves a new leader, which we had overlooked: it deleted the fallback
+that it inherited as soon as room was short, even to make room for its fence. The scripts in `fallback.rs` take away every later record and every piece on a disk,
+and demand that the job goes on from the fallback.
 
 We wanted to delete records by number too, and did not. A record's name doesn't say whose it is, and only a listing shows that the store has
 not been swapped. Each listing is instead judged by the newest record at its beginning.

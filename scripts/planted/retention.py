@@ -5,6 +5,7 @@ from .edits import Bug, Edit, scripted
 HOLDS = "protocol/src/coordinator/durability/retention/holds.rs"
 OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
+FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
 RETENTION = [
@@ -54,6 +55,26 @@ RETENTION = [
         "no-room-for-fence",
         [Edit(DELETER, "fence.log.iter().take(held)", "fence.log.iter().take(held.min(0))")],
         "a_starting_leader_makes_room_for_its_fence",
+    ),
+    scripted(
+        "fallback-ends-at-once",
+        [Edit(FALLBACK, "== record.snapshot_id())", "== record.snapshot_id() || true)")],
+        "no_time_ends_the_fallback",
+    ),
+    scripted(
+        "fallback-deleted-for-room",
+        [Edit(DELETER, "= self.fallback.is_ended_by_hosts(cx);", "= self.fallback.is_ended_by_hosts(cx) || is_short;")],
+        "a_full_store_keeps_the_fallback_and_says_so",
+    ),
+    scripted(
+        "inherited-fallback-deleted",
+        [Edit(DELETER, "fallback: Fallback::Unknown,", "fallback: Fallback::None,")],
+        "a_new_leader_keeps_the_fallback_in_a_full_store",
+    ),
+    scripted(
+        "fallback-deleted-for-fence",
+        [Edit(DELETER, "if !is_snapshot_synced(cx, fence) {", "if !is_snapshot_synced(cx, fence) && false {")],
+        "a_new_leader_keeps_the_fallback_in_a_full_store",
     ),
     scripted(
         "no-reserve",

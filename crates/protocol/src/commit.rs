@@ -146,6 +146,11 @@ impl CommitRecord {
         self.snapshot.as_ref().map(|_| self.step)
     }
 
+    /// The id of its snapshot.
+    pub fn snapshot_id(&self) -> Option<u64> {
+        self.snapshot.as_ref().map(|snapshot| snapshot.id)
+    }
+
     pub fn ballot(&self) -> Ballot {
         self.lineage.current().ballot
     }

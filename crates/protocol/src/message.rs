@@ -256,6 +256,8 @@ pub struct Heartbeat {
     pub silent: Vec<(Serial, Duration)>,
     /// The oldest state that a learner is catching up from, while it is downloading or applying.
     pub lease: Option<Step>,
+    /// The id of the snapshot that the commit record on its disk names.
+    pub synced_snapshot: Option<u64>,
     pub disk_failing: bool,
     pub advancing: Advancing,
     /// It was told to copy pieces, and has probed these sources and members in vain.
@@ -383,6 +385,8 @@ pub struct Inventory {
     pub record: Option<Arc<CommitRecord>>,
     /// The newest step that it knows to be committed.
     pub committed: Option<Step>,
+    /// As in [`Heartbeat`].
+    pub synced_snapshot: Option<u64>,
     /// This process has followed a leader, so it knows more than its disk does.
     pub has_followed: bool,
     /// What that leader had agreed, if it is more than the inquirer's ledger has.

@@ -526,6 +526,7 @@ impl Host {
         let mut beat = Heartbeat {
             silent: silent.collect(),
             lease: self.supply.lease,
+            synced_snapshot: self.witness.synced_snapshot(),
             holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             unreached: self.copying.unreached(&self.cx),

@@ -47,6 +47,11 @@ impl Witness {
         self.newest.as_ref().map(|newest| newest.job)
     }
 
+    /// The id of the snapshot that the record on the disk names.
+    pub fn synced_snapshot(&self) -> Option<u64> {
+        self.synced.as_ref()?.snapshot_id()
+    }
+
     /// Whether the host may follow a leader whose newest commit record is `offered`.
     pub fn accepts(&self, offered: &CommitRecord) -> bool {
         let is_successor = |newest: &Arc<CommitRecord>| {
@@ -109,11 +114,6 @@ impl Witness {
         let record = self.saving.take().filter(|record| record.id == id);
         cx.disk.record_ended(saved);
         if saved {
-            let snapshot = |record: &Option<Arc<CommitRecord>>| Some(record.as_ref()?.snapshot.as_ref()?.id);
-            // The leader deletes the snapshot before from its store only once a disk names this one.
-            if snapshot(&record) != snapshot(&self.synced) && record.as_ref().is_some_and(|it| it.store.is_some()) {
-                cx.send(ToLeader::Witnessed(id));
-            }
             self.synced = record;
             self.save(cx);
         }
@@ -175,6 +175,7 @@ impl Witness {
             newest: self.newest.as_ref().map(|newest| newest.id),
             record: self.newest.clone().filter(|record| !is_known(record)),
             committed: self.committed,
+            synced_snapshot: self.synced_snapshot(),
             ..Inventory::default()
         }
     }

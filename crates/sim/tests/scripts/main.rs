@@ -3,6 +3,7 @@
 mod copies;
 mod decisions;
 mod failover;
+mod fallback;
 mod learners;
 mod lost_data;
 mod membership;

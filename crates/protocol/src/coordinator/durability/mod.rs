@@ -199,7 +199,6 @@ impl Durability {
                 self.segments.advance(cx);
             }
             ToLeader::Witnessed(id) => {
-                self.deleter.handle_witnessed(cx, id);
                 let before = cx.committed.clone();
                 if self.records.handle_witnessed(cx, host, id) {
                     self.handle_committed(cx, &before);
@@ -375,7 +374,7 @@ impl Durability {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
         let reason = if let Some(room) = retention::holdup(cx) {
-            room
+            room + self.deleter.explain_shortage()
         } else if let Some(reason) = moving::own_store_holdup(cx) {
             reason
         } else if let Some(set) = &self.records.missing {

@@ -178,6 +178,10 @@ impl Recovery {
         if let Some(state) = inventory.state.take() {
             self.states.insert(state.attempt, *state);
         }
+        // Hosts send no heartbeats until they follow us, and a fence may need room before that.
+        if let Some(peer) = cx.fleet.get_mut(host) {
+            peer.beat.synced_snapshot = inventory.synced_snapshot;
+        }
         self.answers.insert(host, inventory);
     }
 

@@ -10,12 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::fallback::{Fallback, is_snapshot_synced};
 use super::objects::Retained;
 use super::old_records::OldRecords;
 use super::shortage;
 use crate::Time;
 use crate::clock::ms;
-use crate::commit::{CommitRecord, CommitUpdate, RecordId, Witnesses};
+use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
 use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
@@ -31,22 +32,9 @@ const MEASURE_IN_VAIN: Duration = ms(60_000);
 /// For how many listings an id is remembered after its last use. What lands later goes once its step is released.
 const LISTINGS_REMEMBERED: u32 = 16;
 
-/// How long a release waits for a witness. With a store, nothing may depend on a disk that works.
-const WITNESS_WAIT: Duration = ms(2_000);
-
-/// What a record with a new snapshot has released. It stays until a host has synced that record: should the store and
-/// the ledger both lose it sooner, no record that is left would name the new snapshot.
-#[derive(Clone, Debug)]
-struct Release {
-    by: RecordId,
-    at: Time,
-    before: CommitRecord,
-    snapshots: Vec<Arc<Manifest>>,
-}
-
 #[derive(Clone, Debug)]
 pub struct Deleter {
-    release: Option<Release>,
+    fallback: Fallback,
     records: OldRecords,
     /// The sequence number of the newest record when the listing of records in progress began.
     listing_records: Option<u64>,
@@ -77,7 +65,7 @@ impl Deleter {
         let fence = &cx.record.commit;
         let last_fence = fence.lineage.fences().nth_back(1).map_or(adopted, |fence| fence.sequence);
         Self {
-            release: None,
+            fallback: Fallback::Unknown,
             records: OldRecords::new(fence.id.sequence, last_fence.saturating_add(1)..=adopted),
             listing_records: None,
             next_record_listing: cx.now,
@@ -111,30 +99,28 @@ impl Deleter {
         }
         let added = committed.log.iter().rev().take_while(|segment| segment.last > before.step);
         cx.room.handle_committed(added.map(|segment| segment.bytes()).fold(0, u64::saturating_add));
-        let id = |record: &CommitRecord| record.snapshot.as_ref().map(|snapshot| snapshot.id);
-        let Some(snapshot) = committed.snapshot.as_ref().filter(|_| id(before) != id(&committed)) else { return };
+        let is_new = before.snapshot_id() != committed.snapshot_id();
+        let Some(snapshot) = committed.snapshot.as_ref().filter(|_| is_new) else { return };
         self.has_snapshot = true;
         cx.room.handle_committed(snapshot.bytes);
-        let mut replaced = cx.holds.handle_replaced(before.snapshot.clone(), &committed);
-        replaced.extend_from_slice(cx.holds.replaced());
-        self.carry_out_release(cx);
-        self.release = Some(Release { by: committed.id, at: cx.now, before: before.clone(), snapshots: replaced });
-        if cx.config.store.is_none() || shortage(cx).is_some() {
-            self.carry_out_release(cx);
-        }
+        let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed);
+        snapshots.extend_from_slice(cx.holds.replaced());
+        self.set_fallback(cx, Fallback::Previous { record: Box::new(before.clone()), snapshots });
         cx.room.handle_snapshot();
     }
 
-    /// A host has synced this record.
-    pub fn handle_witnessed(&mut self, cx: &mut Context, id: RecordId) {
-        if self.release.as_ref().is_some_and(|release| id >= release.by) {
-            self.carry_out_release(cx);
+    /// Deletes what only the last fallback has kept.
+    fn set_fallback(&mut self, cx: &mut Context, fallback: Fallback) {
+        if let Fallback::Previous { record, snapshots } = std::mem::replace(&mut self.fallback, fallback) {
+            self.let_go(cx, &record, &snapshots);
         }
     }
 
-    fn carry_out_release(&mut self, cx: &mut Context) {
-        if let Some(release) = self.release.take() {
-            self.let_go(cx, &release.before, &release.snapshots);
+    /// What else would end a shortage of room, as the end of a message.
+    pub fn explain_shortage(&self) -> &'static str {
+        match self.fallback {
+            Fallback::None => "",
+            _ => ". What the newest snapshot has replaced is kept until a host's disk has synced its commit record",
         }
     }
 
@@ -153,10 +139,11 @@ impl Deleter {
         let Some(url) = cx.config.store.clone() else { return };
         self.issued.extend(saving.iter().copied().chain(probes(cx)).map(|id| (id, 0)));
         let is_short = shortage(cx).is_some();
-        if self.release.as_ref().is_some_and(|release| is_short || cx.since(release.at) >= WITNESS_WAIT) {
-            self.carry_out_release(cx);
+        let is_released = self.fallback.is_ended_by_hosts(cx);
+        if is_released {
+            self.set_fallback(cx, Fallback::None);
         }
-        if is_short && !self.was_short_of_room {
+        if is_short && (is_released || !self.was_short_of_room) {
             let (committed, replaced) = (cx.committed.clone(), cx.holds.replaced().to_vec());
             self.let_go(cx, &committed, &replaced);
         }
@@ -301,8 +288,10 @@ impl Deleter {
     fn retained<'a>(&self, cx: &'a Context, saving: &[u64]) -> Retained<'a> {
         let committed = &cx.committed;
         let mut needed: BTreeSet<u64> = saving.iter().chain(&self.proposed).copied().collect();
-        needed.extend(committed.snapshot.iter().map(|snapshot| snapshot.id));
-        needed.extend(committed.log_since_snapshot().map(|segment| segment.id));
+        for record in self.fallback.record().into_iter().chain([&**committed]) {
+            needed.extend(record.snapshot_id());
+            needed.extend(record.log_since_snapshot().map(|segment| segment.id));
+        }
         needed.extend(probes(cx));
         let replaced = cx.holds.replaced().iter().map(|snapshot| snapshot.id);
         let following: Witnesses = cx.fleet.awake(cx.now).map(|(peer, _)| peer.info().id.disk).collect();
@@ -312,8 +301,8 @@ impl Deleter {
             issued: self.issued.keys().copied().collect(),
             held: committed.log.iter().map(|segment| segment.id).chain(replaced).collect(),
             exported: cx.holds.exported(cx.now, committed),
-            is_short_of_room: shortage(cx).is_some(),
-            has_snapshot: self.has_snapshot && self.release.is_none(),
+            is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
+            has_snapshot: self.has_snapshot,
             has_all_witnesses: self.fence_witnesses.is_subset(&following),
         }
     }
@@ -327,6 +316,9 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     let StoreRequest::CreateRecord { record: fence, sequence } = request else { return };
     // A coordinator whose ledger has no job has yet to show that this one is its own.
     if fence.lineage.current().sequence != *sequence || cx.record.job != Some(fence.job) {
+        return;
+    }
+    if !is_snapshot_synced(cx, fence) {
         return;
     }
     let url = &url.to_owned();

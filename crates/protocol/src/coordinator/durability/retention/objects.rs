@@ -10,7 +10,7 @@ use crate::piece::ObjectName;
 #[derive(Debug)]
 pub struct Retained<'a> {
     pub committed: &'a CommitRecord,
-    /// Needed by the committed record, or being saved for a later one.
+    /// Needed by the committed record or its fallback, or being saved for a later one.
     pub needed: BTreeSet<u64>,
     /// Given out by this leader. An owner doesn't show that, since leaders with different ledgers may have the same term.
     pub issued: BTreeSet<u64>,
@@ -18,8 +18,9 @@ pub struct Retained<'a> {
     pub held: BTreeSet<u64>,
     /// Kept for exports, whatever their steps.
     pub exported: BTreeSet<u64>,
+    /// Room is short, and `needed` is known to include the fallback.
     pub is_short_of_room: bool,
-    /// This term has committed a snapshot, and its newest is waiting for no witness.
+    /// This term has committed a snapshot.
     pub has_snapshot: bool,
     /// Every witness of this term's fence follows us, so none has a later record that the store has lost.
     pub has_all_witnesses: bool,
