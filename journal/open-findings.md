@@ -30,8 +30,6 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
 ## Holding and deleting data
-- `test_the_store_does_not_grow_with_the_number_of_steps[directory]` failed once on an idle machine, on 6386242: 10 s after the job was held, the
-  store still had too many files. Six runs on a busy machine passed, and the cause is not known. The next finding is a candidate.
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
   within the bound, and a full store drops it at once.
 - Another job's commit record can still be deleted in a store that was emptied, in [two narrow cases](shared-store.md#deleting-another-jobs-records).

@@ -99,6 +99,9 @@ one step pending. A snapshot is then due at once. Two other ways were weighed fo
   for a load that it had not begun.
 - We first took any unused object with our own term for abandoned. A sweep lost a step that way: a stray run and the fleet's leader, on different
   ledgers, both had term 2, and one deleted what the other was saving. A term is not a leader. Now only ids that this process gave out count.
+- A test of the store's size failed once, on an idle machine, and we suspected an expired lease. That was wrong. With the job's folders in memory it failed ten
+  times of ten: 600 steps took less than 4 s, and at 91 bytes each their description stayed below 64 KiB, so no snapshot was due. Nothing bounded the number of
+  objects but the length of that description. A snapshot is now also due at 512 segments.
 
 ## Tests
 The simulator has workers that hang and stores with a quota. Its check (`sim/src/kept.rs`) demands that nothing older than the snapshot is stored

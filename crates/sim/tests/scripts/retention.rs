@@ -277,3 +277,12 @@ fn a_store_that_is_slow_to_delete_is_given_no_second_deletion_meanwhile() {
         job.settle();
     });
 }
+
+#[test]
+fn a_job_with_very_quick_steps_keeps_a_bounded_number_of_objects() {
+    // Such steps have short descriptions, and the state is too large for their bytes to bring a snapshot.
+    Setup { store: true, hosts: 1, compute: ms(1), timings: 1, ..Setup::default() }.play(|job| {
+        job.run_until_committed(550);
+        assert!(job.store().objects.len() < 100, "{} objects", job.store().objects.len());
+    });
+}

@@ -31,6 +31,8 @@ const USUAL_AGE: Duration = ms(4_000);
 /// ...and in any case at this age, or when describing the log takes this many bytes of every commit record.
 const GREATEST_AGE: Duration = ms(60_000);
 const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
+/// Or when the log has this many segments. Each is an object to list and to fetch, however few bytes it has.
+const USUAL_SEGMENTS: usize = 512;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
 /// The longest that the last snapshot waits for workers that are still replaying, so that they can be compared.
@@ -128,7 +130,8 @@ impl Snapshots {
         let is_worth = bytes >= 2 * self.state_bytes;
         let long = (age >= USUAL_AGE && is_worth)
             || age >= GREATEST_AGE
-            || protection.log_description >= USUAL_LOG_DESCRIPTION;
+            || protection.log_description >= USUAL_LOG_DESCRIPTION
+            || cx.record.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
         // One that was given up is still due.
         if long || self.failures > 0 || self.needs_repair(cx, protection) {
             self.order_from_members(cx);
