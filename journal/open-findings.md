@@ -60,8 +60,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - While a job takes steps, one learner that can't download still causes a snapshot every 2 s.
 - A put that is given up, or given to another host, runs to its end on the first host. A step of one part has no others to be compared with,
   so it waits for a slow host whose bytes keep moving.
-- A snapshot's slices that are already written are counted twice against the free space. So holds are dropped, and steps wait, during every
-  snapshot in a store with room for less than two more.
 - A store that deletes more slowly than the job writes grows, and nothing says so.
 - An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
 - With small steps, a learner that needs more than six snapshot intervals (6 minutes) for its download begins again for ever.

@@ -90,6 +90,10 @@ one step pending. A snapshot is then due at once. Two other ways were weighed fo
 | Learn the quota from the first refusal | A passing shortage would teach a limit that the job then never tests again. |
 | Reserve the room with a filler object | 15.8 GB more to write and to pay for, in every job. |
 
+While a snapshot is being written, its slices lower the free space and are still in the reserve. They were counted twice, so steps waited during every snapshot
+unless there was room for two more. The leader doesn't know how much of a slice has been written, so it now attributes any fall of up to one snapshot to that snapshot.
+If somebody else has taken the room, a write is refused, as in a bucket.
+
 ## What went wrong
 - The first reserve demanded its 2 MiB for the snapshot too. Headers and records took the free space past both limits at once, and the job
   waited with no snapshot ordered. The slack is now there to be used.

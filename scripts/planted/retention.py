@@ -6,6 +6,7 @@ HOLDS = "protocol/src/coordinator/durability/retention/holds.rs"
 OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
+SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
 RETENTION = [
@@ -86,6 +87,16 @@ RETENTION = [
             )
         ],
         "steps_leave_room_for_a_snapshot_where_the_free_space_is_known",
+    ),
+    scripted(
+        "snapshot-counted-twice",
+        [Edit(DELETER, "if is_taking_snapshot {", "if is_taking_snapshot && false {")],
+        "steps_go_on_while_a_snapshot_takes_the_room_that_was_kept_for_it",
+    ),
+    scripted(
+        "segments-unbounded",
+        [Edit(SNAPSHOTS, "const USUAL_SEGMENTS: usize = 512;", "const USUAL_SEGMENTS: usize = 512_000;")],
+        "a_job_with_very_quick_steps_keeps_a_bounded_number_of_objects",
     ),
     scripted(
         "remains-kept",

@@ -286,3 +286,22 @@ fn a_job_with_very_quick_steps_keeps_a_bounded_number_of_objects() {
         assert!(job.store().objects.len() < 100, "{} objects", job.store().objects.len());
     });
 }
+
+#[test]
+fn steps_go_on_while_a_snapshot_takes_the_room_that_was_kept_for_it() {
+    const STATE: u64 = 30_000_000;
+    Setup { store: true, hosts: 2, state_bytes: STATE, ..Setup::default() }.play(|job| {
+        job.limit_store(7 * STATE / 3, true);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        let before = job.snapshot();
+        let last_slice = job.hold(|it| matches!(it, Request::Put { name, .. } if name.index > 0));
+        job.run_until("half of the next snapshot is stored", |job| stored(job) > 4 * STATE / 3);
+        job.run_for(secs(2));
+        let step = job.committed();
+        job.expect_within(secs(3), "steps go on", |job| job.committed() > step + 2);
+        assert_eq!(job.snapshot(), before);
+        job.release(last_slice);
+        job.settle();
+    });
+}

@@ -223,6 +223,9 @@ impl Durability {
             (StoreRequest::CreateRecord { record, .. }, answer, _) if record.id != self.scrub.fence().id => {
                 self.records.handle_store(cx, answer);
             }
+            (StoreRequest::FreeBytes, answer, _) => {
+                self.deleter.handle_free_bytes(cx, answer, snapshots.taking_id().is_some());
+            }
             _ => {
                 self.deleter.handle_store(cx, &answered, &self.ids_being_saved(snapshots));
                 self.scrub.handle_store(cx, answered);

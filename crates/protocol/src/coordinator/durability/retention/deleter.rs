@@ -13,6 +13,7 @@ use std::time::Duration;
 use super::fallback::{Fallback, is_snapshot_synced};
 use super::objects::Retained;
 use super::old_records::OldRecords;
+use super::room::Demand;
 use super::shortage;
 use crate::Time;
 use crate::clock::ms;
@@ -164,7 +165,7 @@ impl Deleter {
         }
     }
 
-    /// Sees every answer from the job's store, whoever asked.
+    /// Sees every other answer from the job's store, whoever asked.
     pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: &Answered, saving: &[u64]) {
         match (request, answer) {
             (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
@@ -180,7 +181,6 @@ impl Deleter {
             (StoreRequest::ListHolds, StoreAnswer::Holds(holds)) => self.handle_holds(cx, url, holds, saving),
             // The job must not grow for an export's sake. One that loses its snapshot starts again.
             (StoreRequest::ListHolds, _) => self.handle_holds(cx, url, &[], saving),
-            (StoreRequest::FreeBytes, answer) => self.handle_free_bytes(cx, answer),
             (StoreRequest::Delete { records, .. }, StoreAnswer::Failed(error)) => {
                 if !records.is_empty() {
                     self.records.handle_undeleted(records);
@@ -249,8 +249,14 @@ impl Deleter {
         self.delete(cx, checked.into_iter(), saving);
     }
 
-    fn handle_free_bytes(&mut self, cx: &mut Context, answer: &StoreAnswer) {
-        cx.room.handle_measured(if let StoreAnswer::FreeBytes(free) = answer { *free } else { None });
+    /// The store has answered how much room it has.
+    pub fn handle_free_bytes(&mut self, cx: &mut Context, answer: &StoreAnswer, is_taking_snapshot: bool) {
+        let free = if let StoreAnswer::FreeBytes(free) = answer { *free } else { None };
+        if is_taking_snapshot {
+            cx.room.handle_measured_during_snapshot(free, Demand::of(cx).snapshot);
+        } else {
+            cx.room.handle_measured(free);
+        }
         let pause = match answer {
             StoreAnswer::FreeBytes(None) => MEASURE_IN_VAIN,
             StoreAnswer::FreeBytes(_) if shortage(cx).is_some() => MEASURE_WHILE_SHORT,

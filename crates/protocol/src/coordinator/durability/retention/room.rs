@@ -103,6 +103,14 @@ impl Room {
         self.free = free.map(|free| free.saturating_sub(self.committed_meanwhile));
     }
 
+    /// The same while a snapshot of so many bytes is being written. All of it is in the [`Demand`] until it is committed, so
+    /// a fall of the free space by up to its size is not counted a second time.
+    pub fn handle_measured_during_snapshot(&mut self, free: Option<u64>, snapshot: u64) {
+        let before = self.free.unwrap_or(0);
+        self.handle_measured(free);
+        self.free = self.free.map(|free| before.clamp(free, free.saturating_add(snapshot)));
+    }
+
     pub fn handle_committed(&mut self, bytes: u64) {
         self.free = self.free.map(|free| free.saturating_sub(bytes));
         self.committed_meanwhile = self.committed_meanwhile.saturating_add(bytes);
@@ -150,6 +158,16 @@ mod tests {
         room.handle_committed(5 * GB);
         let said = room.shortage(Time::ZERO, || DEMAND).unwrap().describe(DEMAND);
         assert!(said.contains("it has 25000 MB free, and 26323 MB must be free"), "{said}");
+    }
+
+    #[test]
+    fn a_snapshot_explains_a_fall_of_the_free_space_by_its_own_size_and_no_more() {
+        for (measured, counted) in [(40, 40), (30, 30), (20, 30), (15, 30), (5, 20)] {
+            let mut room = Room::default();
+            room.handle_measured(Some(30 * GB));
+            room.handle_measured_during_snapshot(Some(measured * GB), 15 * GB);
+            assert_eq!(room.free, Some(counted * GB), "{measured}");
+        }
     }
 
     #[test]
