@@ -127,8 +127,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
-- A disk that has pieces and has lost its commit record joins whichever job its leader has, which trims those pieces. The oracle excuses that, and
-  the limits don't list it. The leader is told that the host has unknown data, and could leave that disk alone unless a record names it.
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.

@@ -81,6 +81,17 @@ and demand that the job goes on from the fallback.
 We wanted to delete records by number too, and did not. A record's name doesn't say whose it is, and only a listing shows that the store has
 not been swapped. Each listing is instead judged by the newest record at its beginning.
 
+## A disk that has lost its commit record
+Only the record said whose a disk's pieces were. Without it, the host joined whichever job its leader had, and that job trimmed them.
+
+| option | against |
+| --- | --- |
+| Turn the host away unless the leader's record names its disk | A host whose first pieces were synced before its first record, or that was dropped long ago, would need an operator to get back into its own job. |
+| Let it join, and never write to or trim that disk | The job would be short of a disk for good, and a lone host would wait. |
+| **Label the directory with its job, before any piece is written** | Chosen. The label is an empty file's name, like the disk's id, so it can't be torn and needs no free block. |
+
+A host with pieces and no record now joins only the job on its label. Without a label it joins none, and says how to write one.
+
 ## Room
 Where the free space is known, a step waits unless it leaves room for a snapshot, the pending steps and 2 MiB of records: 26.3 GB at the real size with
 one step pending. A snapshot is then due at once. Two other ways were weighed for buckets, and set aside.

@@ -82,8 +82,12 @@ impl Control {
         let server =
             peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
         data.spawn(server.run(listener));
-        let contents =
-            DiskContents { record: disk.record(), promised: disk.promise(), has_pieces: !disk.keys().is_empty() };
+        let contents = DiskContents {
+            record: disk.record(),
+            promised: disk.promise(),
+            has_pieces: !disk.keys().is_empty(),
+            label: disk.label(),
+        };
         Ok(Self {
             machine: Host::new(host, contents),
             origin: Instant::now(),

@@ -30,6 +30,7 @@ const MAX_LAG: Duration = STALL;
 const MAX_MAINTENANCE: usize = 64;
 
 pub struct DiskWriter {
+    disk: Arc<Disk>,
     log: LaneHandle,
     slices: LaneHandle,
     /// The machine has one of each in flight at a time.
@@ -90,9 +91,9 @@ impl DiskWriter {
         spawn("instep-witness", move || write_for_witness(&its_disk, &its_desk, queue))?;
 
         let (maintenance, queue) = mpsc::sync_channel(MAX_MAINTENANCE);
-        let its_desk = desk.clone();
-        spawn("instep-disk", move || maintain(&disk, &its_desk, queue))?;
-        Ok(Self { log, slices, witness, maintenance, gate, desk })
+        let (its_disk, its_desk) = (disk.clone(), desk.clone());
+        spawn("instep-disk", move || maintain(&its_disk, &its_desk, queue))?;
+        Ok(Self { disk, log, slices, witness, maintenance, gate, desk })
     }
 
     pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
@@ -109,6 +110,8 @@ impl DiskWriter {
     }
 
     pub fn save_record(&self, record: Arc<CommitRecord>) {
+        // Pieces that are queued after this record may reach the disk before it.
+        self.disk.assign_to(record.job);
         self.witness.send(WitnessWrite::Record(record)).ok();
     }
 

@@ -15,7 +15,7 @@ use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Sink, ToHost, ToLeader};
 use instep_protocol::piece::{Buffer, PieceKey};
 use instep_protocol::tensor::{DType, Op, Shape, Signature};
-use instep_protocol::{AttemptId, HostId, Serial, Step, Time, encode};
+use instep_protocol::{AttemptId, HostId, JobId, Serial, Step, Time, encode};
 
 use crate::Flaw;
 use crate::keyed::{Keyed, Machine};
@@ -98,8 +98,13 @@ impl Site {
 
     fn boot(id: HostId, disk: Disk, pace: Pace, flaw: Option<Flaw>) -> Self {
         let name = format!("host-{}", id.disk);
-        let contents =
-            DiskContents { record: disk.record.clone(), promised: disk.promised, has_pieces: !disk.pieces.is_empty() };
+        let contents = DiskContents {
+            record: disk.record.clone(),
+            promised: disk.promised,
+            has_pieces: !disk.pieces.is_empty(),
+            // The only job is named after the command that creates it.
+            label: Some(JobId(1)),
+        };
         let machine = Host::new(HostInfo { id, address: format!("{name}:1"), name }, contents);
         let (worker, unsynced, summed, results) = Default::default();
         Self { id, machine, worker, disk, unsynced, exchanging: None, summed, results, pace, flaw }

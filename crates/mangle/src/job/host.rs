@@ -14,7 +14,7 @@ use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{PieceList, Rest, Sink, ToLeader};
 use instep_protocol::piece::{Buffer, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::tensor::{DType, Op, Signature};
-use instep_protocol::{AttemptId, HostId, Rank, Serial, Step, Time, encode};
+use instep_protocol::{AttemptId, HostId, JobId, Rank, Serial, Step, Time, encode};
 use instep_reduce::{Contributor, Layout, sum_local};
 use instep_worker::shm::{Arena, split_submission};
 
@@ -65,8 +65,13 @@ impl Agent {
 
     fn boot(id: HostId, starting: u32, disk: Disk) -> Self {
         let info = HostInfo { id, address: format!("host{}:1", id.disk), name: format!("host{}", id.disk) };
-        let contents =
-            DiskContents { record: disk.record.clone(), promised: disk.promised, has_pieces: !disk.pieces.is_empty() };
+        let contents = DiskContents {
+            record: disk.record.clone(),
+            promised: disk.promised,
+            has_pieces: !disk.pieces.is_empty(),
+            // The only job is named after the command that creates it.
+            label: Some(JobId(1)),
+        };
         let (workers, computing, said, attempt) = Default::default();
         Self {
             id,

@@ -14,7 +14,7 @@ use crate::mismatch::Mismatch;
 use crate::piece::{Buffer, Location, ObjectName, PieceKey, PieceKind};
 use crate::saved::{AgreedStep, Extent, Manifest};
 use crate::tensor::Signature;
-use crate::{AttemptId, Rank, Serial, Step};
+use crate::{AttemptId, JobId, Rank, Serial, Step};
 
 /// A coordinator's place in the list that the host was given.
 pub type Link = usize;
@@ -97,6 +97,8 @@ pub struct DiskContents {
     /// From the last [`Action::SavePromise`].
     pub promised: Option<Ballot>,
     pub has_pieces: bool,
+    /// The job of the last [`Action::SaveRecord`] that was begun. It is synced before any later write, and apart from the record.
+    pub label: Option<JobId>,
 }
 
 /// This host's part in an attempt.

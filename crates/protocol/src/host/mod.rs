@@ -82,8 +82,6 @@ pub struct Host {
     witness: Witness,
     /// The step before which the disk was last told to delete its pieces.
     trimmed: Step,
-    /// The disk had pieces when the agent started.
-    had_pieces: bool,
     /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
@@ -119,7 +117,6 @@ impl Host {
             saving: None,
             copying: Copying::default(),
             write_failures: WriteFailures::default(),
-            had_pieces: disk.has_pieces,
             witness: Witness::new(disk),
             trimmed: Step(0),
             inquiry: None,
@@ -142,8 +139,7 @@ impl Host {
 
     /// The first message on every new link to a coordinator.
     pub fn hello(&self) -> Hello {
-        let job = self.witness.job();
-        Hello { host: self.cx.info.clone(), job, has_unknown_data: self.had_pieces && job.is_none() }
+        Hello { host: self.cx.info.clone(), job: self.witness.job(), has_unknown_data: self.witness.has_lost_record() }
     }
 
     pub fn record(&self) -> &Record {
@@ -316,6 +312,9 @@ impl Host {
     }
 
     fn handle_welcome(&mut self, link: Link, record: Record, store: Option<String>) {
+        if let Err(why) = self.witness.check_pieces_belong_to(record.commit.job) {
+            return self.cx.out.push_back(Action::Exit(Some(why)));
+        }
         if !self.witness.accepts(&record.commit) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }

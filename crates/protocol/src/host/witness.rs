@@ -27,6 +27,9 @@ pub struct Witness {
     synced: Option<Arc<CommitRecord>>,
     /// The one that is being written.
     saving: Option<Arc<CommitRecord>>,
+    /// Whether the disk had pieces when the agent started, and the job that it was labelled with.
+    had_pieces: bool,
+    label: Option<JobId>,
 }
 
 impl Witness {
@@ -39,12 +42,31 @@ impl Witness {
             synced_promise: promised,
             synced: disk.record.clone(),
             newest: disk.record,
+            had_pieces: disk.has_pieces,
+            label: disk.label,
             ..Self::default()
         }
     }
 
     pub fn job(&self) -> Option<JobId> {
         self.newest.as_ref().map(|newest| newest.job)
+    }
+
+    /// Whether the disk has pieces, and the host no commit record.
+    pub fn has_lost_record(&self) -> bool {
+        self.had_pieces && self.newest.is_none()
+    }
+
+    /// A disk that has lost its record may hold the last copies of another job's steps, which joining `job` would trim.
+    pub fn check_pieces_belong_to(&self, job: JobId) -> Result<(), String> {
+        match self.label {
+            _ if !self.has_lost_record() || self.label == Some(job) => Ok(()),
+            Some(other) => Err(format!("its directory holds another job's data (job {other}, and this is job {job})")),
+            None => Err(format!(
+                "its directory holds data, and nothing says of which job. If it is this job's, create the empty file \
+                 `job-{job}` there. Otherwise use another --dir"
+            )),
+        }
     }
 
     /// The id of the snapshot that the record on the disk names.

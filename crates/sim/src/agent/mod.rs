@@ -149,7 +149,8 @@ impl Agent {
         let id = HostId { disk: disk.id, boot: pid as u32 };
         let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
-        let mut host = Host::new(info, DiskContents { record, promised, has_pieces: !disk.contents.pieces.is_empty() });
+        let (has_pieces, label) = (!disk.contents.pieces.is_empty(), disk.contents.label);
+        let mut host = Host::new(info, DiskContents { record, promised, has_pieces, label });
         let had_unknown_data = disk.contents.record.is_none() && !disk.contents.pieces.is_empty();
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {

@@ -255,6 +255,7 @@ impl Agent {
             }
             _ if world.now < disk.full_until => Ok(Err("its disk is full".into())),
             Unsynced::Pieces(_, pieces) => {
+                disk.contents.label = self.host.job();
                 disk.contents.pieces.extend(pieces.iter().cloned());
                 world.oracle.copies.syncs(disk.id, pieces.iter().map(|(key, _)| *key));
                 Ok(Ok(()))

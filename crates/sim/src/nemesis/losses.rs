@@ -45,6 +45,7 @@ impl Cluster {
             rest = disk.backup.clone();
         } else if how == "damaged" {
             rest.pieces.extend(disk.contents.pieces.clone().into_iter().filter(|_| world.rng.bool()));
+            rest.label = disk.contents.label;
             rest.promised = disk.contents.promised.filter(|_| world.rng.u32(..4) > 0);
             rest.record = disk.contents.record.clone().filter(|_| world.rng.u32(..4) > 0);
         }

@@ -15,6 +15,8 @@ pub struct DiskContents {
     pub pieces: BTreeMap<PieceKey, Piece>,
     pub record: Option<Arc<CommitRecord>>,
     pub promised: Option<Ballot>,
+    /// The job that the pieces were written for. It is a file's name, like the disk's id, so damage to files leaves it.
+    pub label: Option<JobId>,
 }
 
 impl DiskContents {
@@ -53,6 +55,9 @@ impl Disk {
         let record = foreign_record(None, id);
         let piece = Piece { bytes: vec![0; 8].into(), len: 8 };
         let pieces = record.needed().map(|location| (location.key, piece.clone())).collect();
-        Self { contents: DiskContents { pieces, record: Some(record), promised: None }, ..Self::new(id) }
+        Self {
+            contents: DiskContents { pieces, label: Some(record.job), record: Some(record), promised: None },
+            ..Self::new(id)
+        }
     }
 }

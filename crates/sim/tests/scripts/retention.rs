@@ -251,6 +251,29 @@ fn a_full_disk_lets_go_of_what_is_only_held() {
 }
 
 #[test]
+fn a_disk_that_has_lost_its_record_joins_only_its_own_job() {
+    Setup { store: false, ..small_state() }.play(|job| {
+        job.kill_host(0);
+        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
+        job.start_host(0);
+        job.run_until_members(3);
+        assert_eq!(job.count("hosts turned away"), 0);
+
+        for has_label in [true, false] {
+            job.insert_foreign_disk(0);
+            job.damage_disk(0, |disk| (disk.record, disk.label) = (None, disk.label.filter(|_| has_label)));
+            let before = job.count("hosts turned away");
+            job.start_host(0);
+            job.run_until("it is turned away", |job| {
+                assert!(job.disk(0).record.is_none(), "it has joined");
+                job.count("hosts turned away") > before
+            });
+        }
+        job.settle();
+    });
+}
+
+#[test]
 fn an_object_of_another_leader_with_the_same_term_is_not_taken_for_abandoned() {
     small_state().play(|job| {
         let theirs = ObjectName { owner: job.ledger().commit.owner(), step: Step(10_000), id: 7, index: 0 };

@@ -12,15 +12,15 @@ use std::fs::{self, File};
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use index::Index;
-use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::PieceList;
 use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::{JobId, Step};
 use pins::Pins;
 use segment::{Lane, Name, Place};
 use slots::Slots;
@@ -39,6 +39,10 @@ const PROMISE_SLOT_BYTES: u64 = 16 << 10;
 pub struct Disk {
     dir: PathBuf,
     id: u32,
+    /// The job that the directory was labelled with when it was opened.
+    label: Option<JobId>,
+    /// The job that it is written for from now on.
+    job: OnceLock<JobId>,
     index: Mutex<Index>,
     /// The segments that gave an error when the directory was opened, so that the index may lack their pieces.
     unread: Vec<(PathBuf, String)>,
@@ -51,11 +55,12 @@ pub struct Disk {
     promise: Mutex<Slots<Ballot>>,
 }
 
-/// How far we are in making the directory ours. A full disk can put either step off until the first write.
+/// How far we are in making the directory ours. A full disk can put any step off until the first write.
 #[derive(Default)]
 struct Claim {
     lock: Option<File>,
     id_saved: bool,
+    label_saved: bool,
 }
 
 impl Disk {
@@ -73,7 +78,8 @@ impl Disk {
         let last_serial = names.iter().filter_map(|name| Name::parse(name)).map(|name| name.serial).max();
         let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
         disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir, lane, next_serial)));
-        disk.claim = Mutex::new(Claim { lock: held, id_saved: false });
+        disk.claim = Mutex::new(Claim { lock: held, ..Claim::default() });
+        disk.record().inspect(|record| disk.assign_to(record.job));
         if let Err(error) = disk.writable().and_then(|_| disk.prepare_slots()) {
             tracing::warn!("{error}");
         }
@@ -118,6 +124,8 @@ impl Disk {
         let disk = Self {
             dir: dir.into(),
             id,
+            label: names.iter().find_map(|name| parse_label(name)),
+            job: OnceLock::new(),
             index: Mutex::new(index),
             unread,
             writers: None,
@@ -132,6 +140,17 @@ impl Disk {
     /// Drawn at random when the directory is first used.
     pub fn id(&self) -> u32 {
         self.id
+    }
+
+    /// The job whose pieces the directory held when it was opened. That is known even if the commit record is lost.
+    pub fn label(&self) -> Option<JobId> {
+        self.label
+    }
+
+    /// The directory is labelled with this job before anything more is written to it. Only the first call counts, and it
+    /// doesn't block.
+    pub fn assign_to(&self, job: JobId) {
+        self.job.get_or_init(|| job);
     }
 
     /// The commit record that was saved last.
@@ -262,13 +281,26 @@ impl Disk {
             claim.lock = Some(files::lock_dir(&self.dir)?);
         }
         if !claim.id_saved {
-            let path = self.dir.join(format!("id-{:08x}", self.id));
-            let file = files::open(File::options().write(true).create(true), &path);
-            file.and_then(|file| file.sync_all()).doing("create", &path)?;
-            files::sync_dir(&self.dir)?;
+            self.save_name(&format!("id-{:08x}", self.id))?;
             claim.id_saved = true;
         }
+        if let Some(job) = self.job.get().filter(|_| !claim.label_saved) {
+            for name in files::names(&self.dir)?.iter().filter(|name| parse_label(name).is_some_and(|it| it != *job)) {
+                let path = self.dir.join(name);
+                fs::remove_file(&path).doing("delete", &path)?;
+            }
+            self.save_name(&format!("job-{job}"))?;
+            claim.label_saved = true;
+        }
         Ok(writers)
+    }
+
+    /// Creates an empty file, and syncs it and its name.
+    fn save_name(&self, name: &str) -> Result<()> {
+        let path = self.dir.join(name);
+        let file = files::open(File::options().write(true).create(true), &path);
+        file.and_then(|file| file.sync_all()).doing("create", &path)?;
+        files::sync_dir(&self.dir)
     }
 
     /// The disk is not full while spare segments take up room on it.
@@ -285,6 +317,11 @@ impl Disk {
             writer.recycle(&segments.iter().copied().filter(|name| name.lane as usize == lane).collect::<Vec<_>>());
         }
     }
+}
+
+/// Like the id, the label is an empty file's name.
+fn parse_label(name: &str) -> Option<JobId> {
+    u64::from_str_radix(name.strip_prefix("job-")?, 16).ok().map(JobId)
 }
 
 fn salvage(file: io::Result<File>, name: Name, sync: bool) -> segment::Salvage {

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use instep_protocol::Step;
 use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
+use instep_protocol::{JobId, Step};
 use instep_storage::{Disk, Error};
 
 use crate::{body, edit, files, key, shard};
@@ -214,4 +214,16 @@ fn a_reader_keeps_the_slices_that_a_running_host_lets_go_and_writes_over() {
     }
     assert_eq!(host.read(key(Slice, 0)).unwrap(), None);
     assert!(reader.read(key(Slice, 0)).unwrap().unwrap() == body(0, 1 << 20));
+}
+
+#[test]
+fn a_directory_is_labelled_with_its_job_before_any_piece_is_written() {
+    let dir = tempfile::tempdir().unwrap();
+    for (job, before) in [(7, None), (8, Some(JobId(7))), (8, Some(JobId(8)))] {
+        let disk = Disk::open(dir.path()).unwrap();
+        assert_eq!((disk.label(), disk.record()), (before, None));
+        disk.assign_to(JobId(job));
+        write(&disk, job, 100).unwrap();
+        assert_eq!(files(dir.path(), "job-").len(), 1);
+    }
 }
