@@ -7,6 +7,7 @@ OBJECTS = "protocol/src/coordinator/durability/retention/objects.rs"
 DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
+WITNESS = "protocol/src/host/witness.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
 RETENTION = [
@@ -97,6 +98,12 @@ RETENTION = [
         "segments-unbounded",
         [Edit(SNAPSHOTS, "const USUAL_SEGMENTS: usize = 512;", "const USUAL_SEGMENTS: usize = 512_000;")],
         "a_job_with_very_quick_steps_keeps_a_bounded_number_of_objects",
+    ),
+    # The oracle objects before the script's own assertion does.
+    scripted(
+        "recordless-disk-joins-any-job",
+        [Edit(WITNESS, "|| self.label == Some(job) =>", "|| self.label.is_some() =>")],
+        "a_disk_that_has_lost_its_record_joins_only_its_own_job",
     ),
     scripted(
         "remains-kept",

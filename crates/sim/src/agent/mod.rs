@@ -113,8 +113,6 @@ pub struct Agent {
     /// A coordinator has told it to go, for this reason.
     pub turned_away: Option<String>,
     pub store: Option<StoreId>,
-    /// Its disk had pieces and no commit record when it started.
-    had_unknown_data: bool,
     /// The newest record that it has reason to know as committed.
     committed: Option<Arc<CommitRecord>>,
     /// When it began to follow the term that it follows.
@@ -151,7 +149,6 @@ impl Agent {
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
         let (has_pieces, label) = (!disk.contents.pieces.is_empty(), disk.contents.label);
         let mut host = Host::new(info, DiskContents { record, promised, has_pieces, label });
-        let had_unknown_data = disk.contents.record.is_none() && !disk.contents.pieces.is_empty();
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {
             Some(seat) => seat..seat + 1,
@@ -175,7 +172,6 @@ impl Agent {
             has_retired_worker: false,
             turned_away: None,
             store: None,
-            had_unknown_data,
             committed,
             follows_since: world.now,
             begun: AttemptId::default(),
@@ -439,10 +435,7 @@ impl Agent {
             Action::Write(write) => self.write(world, write),
             Action::KeepSlice(key, source) => self.keep_slice(world, key, &source),
             Action::ReleaseSlices => self.slices.clear(),
-            Action::SaveRecord(record) => {
-                self.note_unknown_data(world);
-                self.save_record(world, record);
-            }
+            Action::SaveRecord(record) => self.save_record(world, record),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {
                 if let Wanted::Step(step) = &what

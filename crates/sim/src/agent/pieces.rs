@@ -108,24 +108,15 @@ impl Agent {
         self.start_write(world, Unsynced::Probe(fence, Put { store, name, pieces }));
     }
 
-    /// If a fault has destroyed the record that said whose pieces these are, they are lost once the host is another job's.
-    pub(super) fn note_unknown_data(&self, world: &mut World) {
-        if self.had_unknown_data && self.host.job() != world.job {
-            let lost = world.storage.last_copies(self.machine, &Default::default());
-            world.storage.destroyed.extend(lost);
-        }
-    }
-
     pub(super) fn trim(&mut self, world: &mut World, before: Step) {
         self.check_disk_is_ours(world, "trims");
-        self.note_unknown_data(world);
         world.storage.disks[self.machine].contents.pieces.retain(|key, _| key.step >= before);
         let judged = world.oracle.trimmed(&world.storage);
         world.check(judged);
     }
 
     fn check_disk_is_ours(&self, world: &mut World, action: &str) {
-        let owner = world.storage.disks[self.machine].contents.job();
+        let owner = world.storage.disks[self.machine].contents.owner();
         if owner.is_some() && owner != self.host.record().job {
             world.check(broken(Promise::Saved, format!("a{} {action} another job's disk", self.pid)));
         }

@@ -177,7 +177,7 @@ impl Cluster {
     pub fn tend_rejected_disk(&mut self, machine: usize) {
         let world = &mut self.world;
         world.count("hosts turned away");
-        let job = world.storage.disks[machine].contents.job();
+        let job = world.storage.disks[machine].contents.owner();
         let is_swapped = job == Some(FOREIGN_JOB) && world.storage.unmounted.iter().any(|(other, _)| *other == machine);
         if (job.is_none() || job != world.job) && !is_swapped {
             self.replace_disk(machine, DiskContents::default());

@@ -27,6 +27,11 @@ impl DiskContents {
     pub fn job(&self) -> Option<JobId> {
         self.record.as_ref().map(|record| record.job)
     }
+
+    /// The job whose record or pieces it holds.
+    pub fn owner(&self) -> Option<JobId> {
+        self.job().or(self.label.filter(|_| !self.pieces.is_empty()))
+    }
 }
 
 #[derive(Clone, Default)]
