@@ -32,9 +32,9 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 ## Holding and deleting data
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
   within the bound, and a full store drops it at once.
-- Another job's commit record can still be deleted in a store that was emptied, in [two narrow cases](shared-store.md#deleting-another-jobs-records).
-- While no host's disk works, the store keeps only the snapshot before the newest. If the store and the ledger lose every record since that one was
-  committed, and every worker dies, the job waits although the newest snapshot's objects are there. Nothing looks for a snapshot that no record names.
+- Another job's commit record can still be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records).
+- Nothing looks for a snapshot that no record names. If the store, the ledger and every host lose all the records that name the snapshots which are left, the job
+  waits for an operator, who can only give every step up. A job that has finished may have just one such record in its store.
 - A damaged commit record is never deleted, since it may be another job's.
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
@@ -113,7 +113,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - Between two stores, all bytes pass through the leader while steps wait, and a new leader or a new command begins the copy again.
   S3 could copy on the server. The limit on bytes in flight and the time at the real size are not measured.
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
-- A host whose disk is full deletes what lies before the snapshot, even if that snapshot was only in a store that the job has left.
 
 ## The check from outside
 - While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and

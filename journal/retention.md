@@ -109,7 +109,9 @@ If somebody else has taken the room, a write is refused, as in a bucket.
 - The first reserve demanded its 2 MiB for the snapshot too. Headers and records took the free space past both limits at once, and the job
   waited with no snapshot ordered. The slack is now there to be used.
 - A full disk was to drop its held pieces when a write of pieces failed. But the commit record failed first, and a failing disk is given no pieces.
-  It now trims before each probe.
+  It now trims before each probe. That went too far: it also trimmed while the store was lost, and between an operator's decision and its commit, by the last
+  record that it knew as committed. `instep recover` may go on from an older snapshot and the held log, so those can be the last copies of committed
+  steps. A failing disk now trims only under a live leader whose record is of the same generation.
 - The simulator's new check found a hung worker that held the log for 35 s. Its host had been paused, sent it a snapshot, and allowed it the time
   for a load that it had not begun.
 - We first took any unused object with our own term for abandoned. A sweep lost a step that way: a stray run and the fleet's leader, on different

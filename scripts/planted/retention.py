@@ -8,6 +8,7 @@ DELETER = "protocol/src/coordinator/durability/retention/deleter.rs"
 FALLBACK = "protocol/src/coordinator/durability/retention/fallback.rs"
 SNAPSHOTS = "protocol/src/coordinator/durability/snapshots/mod.rs"
 WITNESS = "protocol/src/host/witness.rs"
+HOST = "protocol/src/host/mod.rs"
 OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 
 RETENTION = [
@@ -104,6 +105,16 @@ RETENTION = [
         "recordless-disk-joins-any-job",
         [Edit(WITNESS, "|| self.label == Some(job) =>", "|| self.label.is_some() =>")],
         "a_disk_that_has_lost_its_record_joins_only_its_own_job",
+    ),
+    scripted(
+        "full-disk-trims-without-leader",
+        [Edit(HOST, "is_in_use = self.has_live_leader() &&", "is_in_use =")],
+        "a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot",
+    ),
+    scripted(
+        "full-disk-trims-after-decision",
+        [Edit(HOST, "committed.id.generation == self.cx.record", "committed.id.generation <= self.cx.record")],
+        "a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot",
     ),
     scripted(
         "remains-kept",

@@ -353,6 +353,17 @@ impl Host {
         }
     }
 
+    /// The step before which a failing disk deletes everything, since it may be full. That takes no room, and no new record.
+    ///
+    /// Only a leader that goes on from our snapshot shows that the job has it. While there is none, the snapshot may
+    /// have been lost with the store, and an operator's decision may rest on the older pieces here.
+    fn needed_from(&self) -> Option<Step> {
+        let committed = &self.cx.committed;
+        let is_in_use = self.has_live_leader() && committed.id.generation == self.cx.record.commit.id.generation;
+        let snapshot = committed.releases_before().and(committed.snapshot.as_ref());
+        snapshot.filter(|_| is_in_use).map(|snapshot| snapshot.step)
+    }
+
     fn follow_record(&mut self) {
         if self.begun != self.cx.record.attempt {
             self.next_attempt();
@@ -497,9 +508,7 @@ impl Host {
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
         self.copying.do_chores(&mut self.cx);
         if self.cx.disk.needs_probe(self.cx.now) {
-            // The disk may be full, so it keeps nothing for learners. Trimming takes no room, and no new commit record.
-            let snapshot = self.cx.committed.releases_before().and(self.cx.committed.snapshot.as_ref());
-            self.cx.out.extend(snapshot.map(|snapshot| Action::Trim { before: snapshot.step }));
+            self.cx.out.extend(self.needed_from().map(|before| Action::Trim { before }));
             self.cx.out.push_back(Action::ProbeDisk);
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));

@@ -5,10 +5,10 @@ use std::time::Duration;
 use instep_protocol::Step;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::local::Finish;
-use instep_protocol::message::Command;
+use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
 use instep_protocol::status::WorkerState;
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{Request, Script, Setup, StoreContents, ms, secs};
 
 const REFUSED: &str = "writes that a full store refused";
 
@@ -327,4 +327,33 @@ fn steps_go_on_while_a_snapshot_takes_the_room_that_was_kept_for_it() {
         job.release(last_slice);
         job.settle();
     });
+}
+
+#[test]
+fn a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot() {
+    for is_full_before_command in [true, false] {
+        Setup { late_hosts: 1, ..small_state() }.play(|job| {
+            start_slow_learner(job, 3);
+            job.run_for(secs(10));
+            let oldest = |job: &Script| job.disk(0).pieces.keys().next().map(|key| key.step.0);
+            let held = oldest(job);
+            assert!(held < job.snapshot().map(|step| step - 50));
+            let write = job.intercept("a record", |it| matches!(it, Request::WriteRecord { host: 0, .. }));
+            job.kill_coordinator(0);
+            job.damage_store(|store| *store = StoreContents::default());
+            job.run_for(ms(100));
+            if !is_full_before_command {
+                // The fence that leaves the store reaches the host, and is not committed yet.
+                job.start_coordinator(0);
+                job.run_until_waiting_for("holds no record");
+                job.begin_decision(DecisionKind::Store(None), true);
+                job.run_until("the job has left its store", |job| job.ledger().commit.store.is_none());
+                job.hold(|it| matches!(it, Request::WriteRecord { host: 1.., .. }));
+                job.run_for(ms(100));
+            }
+            job.fill_disk(0);
+            job.release(write);
+            job.expect_throughout(secs(1), "the disk keeps them", |job| oldest(job) == held);
+        });
+    }
 }
