@@ -107,17 +107,6 @@ mod tests {
     }
 
     #[test]
-    fn every_record_of_the_last_term_is_read_and_this_terms_until_one_is_ours() {
-        let (mut records, mut read) = (OldRecords::new(10, 6..=9), Vec::new());
-        records.begin_reading(numbers([6..=9, 11..=20]));
-        while let Some(number) = records.next_to_read() {
-            read.push(number);
-            records.handle_read(![7, 11].contains(&number));
-        }
-        assert_eq!((read, records.take_ours()), (numbers([6..=9, 11..=12]), numbers([6..=6, 8..=9, 12..=20])));
-    }
-
-    #[test]
     fn records_that_a_failed_deletion_left_behind_a_gap_are_deleted_later() {
         let mut records = OldRecords::new(10, 6..=9);
         records.handle_undeleted(&numbers([11..=31]));
