@@ -28,12 +28,13 @@ They now skip one block for each number after the newest record that can be read
 ## Deleting another job's records
 A job that is created in an emptied store has the numbers from 1, and the first job's running leader goes on with its own. A listing may
 show one unbroken run. The first fix read only the oldest record before deleting a run, and 100,000 seeds later another job's record lay
-in the middle of one. So each record of the last term is read, and this term's are read until one is ours. A running job makes one more
-request every 2 s, off the step's path. A damaged record may be anybody's, and stays.
+in the middle of one. The second read each record of the last term, and this term's until one was ours, which still missed another job's
+leader that fills exactly the numbers that the store has lost of this term. Every record is now read before it is deleted, four at a time. That
+costs one small request for each commit, off the step's path. A damaged record may be anybody's, and stays.
 
-Reading every record would close the last case, in which another job's leader fills exactly the numbers that the store has lost of
-this term. It would cost a request for each commit, and no sweep has shown that case. A deletion that is on its way while the store is
-emptied and given another job can't be stopped either.
+One case is left: a deletion that is on its way while the store is emptied and given another job. Only the job's identity in a record's name
+would close it. We did not do that, since a fence works because every leader, of whatever job, competes for the same name. The
+new job loses an old record by it, or its fence, or its newest record, which its ledger and its hosts repair as they do any that the store has lost.
 
 ## An agreed step after `instep recover` has chosen a history
 The other history's leader had deleted our snapshot, which it no longer needed. `recover` kept our side with one agreed step, and members

@@ -14,7 +14,7 @@ OLD_RECORDS = "protocol/src/coordinator/durability/retention/old_records.rs"
 RETENTION = [
     scripted(
         "other-jobs-records-deleted",
-        [Edit(DELETER, "(record.job == cx.record.commit.job)", "(record.job == cx.record.commit.job || true)")],
+        [Edit(DELETER, "record.job == cx.record.commit.job)", "record.job == cx.record.commit.job || true)")],
         "the_records_of_a_job_that_was_created_in_an_emptied_store_are_not_deleted",
     ),
     # The sweep finds it too, but only in about one seed of 600.

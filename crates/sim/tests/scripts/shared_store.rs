@@ -173,6 +173,23 @@ fn a_record_of_another_job_among_those_of_the_last_term_is_not_deleted() {
 }
 
 #[test]
+fn a_record_of_another_job_among_those_of_this_term_is_not_deleted() {
+    Setup { takeover_wait: secs(60), ..with_a_store() }.play(|job| {
+        job.run_steps(3);
+        let pause = job.pause_coordinator(0);
+        job.run_for(ms(500));
+        let ours = job.back_up_store();
+        create_another_job(job, 3);
+        let theirs = job.store().records[&3].clone();
+        job.restore_store(&ours);
+        job.damage_store(|store| drop(store.records.insert(3, theirs)));
+        job.end(pause);
+        job.run_until("old records of ours are deleted", |job| !job.store().records.contains_key(&4));
+        assert!(job.store().records.contains_key(&3) && !job.store().records.contains_key(&2));
+    });
+}
+
+#[test]
 fn a_finished_job_is_not_judged_by_the_steps_of_another() {
     Setup { last_step: Some(3), ..with_a_store() }.play(|job| {
         job.run_until("the job has finished", |job| job.ledger().finished);

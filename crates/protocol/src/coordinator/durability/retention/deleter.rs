@@ -149,8 +149,7 @@ impl Deleter {
             self.let_go(cx, &committed, &replaced);
         }
         self.was_short_of_room = is_short;
-        if self.listing_records.is_none() && self.records.next_to_read().is_none() && cx.now >= self.next_record_listing
-        {
+        if self.listing_records.is_none() && self.records.reading().is_empty() && cx.now >= self.next_record_listing {
             self.listing_records = Some(cx.record.commit.id.sequence);
             cx.call_store(&url, StoreRequest::ListRecords);
         }
@@ -175,8 +174,8 @@ impl Deleter {
             }
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.handle_records(cx, url, numbers),
             (StoreRequest::ListRecords, _) => self.handle_records(cx, url, &[]),
-            (StoreRequest::GetRecord(number), answer) if self.records.next_to_read() == Some(*number) => {
-                self.handle_old_record(cx, url, answer);
+            (StoreRequest::GetRecord(number), answer) if self.records.reading().contains(number) => {
+                self.handle_old_record(cx, url, *number, answer);
             }
             (StoreRequest::ListHolds, StoreAnswer::Holds(holds)) => self.handle_holds(cx, url, holds, saving),
             // The job must not grow for an export's sake. One that loses its snapshot starts again.
@@ -214,10 +213,12 @@ impl Deleter {
         self.read_or_delete(cx, url);
     }
 
-    /// Reads the next old record to see whose it is, or deletes those that are known to be ours.
+    /// Reads the next old records to see whose they are, or deletes those that are known to be ours.
     fn read_or_delete(&mut self, cx: &mut Context, url: &str) {
-        if let Some(number) = self.records.next_to_read() {
+        while let Some(number) = self.records.next_to_read() {
             cx.call_store_once(url, StoreRequest::GetRecord(number));
+        }
+        if !self.records.reading().is_empty() {
             return;
         }
         let records = self.records.take_ours();
@@ -226,11 +227,11 @@ impl Deleter {
         }
     }
 
-    fn handle_old_record(&mut self, cx: &mut Context, url: &str, answer: &StoreAnswer) {
+    fn handle_old_record(&mut self, cx: &mut Context, url: &str, number: u64, answer: &StoreAnswer) {
         match answer {
-            StoreAnswer::Record(record) => self.records.handle_read(record.job == cx.record.commit.job),
-            StoreAnswer::Failed(_) => self.records.put_off(),
-            _ => self.records.handle_read(false),
+            StoreAnswer::Record(record) => self.records.handle_read(number, record.job == cx.record.commit.job),
+            StoreAnswer::Failed(_) => self.records.put_off(number),
+            _ => self.records.handle_read(number, false),
         }
         self.read_or_delete(cx, url);
     }

@@ -3,14 +3,16 @@
 //! A record's name doesn't say whose it is, so records are deleted only after a listing has shown the store to be ours.
 //! Each listing is judged by what was committed when it began, and so takes away all before that, however slow it is.
 //!
-//! Two jobs may have met in a store that was emptied, and their numbers then make one run. So each record of the last term
-//! is read before it is deleted, and this term's are read until one is found to be ours.
+//! Two jobs may have met in a store that was emptied, and their numbers then make one run. So each record is read before
+//! it is deleted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 /// The newest records are kept, so that a listing that is under way can't miss them all.
 const KEPT_RECORDS: u64 = 8;
+/// Records are put one at a time, so this many reads at once keep up with any job.
+const PARALLEL_READS: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct OldRecords {
@@ -20,14 +22,22 @@ pub struct OldRecords {
     inherited: RangeInclusive<u64>,
     /// Those of a deletion that failed. It may have left gaps, which would hide them from later listings.
     undeleted: Vec<u64>,
-    /// Of those that were chosen last, the ones that are yet to be read, and the ones that are known to be ours.
+    /// Of those that were chosen last, the ones that are yet to be read, are being read, and are known to be ours.
     unread: VecDeque<u64>,
+    reading: BTreeSet<u64>,
     ours: Vec<u64>,
 }
 
 impl OldRecords {
     pub fn new(fence: u64, inherited: RangeInclusive<u64>) -> Self {
-        Self { fence, inherited, undeleted: Vec::new(), unread: VecDeque::new(), ours: Vec::new() }
+        Self {
+            fence,
+            inherited,
+            undeleted: Vec::new(),
+            unread: VecDeque::new(),
+            reading: BTreeSet::new(),
+            ours: Vec::new(),
+        }
     }
 
     pub fn handle_undeleted(&mut self, numbers: &[u64]) {
@@ -58,22 +68,28 @@ impl OldRecords {
         self.unread = chosen.into();
     }
 
-    pub fn next_to_read(&self) -> Option<u64> {
-        self.unread.front().copied()
+    /// A record whose read is to begin now.
+    pub fn next_to_read(&mut self) -> Option<u64> {
+        let number = self.unread.pop_front_if(|_| self.reading.len() < PARALLEL_READS)?;
+        self.reading.insert(number);
+        Some(number)
+    }
+
+    /// The records that are being read.
+    pub fn reading(&self) -> &BTreeSet<u64> {
+        &self.reading
     }
 
     /// That record has been read. One that is damaged may be anybody's, and stays.
-    pub fn handle_read(&mut self, is_ours: bool) {
-        let Some(number) = self.unread.pop_front().filter(|_| is_ours) else { return };
-        self.ours.push(number);
-        if number > self.fence {
-            self.ours.extend(self.unread.drain(..));
-        }
+    pub fn handle_read(&mut self, number: u64, is_ours: bool) {
+        self.reading.remove(&number);
+        self.ours.extend(is_ours.then_some(number));
     }
 
     /// The read has failed. A later listing chooses that record again, and the rest go on.
-    pub fn put_off(&mut self) {
-        self.undeleted.extend(self.unread.pop_front());
+    pub fn put_off(&mut self, number: u64) {
+        self.reading.remove(&number);
+        self.undeleted.push(number);
     }
 
     /// The records to delete, once there is none left to read.
@@ -104,6 +120,17 @@ mod tests {
         for (listed, newest_now, expected) in rows {
             assert_eq!(OldRecords::new(10, 6..=9).choose(&listed, 40, newest_now), expected, "{listed:?}");
         }
+    }
+
+    #[test]
+    fn every_record_is_read_and_only_ours_are_deleted() {
+        let (mut records, mut read) = (OldRecords::new(10, 6..=9), Vec::new());
+        records.begin_reading(numbers([6..=9, 11..=20]));
+        while let Some(number) = records.next_to_read() {
+            read.push(number);
+            records.handle_read(number, ![7, 11, 15].contains(&number));
+        }
+        assert_eq!((read, records.take_ours()), (numbers([6..=9, 11..=20]), numbers([6..=6, 8..=9, 12..=14, 16..=20])));
     }
 
     #[test]
