@@ -81,6 +81,20 @@ and demand that the job goes on from the fallback.
 We wanted to delete records by number too, and did not. A record's name doesn't say whose it is, and only a listing shows that the store has
 not been swapped. Each listing is instead judged by the newest record at its beginning.
 
+## A deletion that outlives a rollback
+In seed 82502384 of the full sweep on `1864c1f`, a deletion of step 1 was answered with an error at 4.9 s. The store and the ledger then went back to before the snapshot
+that had released that step, and the hosts that knew of it were away. A new leader went on from the older snapshot. At 15.9 s the store carried out the dead leader's
+request, as a line added to that commit's simulator confirmed.
+
+| option | against |
+| --- | --- |
+| Delete only if the record that released the object still exists | Neither S3 nor a directory has such a request. A condition on the object's own version holds again after a restore. |
+| A new leader waits for earlier requests to end | A timer would decide, and the request can't be seen. |
+| A new leader commits nothing until it has a snapshot of its own | Every takeover would cost 15.8 GB, and the earlier steps would still be lost if the deletion came first. |
+
+So this is [a limit](../docs/promises.md#a-deletion-that-outlives-a-rollback). The scrub finds the loss, and members repair it. The oracle counts such objects as destroyed by the
+rollback, but only if the request was sent before the store lost the sender's newest record, and only those that this record did not need.
+
 ## A disk that has lost its commit record
 Only the record said whose a disk's pieces were. Without it, the host joined whichever job its leader had, and that job trimmed them.
 

@@ -196,7 +196,6 @@ These have only been sorted by their messages. Some may have been fixed with the
 
 | what happens | seeds |
 | --- | --- |
-| **Grave:** pieces are let go that step 10 needs, after the store has gone back, while the job waits with two histories. Nothing is deleted at that moment, so it is probably a deletion from before the rollback that the store carries out 11 s late. That is not confirmed. | `1864c1f`: 82502384 |
 | The job waits for a lost shard of the log, although the oracle finds no need or a need of another kind. | `5aff71a`: 72050786, 80075456, 80110932, 80180291, 81005477 (A), 81002014 (A). `9fc26c2`+: 80320557, 80328187, 81243896 (A). `bf49ea7`+: 81344808 (C). `b18b6c6`+: 80865612. `b03f772`: 82217527 (a slice), 81405851 (D). `1864c1f`: 82529215 |
 | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | `5aff71a`: 72051255, 80009096, 80062344. `9fc26c2`+: 81111452 (B), 81207565 (A) |
 | The job waits for a coordinator with its store. | `5aff71a`: 72194561, 80092945, 80168702. `bf49ea7`+: 80441293. `a76cc81`: 80732638. `b18b6c6`+: 80829998 |

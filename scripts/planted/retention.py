@@ -116,6 +116,12 @@ RETENTION = [
         [Edit(HOST, "committed.id.generation == self.cx.record", "committed.id.generation <= self.cx.record")],
         "a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapshot",
     ),
+    # The oracle's excuse for a deletion across a rollback does not hide this.
+    scripted(
+        "needed-snapshot-deleted",
+        [Edit(OBJECTS, "Class::Foreign | Class::Needed => false,", "Class::Foreign => false, Class::Needed => true,")],
+        "a_deletion_that_lands_after_everything_has_gone_back_is_a_known_limit",
+    ),
     scripted(
         "remains-kept",
         [Edit(OBJECTS, "Class::Abandoned => true,", "Class::Abandoned => false,")],

@@ -12,7 +12,7 @@ use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Time, encode};
 
 use crate::ledger::{Call, Request};
-use crate::oracle::{HostKnowledge, LeaderKnowledge, broken_as};
+use crate::oracle::{Authority, HostKnowledge, LeaderKnowledge, broken_as};
 use crate::storage::{StoreCall, StoreId, is_fence};
 use crate::world::{Event, Pid, StoreMistake, World, trace};
 use crate::{Harm, Promise};
@@ -283,8 +283,12 @@ impl Control {
                 if matches!(&request, StoreRequest::CreateRecord { record, .. } if is_fence(record)) {
                     world.note_fence(control);
                 }
-                let job = self.machine.record().job;
-                world.call_store(StoreCall { control, store: StoreId::parse(&url), request, job, id: Some(id) });
+                let (job, store, newest) =
+                    (self.machine.record().job, StoreId::parse(&url), &self.machine.record().commit);
+                let has_basis = matches!(request, StoreRequest::Delete { .. })
+                    && !world.oracle.records.is_lost(Authority::Store(store), newest.id);
+                let basis = has_basis.then(|| newest.clone());
+                world.call_store(StoreCall { control, store, request, job, basis, id: Some(id) });
             }
             Action::Note(note) => {
                 trace!(world, Story, "c{seat}: {note}");

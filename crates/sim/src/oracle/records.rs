@@ -193,6 +193,12 @@ impl Records {
         self.damaged.insert(ledger);
     }
 
+    /// Whether a fault has taken this record from the authority.
+    pub fn is_lost(&self, authority: Authority, id: RecordId) -> bool {
+        let is_it = |landing: &&Landing| landing.authority == authority && landing.id == id;
+        self.has_lost(authority) && self.landings.iter().rfind(is_it).is_some_and(|landing| landing.is_lost)
+    }
+
     pub fn has_lost(&self, authority: Authority) -> bool {
         self.damaged.contains(&authority)
     }

@@ -166,6 +166,8 @@ pub struct StoreCall {
     pub request: StoreRequest,
     /// The job that the coordinator was leading when it asked.
     pub job: Option<JobId>,
+    /// For a deletion: the caller's newest record, if no fault had taken that from the store when it asked.
+    pub basis: Option<Arc<CommitRecord>>,
     /// `None` if the caller has already been told that the request failed.
     pub id: Option<u64>,
 }
@@ -348,6 +350,7 @@ impl World {
                 self.free_bytes(call.store).filter(|_| self.storage.store(call.store).quota.is_known),
             ),
             StoreRequest::Delete { records, objects } => {
+                self.excuse_deletion_across_rollback(call, objects);
                 let judged = self.delete(call.store, records, objects);
                 self.check(judged);
                 StoreAnswer::Done
@@ -428,6 +431,19 @@ impl World {
             _ => {}
         }
         Ok(())
+    }
+
+    /// A deletion was on its way while the store lost the record that had released its objects. No later leader can know
+    /// of it, so the rollback counts as having destroyed them.
+    fn excuse_deletion_across_rollback(&mut self, call: &StoreCall, objects: &[ObjectName]) {
+        let is_lost =
+            |record: &&Arc<CommitRecord>| self.oracle.records.is_lost(Authority::Store(call.store), record.id);
+        let Some(basis) = call.basis.as_ref().filter(is_lost) else { return };
+        let needed: BTreeSet<ObjectName> = basis.needed().map(|location| location.object).collect();
+        let store = self.storage.store_mut(call.store);
+        for (object, key) in store.contents.copies().filter(|(it, _)| objects.contains(it) && !needed.contains(it)) {
+            store.destroyed_copies.insert((object, key));
+        }
     }
 
     fn delete(&mut self, store: StoreId, records: &[u64], objects: &[ObjectName]) -> Result<(), Violation> {

@@ -1,8 +1,9 @@
 //! The store keeps the previous snapshot and its log until the newest one can't be lost with its records.
 
 use instep_protocol::commit::CommitRecord;
+use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::piece::PieceKind;
-use instep_sim::script::{LedgerBackup, Ongoing, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Ongoing, Request, Script, Setup, ms, secs};
 
 /// The log outgrows the state, so there is a snapshot every 4 s.
 fn small_state() -> Setup {
@@ -116,5 +117,29 @@ fn the_store_keeps_one_fallback_while_no_disk_works() {
             assert!(job.store().pieces().all(|key| Some(key.step.0) >= fallback));
         }
         job.settle();
+    });
+}
+
+#[test]
+fn a_deletion_that_lands_after_everything_has_gone_back_is_a_known_limit() {
+    large_state().play(|job| {
+        job.run_steps(3);
+        let (store, ledger, snapshot) = (job.back_up_store(), job.back_up_ledger(), job.snapshot());
+        let deletion = job.intercept("the deletion of the log", |it| {
+            matches!(it, Request::Store { request: StoreRequest::Delete { objects, .. }, .. } if objects.len() > 20)
+        });
+        job.black_out();
+        job.allow_excused_fork();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_store(&store);
+        job.restore_ledger(ledger);
+        let step = job.ledger().commit.step.0;
+        job.start_all();
+        job.run_until("the job goes on", |job| job.ledger().commit.step.0 > step + 3);
+        assert_eq!(job.snapshot(), snapshot);
+
+        job.release(deletion);
+        job.expect_within(secs(10), "the members have replaced what it took", |job| job.snapshot() > snapshot);
+        assert!(job.has_logged("lost in the store"));
     });
 }
