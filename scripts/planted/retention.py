@@ -104,7 +104,7 @@ RETENTION = [
     scripted(
         "recordless-disk-joins-any-job",
         [Edit(WITNESS, "|| self.label == Some(job) =>", "|| self.label.is_some() =>")],
-        "a_disk_that_has_lost_its_record_joins_only_its_own_job",
+        "the_only_disk_of_a_job_is_left_alone_by_another_job_although_its_record_is_lost",
     ),
     scripted(
         "full-disk-trims-without-leader",

@@ -3,7 +3,7 @@
 use instep_protocol::Step;
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{DecisionKind, ToHost};
+use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::ObjectName;
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
@@ -73,23 +73,6 @@ fn another_job_is_adopted_once_the_only_process_that_knew_ours_has_ended() {
         job.run_for(ms(300));
         job.release(answers);
         job.run_until("the other job is adopted", |job| job.ledger().job.is_some());
-    });
-}
-
-#[test]
-fn a_disk_that_has_lost_its_record_is_trimmed_for_another_job_also_after_a_restart() {
-    Setup { hosts: 1, late_hosts: 1, ..Setup::default() }.play(|job| {
-        job.black_out();
-        job.restore_ledger(LedgerBackup::EMPTY);
-        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
-        job.insert_foreign_disk(1);
-        let committed = job.hold(|it| matches!(it, Request::ToHost { host: 0, message: ToHost::Committed(_), .. }));
-        job.start_all();
-        job.run_until("the disk has the other job's record", |job| job.disk(0).record.is_some());
-        job.kill_host(0);
-        job.discard(committed);
-        job.start_host(0);
-        job.run_until("it is trimmed", |job| job.disk(0).pieces.keys().all(|key| key.step > Step(10)));
     });
 }
 

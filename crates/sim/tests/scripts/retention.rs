@@ -8,7 +8,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
 use instep_protocol::status::WorkerState;
-use instep_sim::script::{Request, Script, Setup, StoreContents, ms, secs};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
 
 const REFUSED: &str = "writes that a full store refused";
 
@@ -270,6 +270,20 @@ fn a_disk_that_has_lost_its_record_joins_only_its_own_job() {
             });
         }
         job.settle();
+    });
+}
+
+#[test]
+fn the_only_disk_of_a_job_is_left_alone_by_another_job_although_its_record_is_lost() {
+    Setup { hosts: 1, late_hosts: 1, ..Setup::default() }.play(|job| {
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
+        job.insert_foreign_disk(1);
+        let pieces = job.disk(0).pieces.len();
+        job.start_all();
+        job.run_until("it is turned away twice", |job| job.count("hosts turned away") > 1);
+        assert!(job.disk(0).record.is_none() && job.disk(0).pieces.len() == pieces);
     });
 }
 
