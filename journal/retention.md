@@ -137,5 +137,5 @@ If somebody else has taken the room, a write is refused, as in a bucket.
 ## Tests
 The simulator has workers that hang and stores with a quota. Its check (`sim/src/kept.rs`) demands that nothing older than the snapshot is stored
 once nobody has caught up on anything for 16 s. `scripts/planted/retention.py` switches off each rule in turn, and names the script that must fail.
-All eleven are caught. A hold that never expires fails 17 of 10,000 seeds, and none of the first 1,500, since few runs have a hang of 45 s. So
+The first eleven were all caught. A hold that never expires fails 17 of 10,000 seeds, and none of the first 1,500, since few runs have a hang of 45 s. So
 it is a script that must catch it, by the same check. Deleting a segment that is still being saved loses a step in 68 of 1,500 seeds.

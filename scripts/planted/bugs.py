@@ -86,7 +86,7 @@ HOSTS_OBEY_ANYONE = [
 NEEDED_DELETED = [
     Edit(
         "protocol/src/coordinator/durability/retention/deleter.rs",
-        "needed.extend(committed.snapshot.iter().map(|snapshot| snapshot.id));",
+        "needed.extend(record.snapshot_id());",
         "",
     )
 ]

@@ -134,7 +134,7 @@ SCRIPTED = [
     scripted(
         "damaged-fence-deleted",
         [
-            Edit(DELETER, "self.records.handle_read(false)", "self.records.handle_read(true)"),
+            Edit(DELETER, "self.records.handle_read(number, false)", "self.records.handle_read(number, true)"),
             Edit(OLD_RECORDS, "self.inherited.contains(&number)", "!self.inherited.is_empty() || number > 0"),
             Edit(
                 DELETER,
