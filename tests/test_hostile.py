@@ -107,6 +107,18 @@ def test_a_host_with_another_jobs_data_is_turned_away(cluster):
         assert_logged(coordinator, f"turned away {foreign.name}", "another job's data")
 
 
+def test_a_host_with_another_jobs_data_and_no_commit_record_leaves_that_data_alone(cluster):
+    cluster.finish(cluster.host(exact_sums.train, args={"until": 2}))
+    theirs = cluster.hosts[0].dir
+    for slot in theirs.rglob("record-?"):
+        slot.unlink()
+    with undisturbed_job(cluster) as (coordinator, _):
+        foreign = cluster.host(exact_sums.train, dir=theirs)
+        assert foreign.wait() > 0 and "its directory holds another job's data" in foreign.output()
+        # Without the record, only the host can tell.
+        assert f"turned away {foreign.name}" not in coordinator.output()
+
+
 def shared_file(name: str) -> int:
     return next(int(fd.name) for fd in Path("/proc/self/fd").iterdir() if name in os.path.realpath(fd))
 
