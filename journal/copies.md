@@ -132,3 +132,15 @@ It also demands that a steady job has all its copies back within 3 s. Disks are 
 
 The new faults also found that a lookup which only gave errors held a snapshot up for ever. A reshuffled seed found that a
 snapshot waited for ever on a dead member, which is never removed below `--min-workers`. Both are fixed, and scripted.
+
+**Sweeps aimed at copies** gave every run only faults of hosts, disks and links. The one that was run before the fixes above found nothing in
+40,000 seeds, so the scripts are the evidence for those fixes, and the sweeps show only that they broke nothing else.
+
+| runs, with the fixes | seeds | failures |
+| --- | --- | --- |
+| the usual clusters, two sets of such faults | 100,000 | none |
+| no store, spares in most runs and more large states; four such sets | 150,000 | 1 |
+| the same clusters, with the everyday faults and with all faults | 50,000 and 40,000 | 2 and 1 |
+
+The changed clusters were a temporary edit of `Scenario::draw`. None of the four failures is about copies. They are listed in
+[open-findings.md](open-findings.md#copies).
