@@ -117,9 +117,9 @@ SCRIPTED = [
         "a_store_that_lacks_the_ledgers_record_is_not_believed",
     ),
     scripted(
-        "unchecked-replay-kept",
+        "unchecked-replay-reloaded",
         [Edit(VERDICTS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
-        "a_replay_whose_check_is_given_up_is_done_again",
+        "a_learner_keeps_its_replay_when_the_unsaved_steps_after_it_are_given_up",
     ),
     scripted(
         "fence-repeated-for-ever",
