@@ -1,6 +1,7 @@
 //! How loops end, who is blamed, and workers that keep giving their step up.
 
 use instep_protocol::message::DecisionKind;
+use instep_protocol::message::ToHost;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 fn with_a_spare() -> Setup {
@@ -197,5 +198,24 @@ fn a_job_is_finished_by_workers_that_are_aside_after_their_last_step() {
             assert!(!job.status().data_lost);
             !job.is_running(0)
         });
+    });
+}
+
+#[test]
+fn a_joiner_whose_first_loop_ends_before_the_newest_step_goes_on_with_its_second() {
+    Setup { hosts: 2, store: true, first_loop: Some(20), ..Setup::default() }.play(|job| {
+        job.run_until("the first loop is nearly over", |job| job.applied_on(1)[0].0 == 17);
+        let cut = job.isolate_host(1);
+        job.run_until_committed(21);
+        job.kill_host(0);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        let committed = job.hold(|it| matches!(it, Request::ToHost { message: ToHost::Committed(_), .. }));
+        job.end(cut);
+        job.run_until("the joiner is admitted before it has heard how far behind it is", |job| {
+            job.is_holding(committed) && job.ledger().membership.workers().any(|it| it.host.disk == job.disk_id(1))
+        });
+        job.release(committed);
+        job.run_steps(3);
     });
 }

@@ -7,7 +7,7 @@ use crate::Serial;
 use crate::clock::ms;
 use crate::host::{Host, supply};
 use crate::membership::Member;
-use crate::message::Roster;
+use crate::message::{Rest, Roster};
 
 /// How long workers that have caught up wait for their host's others, so that they join in one epoch.
 const GATHERING: Duration = ms(2_000);
@@ -52,6 +52,12 @@ impl Host {
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
+        // A member that was admitted while it caught up may reach its loop's end before the job's newest step. It can
+        // neither save that step nor finish the job, so it only steps aside.
+        let rest = |serial: &Serial, worker: &Worker| match worker.rest {
+            Some(Rest::Ended) if crew.contains(serial) && worker.stops_before(cx.record.agreed) => Some(Rest::Aside),
+            rest => rest,
+        };
         Roster {
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
@@ -60,7 +66,11 @@ impl Host {
             finished_by: self.finished_by,
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
-            resting: self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.rest?))).collect(),
+            resting: self
+                .workers
+                .iter()
+                .filter_map(|(serial, worker)| Some((*serial, rest(serial, worker)?)))
+                .collect(),
             going: crew.iter().copied().filter(|serial| self.workers.get(serial).is_some_and(|it| it.going)).collect(),
             candidates,
             finished_at,
