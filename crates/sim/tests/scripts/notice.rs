@@ -1,7 +1,8 @@
 //! A preemption notice is obeyed while nothing can be saved.
 
+use instep_protocol::local::Finish;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Request, Setup, secs};
+use instep_sim::script::{Request, Setup, ms, secs};
 
 #[test]
 fn workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed() {
@@ -21,6 +22,24 @@ fn workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agr
         job.expect_throughout(secs(2), "they wait for the commit at first", |job| job.applied_on(1).len() == 2);
         job.expect_within(secs(3), "all three have left", |job| job.count("verdicts not waited for") == 3);
         job.expect_within(secs(15), "the host has left", |job| !job.is_running(1));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_that_is_admitted_as_it_begins_to_flush_does_not_hold_the_repair_up() {
+    let setup = Setup { hosts: 1, spares: 1, copies: 1, finish: Finish::Advance, compute: ms(15), ..Setup::default() };
+    setup.play(|job| {
+        job.run_steps(20);
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { .. } | Request::WriteCopy { .. }));
+        job.run_until("the spare has an unsaved step", |job| job.applied_on(1)[0].0 > job.committed() + 2);
+        let pause = job.pause_host(1);
+        job.run_for(ms(60));
+        job.give_worker_notice(1, 0);
+        job.lose_disk(0);
+        job.discard(writes);
+        job.run_until("the spare is admitted", |job| job.ledger().newcomers.iter().any(|it| it.host.disk == 2));
+        job.end(pause);
         job.settle();
     });
 }

@@ -119,10 +119,15 @@ impl Worker {
 
     /// The last step in its state, if it waits for the commit or the snapshot of that. It applies nothing meanwhile.
     pub fn waits_at(&self, cx: &Context) -> Option<Step> {
-        let is_waiting = (self.is_flushing && self.reached > self.confirmed) || self.stays_for_snapshot(cx);
+        let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx);
         // It may have stopped before the step that checks its replay. A saved hash then tests the snapshot itself.
         let has_saved_hash = self.sent.is_some() && cx.record.hash_after(self.reached).is_some();
         (is_waiting && (has_saved_hash || self.is_sound())).then_some(self.reached)
+    }
+
+    /// Whether it is in a flush that has yet to return.
+    fn waits_for_commit(&self) -> bool {
+        self.is_flushing && self.reached > self.confirmed
     }
 
     fn is_sound(&self) -> bool {

@@ -52,11 +52,12 @@ impl Host {
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
-        // A member that was admitted while it caught up may reach its loop's end before the job's newest step. It can
-        // neither save that step nor finish the job, so it only steps aside.
-        let rest = |serial: &Serial, worker: &Worker| match worker.rest {
-            Some(Rest::Ended) if crew.contains(serial) && worker.stops_before(cx.record.agreed) => Some(Rest::Aside),
-            rest => rest,
+        // A member that was admitted while it caught up may reach its loop's end, or a flush, before the job's newest
+        // step. It can neither save that step nor finish the job, so it only steps aside.
+        let rest = |serial: &Serial, worker: &Worker| {
+            let has_stopped = worker.rest == Some(Rest::Ended) || worker.waits_for_commit();
+            let is_stuck = has_stopped && crew.contains(serial) && worker.reached < cx.record.agreed;
+            if is_stuck { Some(Rest::Aside) } else { worker.rest }
         };
         Roster {
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
