@@ -294,7 +294,8 @@ impl Supply {
                 self.next(cx, None);
             }
         }
-        // While the log is tried in place of a snapshot that has failed, the slices that have arrived are kept.
+        // While the log is tried in place of a snapshot that has failed, the slices that have arrived are kept, and so are
+        // the steps that follow it.
         let may_be_resumed = self.image_failure.is_some() && self.is_retrying(cx);
         if !std::mem::take(&mut self.image_needed) && !may_be_resumed {
             self.image = None;
@@ -308,6 +309,7 @@ impl Supply {
         }
         self.lease = wanted.filter(|_| !cx.activity.has_stalled(Flow::Fetch, self.progressed, cx.now));
         asked.append(&mut self.blocked);
+        asked.extend(self.image.as_ref().map(|(manifest, _)| manifest.step));
         let reach = 2 * depth(&cx.record);
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
@@ -475,6 +477,29 @@ mod tests {
         supply.handle_fetched(&mut cx, &Wanted::Snapshot(snapshot), Ok(()));
         assert!(matches!(supply.next(&mut cx, None), Some(Feed::Load(_))));
         assert!(supply.next(&mut cx, Some(Step(3))).is_none());
+    }
+
+    #[test]
+    fn no_step_is_downloaded_twice_while_a_lost_snapshot_and_a_log_with_a_gap_are_tried_in_turn() {
+        let snapshot = Arc::new(Manifest { step: Step(20), ..Manifest::default() });
+        let (mut cx, mut supply, mut arrived) = (context(&snapshot, 1..61, 60), Supply::default(), BTreeSet::new());
+        for _ in 0..10 {
+            cx.now += ms(1_000);
+            supply.next(&mut cx, Some(Step(1)));
+            supply.end_pass(&mut cx, false);
+            for action in std::mem::take(&mut cx.out) {
+                let Action::Fetch { what, .. } = action else { continue };
+                let outcome = match &what {
+                    Wanted::Step(wanted) if wanted.step != Step(2) => {
+                        assert!(arrived.insert(wanted.step), "step {} is downloaded again", wanted.step);
+                        Ok(())
+                    }
+                    _ => Err(FetchFailure::absent("it")),
+                };
+                supply.handle_fetched(&mut cx, &what, outcome);
+            }
+        }
+        assert!(arrived.contains(&Step(21)));
     }
 
     #[test]
