@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
-use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_silent_host_is_removed_although_the_only_other_member_has_given_its_step_up() {
@@ -69,4 +69,27 @@ fn a_starting_leader_does_not_wait_for_ever_on_the_link_of_a_member_that_has_van
             job.expect_within(secs(15), "the term begins", |job| !job.status().recovering);
             job.settle();
         });
+}
+
+#[test]
+fn unsaved_steps_are_kept_for_a_holder_whose_link_closes_late_in_a_recovery() {
+    Setup { hosts: 1, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_for(ms(500));
+        let step = job.ledger().agreed;
+        job.kill_coordinator(0);
+        let listing = job.hold(|request| matches!(request, Request::StoreAnswer { .. }));
+        job.start_all();
+        job.run_for(secs(4));
+        let slow_dial = job.cut(&[Node::Host(0)], &[Node::Coordinator(0)]);
+        job.reset_links(0);
+        job.run_for(ms(350));
+        job.release(listing);
+        job.run_for(ms(100));
+        job.end(slow_dial);
+        job.release(puts);
+        job.run_until_committed(step.0);
+        assert_eq!(job.count("reloads after steps were given up"), 0);
+        job.settle();
+    });
 }

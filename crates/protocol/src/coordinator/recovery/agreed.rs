@@ -19,7 +19,7 @@ pub const ARRIVAL: Duration = ms(700);
 pub const ALIVE: Duration = ms(600);
 /// How long a connected host that is alive gets to answer.
 const ANSWER: Duration = ms(250);
-/// How long hosts get to answer before agreed steps that none of the others holds are given up.
+/// How long hosts get to answer, or to dial again, before agreed steps that none of the others holds are given up.
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
 /// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
 pub const REDIAL: Duration = ms(3_500);
@@ -64,7 +64,8 @@ impl Recovery {
         if may_be_redialling && self.may_miss_agreed_steps(known, commit) {
             return wait("the last members' hosts, to say which steps they hold");
         }
-        let is_patient = self.answers.is_empty() || cx.since(self.asked) < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
+        let waited = cx.since(self.asked.max(self.holder_left));
+        let is_patient = self.answers.is_empty() || waited < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
         match unheld.filter(|_| is_patient) {
             Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
             None => Ok(()),

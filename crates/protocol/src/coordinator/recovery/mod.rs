@@ -77,6 +77,8 @@ pub struct Recovery {
     last_asked: Time,
     all_asked: Time,
     last_judged: Time,
+    /// When the link of a host that held agreed steps last closed. It may be dialling again.
+    holder_left: Time,
     /// This process committed the ledger's newest record itself a moment ago, so it needs no quorum to believe it.
     is_trusted: bool,
     /// It has since been out of touch for long enough to have been replaced.
@@ -114,6 +116,7 @@ impl Recovery {
             last_asked: cx.now,
             all_asked: cx.now,
             last_judged: Time::ZERO,
+            holder_left: Time::ZERO,
             is_trusted,
             was_out_of_touch: false,
             last_out_of_touch: None,
@@ -278,7 +281,11 @@ impl Recovery {
             return None;
         }
         self.last_judged = cx.now;
-        self.answers.retain(|host, _| cx.fleet.get(*host).is_some());
+        for (_, answer) in self.answers.extract_if(.., |host, _| cx.fleet.get(*host).is_none()) {
+            if !answer.held.is_empty() {
+                self.holder_left = cx.now;
+            }
+        }
         if cx.since(self.all_asked) >= ASK_ALL_EVERY {
             (self.all_asked, self.last_asked) = (cx.now, cx.now);
             self.ask(cx, cx.fleet.ids().collect());
