@@ -5,7 +5,7 @@ use instep_protocol::mismatch::Mismatch;
 use instep_protocol::{AttemptId, Epoch, JobId, Rank, Step, WorkerId};
 
 use super::records::Origin;
-use super::{Entrant, Oracle, Seen, Violation, demand};
+use super::{Entrant, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
 use crate::worker::name;
 
 impl Seen {
@@ -33,13 +33,13 @@ impl Oracle {
         let Some(seen) = self.attempts.get_mut(&attempt) else { return Ok(()) };
         let step = seen.step;
         seen.refused = true;
-        let committed = self.is_reported(attempt) && !self.is_given_up(attempt, step) && !self.is_overlooked(attempt);
-        demand!(
-            !committed,
-            Saved as RefusedAttemptCommitted,
-            "a member is refused step {step}, which its attempt committed"
-        );
-        Ok(())
+        if !self.is_reported(attempt) || self.is_given_up(attempt, step) {
+            return Ok(());
+        }
+        // The refusal may be the first sign of a leader that could not know of the step.
+        let what = format!("a member is refused step {step}, which its attempt committed");
+        let judged = broken_as(Promise::Saved, Harm::RefusedAttemptCommitted, what);
+        self.unless_forked(judged, |oracle| oracle.records.excuse_for_overlooking(attempt))
     }
 
     /// A worker learns of a mismatch: as an error of its call if `raised`, or else as the reason for a refusal.

@@ -188,3 +188,28 @@ fn a_host_that_returns_makes_the_leader_skip_the_epochs_that_it_has_seen() {
         job.settle();
     });
 }
+
+#[test]
+fn a_stale_quorum_may_first_show_as_the_refusal_of_a_committed_step() {
+    Setup::default().play(|job| {
+        job.run_steps(3);
+        let verdict = job.intercept("an agreed step", |request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        let (ledger, disk) = (job.back_up_ledger(), job.back_up_disk(1));
+        let news = job.hold(|request| matches!(request, Request::ToHost { host: 2, .. }));
+        let away = job.pause_host(2);
+        job.release(verdict);
+        job.run_steps(5);
+        job.kill_host(0);
+        job.kill_coordinator(0);
+        job.discard(news);
+        job.restore_disk(1, &disk);
+        job.restore_ledger(ledger);
+        job.allow_excused_fork();
+        job.end(away);
+        job.start_host(1);
+        job.start_coordinator(0);
+        job.run_until("the job has two histories", |job| job.excuse().is_some());
+    });
+}
