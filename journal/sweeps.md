@@ -95,6 +95,8 @@ These sweeps followed the two runs whose ranges were fixed beforehand.
 | --- | --- | --- |
 | d5c2965 | 400,000 from 94,000,000 | 0 |
 | d5c2965 | 600,000 from 104,000,000 | 5 |
+| before 923718a | 725,000 from 105,000,000 | 5 |
+| e825fc5 | 180,000 from 109,000,000, aimed: each 3,000 had five of the eighteen harshest everyday faults | 2 |
 
 Each cause has a script that fails without its fix.
 
@@ -104,7 +106,11 @@ Each cause has a script that fails without its fix.
 | 92118745 | A leader with an empty ledger knew no membership. It took the record's witnesses for all members, and gave up steps that another host held, which was still redialling. | If it knows no membership, it waits out the 3.5 s. |
 | 104277635 | Before a job's first witnesses, a starting leader waits for every connected host that holds the job. A member that had lost power stayed connected for ever. | After 10 s of silence it counts as away, as any other host does. |
 | 104325676 | A job was created twice by one `init`, in a ledger that was lost in between. A host with the first initial state returned, and the leader went on with the epoch numbers that this host had seen. | The host refuses a term that has reserved no later numbers, and the next term skips them. |
-| 104180976 | A coordinator died after putting its fence, and 48 more claims followed. The ledger kept 16, so the fence looked like a stranger's, and the job waited 10 s. | It keeps 256. |
+| 104180976, 105507721 | A coordinator died after putting its fence, and 48 more claims followed. The ledger kept 16, so the fence looked like a stranger's, and the job waited 10 s. | It keeps 256. |
+| 105329105 | A learner with notice had begun to flush, and was admitted by its old roster. It applied nothing more until the commit, which waited for a snapshot of the newest step from it. | Such a member steps aside. |
+| 105160138 | As in 71027365, but it was the steps after the lost snapshot that were downloaded again and again. | They are kept too. This has a unit test and no script. |
+| 105164097 | The link of the only holder of a step closed after a starting leader's second of patience, and the step was given up at once. | The second begins again. |
+| 109115663 | An error of the oracle. A stale quorum, which is a listed limit, first showed as the refusal of a committed step. | A refusal may be the first sign of such a fork. |
 | 104078654, 104325046 | An error of the oracle. It took the last fence before an initial state was loaded for the term that had saved it. | It notes that term. |
 
 ### Not fixed
