@@ -78,13 +78,21 @@ def test_lost_or_damaged_objects_are_noticed_and_replaced(cluster, kind, damage)
     assert_resumes_from_the_store_alone(cluster, url, QUICK)
 
 
-@pytest.mark.parametrize("damage", [lambda path: path.unlink(), flip_a_bit], ids=["deleted", "flipped"])
-def test_a_fence_is_put_back(cluster, damage):
+def test_a_lost_fence_is_put_back(cluster):
     url, store = start_job(cluster, "directory")
     fence = store / f"records/{1:020}"
     intact = fence.read_bytes()
-    damage(fence)
+    fence.unlink()
     wait_until(lambda: fence.exists() and fence.read_bytes() == intact, "the fence", 10)
+    assert_resumes_from_the_store_alone(cluster, url, QUICK)
+
+
+def test_a_damaged_fence_is_followed_by_a_new_one(cluster):
+    url, store = start_job(cluster, "directory")
+    term = cluster.status()["term"]
+    flip_a_bit(store / f"records/{1:020}")
+    cluster.wait_status(lambda status: status["term"] > term and not status["recovering"], "a new term", 10)
+    assert_goes_on(cluster)
     assert_resumes_from_the_store_alone(cluster, url, QUICK)
 
 

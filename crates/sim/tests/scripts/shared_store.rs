@@ -258,15 +258,29 @@ fn a_fence_that_is_put_back_as_another_job_is_created_is_a_known_limit() {
 }
 
 #[test]
-fn a_damaged_record_of_another_job_in_the_place_of_our_fence_is_a_known_limit() {
+fn another_jobs_fence_is_not_overwritten_by_a_leader_that_has_read_its_own_as_damaged() {
     Setup { takeover_wait: secs(60), ..with_a_store() }.play(|job| {
         hold_records(job, 0);
-        let read = job.hold(|it| matches!(it, Request::Store { coordinator: 0, request: StoreRequest::GetRecord(1) }));
-        job.run_until("the scrub reads the fence", |job| job.is_holding(read));
-        create_another_job(job, 1);
         job.damage_record(1);
-        job.release(read);
-        job.run_until("it is replaced", |job| job.count("commit records repaired") > 0);
+        let answer = job.intercept("the read of the fence", |request| {
+            matches!(request, Request::StoreAnswer { coordinator: 0, answer: StoreAnswer::Damaged })
+        });
+        create_another_job(job, 1);
+        let theirs = job.store().records[&1].record.clone();
+        job.release(answer);
+        job.expect_throughout(secs(3), "their fence stays", |job| job.store().records[&1].record == theirs);
+    });
+}
+
+#[test]
+fn a_host_can_use_a_store_in_which_the_fence_was_damaged() {
+    Setup { hosts: 1, late_hosts: 1, ..with_a_store() }.play(|job| {
+        job.damage_record(1);
+        job.start_host(1);
+        job.run_until_members(2);
+        job.kill_host(0);
+        job.run_steps(3);
+        job.settle();
     });
 }
 

@@ -12,7 +12,7 @@ use instep_protocol::coordinator::StoreAnswer::{
     self, Absent, Damaged, Done, Failed, Objects, Pieces, Record, Records, Taken, Unsuitable,
 };
 use instep_protocol::coordinator::StoreRequest::{
-    self, CreateRecord, Delete, FindObjects, GetRecord, ListObjects, ListRecords, Prepare, ReadObject, RepairRecord,
+    self, CreateRecord, Delete, FindObjects, GetRecord, ListObjects, ListRecords, Prepare, ReadObject,
 };
 use instep_protocol::piece::PieceKind::{Probe, Shard, Slice};
 use instep_protocol::piece::{ExportHold, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey};
@@ -259,8 +259,6 @@ async fn a_record_is_created_once_and_repaired_when_damaged() {
             assert_eq!((store.answer(GetRecord(5)).await, store.answer(create(5, 0)).await), (Damaged, Taken));
             let newest = store.newest_record().await.unwrap().unwrap();
             assert!(newest.record == record(4, 0) && newest.is_followed_by_damage);
-            assert_eq!(store.answer(RepairRecord(record(5, 0))).await, Done);
-            assert_eq!(store.answer(GetRecord(5)).await, Record(record(5, 0)));
         }
     }
 }
@@ -368,7 +366,7 @@ async fn assert_unavailable(store: &Store) {
         assert!(matches!(error, Error::Store { .. }) && !error.to_string().contains("secret"), "{error}");
     }
     let delete = Delete { records: vec![1], objects: vec![object(1)] };
-    let requests = [GetRecord(1), create(1, 0), RepairRecord(record(1, 0)), ListObjects, ReadObject(object(1)), delete];
+    let requests = [GetRecord(1), create(1, 0), ListObjects, ReadObject(object(1)), delete];
     for answer in join_all(requests.map(|request| store.answer(request))).await {
         assert!(matches!(&answer, Failed(why) if !why.message.contains("secret")), "{answer:?}");
     }
