@@ -33,10 +33,6 @@ impl Store {
                 let is_ours = *self.records.entry(sequence).or_insert_with(|| record.clone()) == record;
                 Some(if is_ours { StoreAnswer::Done } else { StoreAnswer::Taken })
             }
-            StoreRequest::RepairRecord(record) => {
-                self.records.insert(record.id.sequence, record);
-                Some(StoreAnswer::Done)
-            }
             StoreRequest::ListObjects | StoreRequest::FindObjects(_) => {
                 let sizes = BTreeMap::from_iter(self.objects.iter().map(|(object, (_, bytes))| (*object, *bytes)));
                 mangler.pass(Channel::Saved, &sizes).map(StoreAnswer::Objects)

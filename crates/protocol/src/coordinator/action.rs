@@ -77,8 +77,6 @@ pub enum StoreRequest {
     /// Put-if-absent. Answered with `Done` if that number now holds these very bytes, whoever put them there, and with
     /// `Taken` if it holds anything else.
     CreateRecord { sequence: u64, record: Arc<CommitRecord> },
-    /// Replaces a damaged record at its own sequence number. Answered with `Done`.
-    RepairRecord(Arc<CommitRecord>),
     /// Answered with `Objects`.
     ListObjects,
     /// A listing of these objects alone, which takes no longer in a large store. Answered with `Objects`.

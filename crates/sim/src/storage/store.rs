@@ -306,9 +306,7 @@ impl World {
                 Some(slot) => StoreAnswer::Record(slot.record.clone()),
                 None => StoreAnswer::Absent,
             },
-            StoreRequest::CreateRecord { .. } | StoreRequest::RepairRecord(_) if !contents.has_folders => {
-                StoreAnswer::Failed(no_folders())
-            }
+            StoreRequest::CreateRecord { .. } if !contents.has_folders => StoreAnswer::Failed(no_folders()),
             StoreRequest::CreateRecord { sequence, record } => match contents.records.get(sequence) {
                 Some(slot) if !slot.is_damaged && slot.record == *record => StoreAnswer::Done,
                 Some(_) => {
@@ -317,12 +315,6 @@ impl World {
                 }
                 None => self.land_record(call, *sequence, record),
             },
-            StoreRequest::RepairRecord(record) => {
-                let slot = Slot { record: record.clone(), is_damaged: false, is_stale: false };
-                contents.records.insert(record.id.sequence, slot);
-                self.count("commit records repaired");
-                StoreAnswer::Done
-            }
             StoreRequest::ListObjects => StoreAnswer::Objects(
                 contents.objects.iter().map(|(name, object)| (*name, size_of_object(object))).collect(),
             ),
@@ -414,15 +406,6 @@ impl World {
                     return Ok(());
                 }
                 demand!(is_ours, Saved, "a commit record is put into another job's store");
-            }
-            StoreRequest::RepairRecord(record) => {
-                let is_ours = job_at(&record.id.sequence).is_none_or(|job| job == record.job);
-                // Once two jobs have met in an emptied store, nothing says whose a damaged record is.
-                let is_damaged = contents.records.get(&record.id.sequence).is_some_and(|slot| slot.is_damaged);
-                let mut jobs = job_at(&record.id.sequence).into_iter().chain([record.job]);
-                let have_met =
-                    self.storage.store(call.store).was_emptied && jobs.any(|job| self.oracle.other_jobs.contains(&job));
-                demand!(is_ours || (is_damaged && have_met), Saved, "another job's commit record is replaced");
             }
             StoreRequest::Delete { records, objects } => {
                 let mut owners = records.iter().filter_map(job_at).chain(objects.iter().map(|name| name.owner.job));

@@ -31,7 +31,6 @@ impl Store {
             }
             StoreRequest::GetRecord(sequence) => self.get_record(sequence).await,
             StoreRequest::CreateRecord { sequence, record } => self.create_record(sequence, record).await,
-            StoreRequest::RepairRecord(record) => self.repair_record(record).await,
             StoreRequest::ListObjects => self.list_objects().await,
             StoreRequest::FindObjects(objects) => self.find_objects(objects).await,
             StoreRequest::ReadObject(object) => self.read_object(object).await,
@@ -137,13 +136,6 @@ impl Store {
             }
         };
         self.send(Kind::put(bytes.len() as u64), create).await
-    }
-
-    async fn repair_record(&self, record: Arc<CommitRecord>) -> Answer<StoreAnswer> {
-        let path = record_path(record.id.sequence);
-        let bytes = encode(record.id.sequence, record).await?;
-        self.send(Kind::put(bytes.len() as u64), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
-        Ok(StoreAnswer::Done)
     }
 
     async fn list_objects(&self) -> Answer<StoreAnswer> {

@@ -66,9 +66,7 @@ impl Scrub {
             return;
         }
         let read_fence = StoreRequest::GetRecord(self.fence.id.sequence);
-        let is_scrub =
-            |request: &StoreRequest| *request == read_fence || matches!(request, StoreRequest::RepairRecord(_));
-        if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(is_scrub) {
+        if self.listing.is_none() && cx.now >= self.next_listing && !cx.store_calls.is_pending(|it| *it == read_fence) {
             self.listing = Some(cx.committed.clone());
             cx.call_store(&url, StoreRequest::ListObjects);
             // Only once, so that a fence that gives errors does not hold up the next listing.
@@ -91,8 +89,9 @@ impl Scrub {
                 cx.call_store(&url, StoreRequest::CreateRecord { sequence, record });
             }
             (StoreRequest::GetRecord(_), StoreAnswer::Damaged) => {
-                cx.note("this term's fence is damaged in the store; replacing it".into());
-                cx.call_store(&url, StoreRequest::RepairRecord(record));
+                // A record is never overwritten, since its number may be another leader's by the time the put lands.
+                let why = "this term's fence is damaged in the store, so it begins another term".into();
+                cx.restart = Some(Restart { why, is_trusted: false });
             }
             (StoreRequest::GetRecord(_), StoreAnswer::Record(found)) if found.id != record.id => {
                 let why = "the store has another record in the place of our fence".into();
