@@ -68,7 +68,7 @@ RECOVERY = [
     ),
     scripted(
         "refusal-overlooked",
-        [Edit(HISTORY, "it.is_followed &&", "false && it.is_followed &&")],
+        [Edit(HISTORY, "!it.followers.is_empty() &&", "false && !it.followers.is_empty() &&")],
         "a_host_that_has_refused_a_committed_step_stops_the_job_until_an_operator_accepts_that",
     ),
     scripted(

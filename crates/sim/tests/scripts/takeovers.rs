@@ -282,3 +282,30 @@ fn a_slow_record_that_lands_in_the_place_of_a_lost_fence_is_not_committed() {
         job.settle();
     });
 }
+
+#[test]
+fn a_loss_does_not_cover_the_steps_that_its_own_hosts_have_since_committed_under_a_rival() {
+    Setup::default().play(|job| {
+        let old = job.back_up_ledger();
+        job.run_steps(3);
+        job.kill_coordinator(0);
+        job.kill_host(2);
+        let rival = job.start_rival(job.back_up_ledger());
+        let pause = job.pause_coordinator(rival);
+        job.restore_ledger(old);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("more of the last 3 hosts");
+        job.run_for(secs(4));
+        job.begin_decision(DecisionKind::Recover, true);
+        let loss = job.intercept("the loss's fence", |request| {
+            matches!(request, Request::Append { coordinator: 0, item: Item::Checkpoint(_) })
+        });
+        job.interrupt_decision();
+
+        job.end(pause);
+        job.run_steps(3);
+        job.kill_coordinator(rival);
+        job.release(loss);
+        job.settle();
+    });
+}

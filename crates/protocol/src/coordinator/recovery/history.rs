@@ -1,12 +1,12 @@
 //! Choosing the commit record to go on from, among those of the store, the ledger and the hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use crate::commit::{CommitRecord, RecordId};
 use crate::lineage::Fence;
-use crate::{JobId, Step};
+use crate::{DiskId, JobId, Step};
 
 /// A commit record that somebody has.
 #[derive(Clone, Debug)]
@@ -18,8 +18,20 @@ pub struct Sighting {
     pub source: String,
     /// Neither a ledger nor a host has been found to have it.
     is_only_in_store: bool,
-    /// A host has followed its leader.
-    is_followed: bool,
+    /// The disks of the hosts that have followed its leader.
+    followers: BTreeSet<DiskId>,
+}
+
+impl Sighting {
+    /// Whether an operator has given this record up, by a loss that `newest` builds on.
+    ///
+    /// A loss gives up only what absent hosts knew. But a host that was there may have gone over to a later term on
+    /// another ledger before the loss reached it, and what it has committed there was never offered to the operator.
+    fn is_given_up_by(&self, newest: &CommitRecord) -> bool {
+        let has_overtaken =
+            self.record.id.term > newest.id.term && !self.followers.is_disjoint(&newest.quorums.witnesses);
+        self.record.id.generation < newest.last_loss && !has_overtaken
+    }
 }
 
 impl fmt::Display for Sighting {
@@ -45,14 +57,14 @@ impl Sightings {
     }
 
     /// Adds a record whose term a host has followed.
-    pub fn add_followed(&mut self, record: &Arc<CommitRecord>, committed: Option<Step>, source: &str) {
+    pub fn add_followed(&mut self, record: &Arc<CommitRecord>, committed: Option<Step>, source: &str, disk: DiskId) {
         self.add(record, committed, source);
-        self.entry(record, source).is_followed = true;
+        self.entry(record, source).followers.insert(disk);
     }
 
     /// A record whose hosts may have told their workers that a step of `chosen` is refused.
     pub fn refusing(&self, chosen: &CommitRecord) -> Option<&Sighting> {
-        self.of(chosen.job).find(|it| it.is_followed && it.record.may_have_refused_step_of(chosen))
+        self.of(chosen.job).find(|it| !it.followers.is_empty() && it.record.may_have_refused_step_of(chosen))
     }
 
     /// Adds a record that was read from the store.
@@ -66,7 +78,7 @@ impl Sightings {
             committed: record.confirmed,
             source: source.into(),
             is_only_in_store: true,
-            is_followed: false,
+            followers: BTreeSet::new(),
         })
     }
 
@@ -145,8 +157,8 @@ impl Sightings {
 fn choose_among<'a>(mut newest_first: impl Iterator<Item = &'a Sighting>) -> Option<Result<&'a Sighting, Box<Fork>>> {
     let mut chosen = newest_first.next()?;
     // A closing record begins a generation even if it is never committed, so only a loss outranks earlier steps.
-    let last_loss = chosen.record.last_loss;
-    for other in newest_first.take_while(|other| other.record.id.generation >= last_loss) {
+    let newest = &chosen.record;
+    for other in newest_first.filter(|other| !other.is_given_up_by(newest)) {
         if chosen.record.contains(&other.record, other.committed) {
             continue;
         }
@@ -291,6 +303,19 @@ mod tests {
         let first = next_term(&CommitRecord::default(), 1, 1, 20);
         let closing = first.updated(&CommitUpdate { store: StoreChange::Move(None), ..CommitUpdate::default() });
         assert_eq!(choice(&[&Arc::new(closing), &next_term(&first, 1, 2, 30)]), Some(30));
+    }
+
+    #[test]
+    fn a_loss_spares_only_what_one_of_its_own_witnesses_has_from_a_later_term() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 20);
+        let mut loss = (*next_term(&first, 2, 3, 20)).clone();
+        loss.quorums.witnesses = [1].into();
+        for (term, disk, chosen) in [(4, 1, 30), (4, 2, 20), (2, 1, 20)] {
+            let mut sightings = Sightings::default();
+            sightings.add(&Arc::new(loss.clone()), None, "the ledger");
+            sightings.add_followed(&next_term(&first, 1, term, 30), None, "a host", disk);
+            assert_eq!(sightings.choose(JobId(0), Some(loss.id)).unwrap().unwrap().record.step, Step(chosen));
+        }
     }
 
     #[test]

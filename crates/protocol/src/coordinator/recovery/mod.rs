@@ -171,10 +171,11 @@ impl Recovery {
         }
         match inventory.record.take() {
             Some(record) => {
-                self.sightings.add_followed(&record, inventory.committed, &format!("host {}", cx.fleet.name(host)))
+                let source = format!("host {}", cx.fleet.name(host));
+                self.sightings.add_followed(&record, inventory.committed, &source, host.disk);
             }
             None if inventory.newest.is_some() => {
-                self.sightings.add_followed(&cx.record.commit, inventory.committed, "the ledger")
+                self.sightings.add_followed(&cx.record.commit, inventory.committed, "the ledger", host.disk)
             }
             None => {}
         }
