@@ -17,6 +17,11 @@ WORKER = "protocol/src/worker/mod.rs"
 
 RECOVERY = [
     scripted(
+        "loss-covers-a-later-term",
+        [Edit(HISTORY, "&& !has_overtaken", "&& (!has_overtaken || true)")],
+        "a_loss_does_not_cover_the_steps_that_its_own_hosts_have_since_committed_under_a_rival",
+    ),
+    scripted(
         "flush-fails-without-cause",
         [Edit(WORKER, "!self.receipts.take_has_lost_steps() &&", "self.receipts.take_has_lost_steps() &&")],
         "a_flush_fails_while_the_worker_has_an_initial_state_that_is_not_the_jobs",

@@ -133,7 +133,8 @@ impl Cluster {
         });
         waits.extend(fork.or(missed_loss).map(Wait::TwoHistories));
         // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
-        let ahead = in_sight.iter().filter(|it| it.id.generation >= newest.last_loss && it.state() > newest.state());
+        let counts = |it: &CommitRecord| it.id.generation >= newest.last_loss || it.id.term > newest.id.term;
+        let ahead = in_sight.iter().filter(|it| counts(it) && it.state() > newest.state());
         for record in [newest].into_iter().chain(ahead) {
             if self.fleet_controls().any(|control| control.may_use_other_store(StoreId::of(record))) {
                 waits.push(Wait::OtherStore(StoreId::of(record)));

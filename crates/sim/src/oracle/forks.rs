@@ -15,7 +15,7 @@
 use std::sync::Arc;
 
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::{AttemptId, JobId, Step};
+use instep_protocol::{AttemptId, DiskId, JobId, Step};
 
 use super::{Harm, Oracle, Position, Promise, Violation, broken_as, demand};
 
@@ -141,13 +141,18 @@ impl Oracle {
     /// The step `committed` of a record's history, if a worker has had it reported, nobody has given it up, and the
     /// history of `other` lacks it.
     pub fn missed_step(&self, record: &CommitRecord, committed: Option<Step>, other: &CommitRecord) -> Option<Step> {
+        let known = self.lacking(record, committed, other)?;
+        let is_void = other.last_loss > record.id.generation || self.is_lost_to_operator(known.attempt, known.step);
+        (!is_void).then_some(known.step)
+    }
+
+    /// The same, whether or not it is given up.
+    fn lacking(&self, record: &CommitRecord, committed: Option<Step>, other: &CommitRecord) -> Option<Position> {
         if record.job != other.job || !self.records.has_begun(record.ballot()) || record.ballot() == other.ballot() {
             return None;
         }
         let known = self.last_reported(self.ancestor(Position::of(record), committed?))?;
-        let is_missed = self.ancestor(Position::of(other), known.step) != Some(known);
-        let is_void = other.last_loss > record.id.generation || self.is_lost_to_operator(known.attempt, known.step);
-        (is_missed && !is_void).then_some(known.step)
+        (self.ancestor(Position::of(other), known.step) != Some(known)).then_some(known)
     }
 
     /// Whether `record` has a step that `other` lacks.
@@ -172,13 +177,20 @@ impl Oracle {
         Ok(())
     }
 
-    /// A leader that has heard of these records begins a term, and no operator has told it to give anything up.
-    pub(super) fn leader_goes_on<'a>(
+    /// A leader that has heard of these records on a disk begins a term, and no operator has told it to give anything up.
+    pub(super) fn leader_goes_on(
         &self,
-        mut heard: impl Iterator<Item = &'a Arc<CommitRecord>>,
+        disk: DiskId,
+        heard: &[Arc<CommitRecord>],
         fence: &CommitRecord,
     ) -> Result<(), Violation> {
-        let missed = heard.find_map(|record| self.missed_step(record, record.confirmed, fence));
+        let missed = heard.iter().find_map(|record| {
+            if self.has_overtaken_loss(disk, record, fence) {
+                self.lacking(record, record.confirmed, fence).map(|known| known.step)
+            } else {
+                self.missed_step(record, record.confirmed, fence)
+            }
+        });
         demand!(
             missed.is_none(),
             Saved as SecondHistory,

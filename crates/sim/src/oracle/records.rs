@@ -167,6 +167,11 @@ impl Records {
         self.takeovers.contains_key(&ballot)
     }
 
+    /// Whether the fence of this term names the disk as a witness.
+    pub fn is_first_witness(&self, ballot: Ballot, disk: DiskId) -> bool {
+        self.takeovers.get(&ballot).is_some_and(|takeover| self.landings[takeover.fence].witnesses.contains(&disk))
+    }
+
     /// A host that knew this record to be committed has gone on to follow that term.
     pub fn follows(&mut self, ballot: Ballot, committed: Arc<CommitRecord>) {
         if let Some(takeover) = self.takeovers.get_mut(&ballot) {

@@ -325,6 +325,14 @@ impl Oracle {
         self.losses.iter().any(|loss| self.gives_up(loss, Position { step, attempt }))
     }
 
+    /// Whether a disk was a witness of the last loss that `fence` builds on, and took this record of a later term in
+    /// its place. The operator has not given that record up.
+    pub(super) fn has_overtaken_loss(&self, disk: DiskId, record: &CommitRecord, fence: &CommitRecord) -> bool {
+        self.losses.iter().rfind(|loss| self.records.descends(fence.ballot(), loss.ballot)).is_some_and(|loss| {
+            !loss.is_final && record.id.term > loss.ballot.term && self.records.is_first_witness(loss.ballot, disk)
+        })
+    }
+
     /// Whether a host may have been told that a committed step is given up.
     pub(super) fn may_be_given_up(&self, attempt: AttemptId, step: Step) -> bool {
         self.is_lost_to_operator(attempt, step) || self.is_overlooked(attempt)

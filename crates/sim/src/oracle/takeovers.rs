@@ -238,8 +238,9 @@ impl World {
             self.oracle.may_give_up(record);
         } else {
             self.oracle.may_drop_carried_steps(record);
-            let hosts = self.knowledge[control].heard_at_fence.values();
-            self.oracle.leader_goes_on(hosts.flat_map(|host| &host.records), record)?;
+            for (disk, host) in &self.knowledge[control].heard_at_fence {
+                self.oracle.leader_goes_on(*disk, &host.records, record)?;
+            }
         }
         Ok(())
     }
@@ -266,7 +267,8 @@ impl World {
         fence: &CommitRecord,
     ) -> Option<Step> {
         let on_disks = self.reachable_disks(control, since).filter_map(|disk| disk.record.as_ref());
-        let on_disks = on_disks.filter(|record| record.job == known.job);
+        // A later term may have begun since the hosts answered. They then refuse this fence, and the next is judged.
+        let on_disks = on_disks.filter(|record| record.job == known.job && record.id.term <= fence.id.term);
         // Of two histories, the operator keeps one. If nothing is left of the ledger's, the fence may have the initial
         // state of the other.
         let in_ledger = self.ledgers[self.knowledge[control].ledger.0].newest_record().filter(|record| {
