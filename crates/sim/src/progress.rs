@@ -92,9 +92,9 @@ impl Cluster {
             self.progress.held_in_recovery = self.world.now;
         }
         let ledger = &self.world.ledgers[LedgerId::FLEET.0].state;
-        // A stray run may have created another job, whose steps the oracle then follows.
+        // A stray run may have begun another job or another history, whose steps the oracle then follows.
         let is_finished =
-            ledger.finished && ledger.job == self.world.job && !self.world.oracle.is_on_another_job(ledger.job);
+            ledger.finished && ledger.job == self.world.job && !self.world.oracle.is_on_another_history(&ledger.commit);
         let World { now, oracle, scenario, .. } = &self.world;
         let may_be_finished = self.world.is_over()
             || oracle.steps_given_up > 0

@@ -65,9 +65,10 @@ impl Oracle {
         }
     }
 
-    /// Whether the log has the steps of another job than this one.
-    pub fn is_on_another_job(&self, job: Option<JobId>) -> bool {
-        self.tip().is_some_and(|tip| Some(self.records.origin(tip.attempt).job) != job)
+    /// Whether the log has the steps of another job than this record's, or of the other side of an excused fork.
+    pub fn is_on_another_history(&self, record: &CommitRecord) -> bool {
+        self.tip().is_some_and(|tip| self.records.origin(tip.attempt).job != record.job)
+            || (self.fork.is_some() && !self.is_in_log(self.last_reported(Position::of(record))))
     }
 
     /// Makes the log this job's, after another job has had steps.

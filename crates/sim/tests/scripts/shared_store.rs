@@ -307,3 +307,18 @@ fn no_fence_is_made_from_an_old_listing_while_the_next_reads_another_jobs_record
         job.run_for(ms(500));
     });
 }
+
+#[test]
+fn a_finished_job_is_not_judged_by_the_steps_of_its_other_history() {
+    Setup { last_step: Some(12), ..with_a_store() }.play(|job| {
+        let store = job.back_up_store();
+        job.run_until("the job has finished", |job| job.ledger().finished);
+        job.black_out();
+        job.run_for(ms(500));
+        job.restore_store(&store);
+        job.allow_excused_fork();
+        job.start_stray_run();
+        job.run_until("the stray run has begun another history", |job| job.excuse().is_some());
+        job.run_for(secs(1));
+    });
+}
