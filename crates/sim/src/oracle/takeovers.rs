@@ -180,7 +180,14 @@ impl World {
             leader.accepted.filter(|_| newest.as_ref().is_some_and(|it| record.id.generation > it.id.generation));
         let is_stray = leader.ledger == LedgerId::STRAY;
         let present = leader.heard_at_fence.values().filter(|host| !host.has_left).flat_map(|host| &host.records);
-        let knew_a_job = in_ledger.into_iter().chain(in_store).chain(present).any(|known| known.job != FOREIGN_JOB);
+        // The leader of a job whose store was emptied may have put its next record since this one found no record there.
+        let was_emptied = matches!(authority, Authority::Store(store) if self.storage.store(store).was_emptied);
+        let is_unseen = |record: &CommitRecord| {
+            was_emptied && leader.listed_at_fence.is_none() && self.oracle.other_jobs.contains(&record.job)
+        };
+        let seen_in_store = in_store.filter(|record| !is_unseen(record));
+        let knew_a_job =
+            in_ledger.into_iter().chain(seen_in_store).chain(present).any(|known| known.job != FOREIGN_JOB);
 
         // The ledger's record, unless a later loss has replaced it.
         let is_replaced = |own: &CommitRecord| {

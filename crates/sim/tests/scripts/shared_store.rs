@@ -322,3 +322,21 @@ fn a_finished_job_is_not_judged_by_the_steps_of_its_other_history() {
         job.run_for(secs(1));
     });
 }
+
+#[test]
+fn a_job_that_is_created_as_another_puts_a_record_into_its_emptied_store_is_a_known_limit() {
+    Setup { cold: true, ..with_a_store() }.play(|job| {
+        job.allow_excused_fork();
+        job.start_stray_run();
+        job.run_steps(2);
+        let record = intercept_record(job, job.stray_coordinator());
+        job.pause_coordinator(job.stray_coordinator());
+        job.damage_store(|store| store.records.clear());
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        let fence = intercept_record(job, 0);
+        job.release(record);
+        job.release(fence);
+        assert_eq!((job.store().records.len(), job.excuse()), (2, Some("excused: two jobs met in an emptied store")));
+    });
+}
