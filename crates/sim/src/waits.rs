@@ -25,7 +25,8 @@ pub enum Wait {
     NoJob,
     /// The ledger was empty, and has adopted another job or has one in sight.
     OtherJob,
-    /// The ledger and the store are empty, and a disk has come back with the job that this one replaced.
+    /// The ledger and the store are empty, and a disk has come back with the job that this one replaced. Or no host
+    /// has a job, and the leader has seen another before the store was emptied.
     FormerJob(FormerJob),
     /// A coordinator's `--store` is not this one, which is the job's.
     OtherStore(Option<StoreId>),
@@ -117,9 +118,11 @@ impl Cluster {
         if ledger.state.job.is_none() && with_hosts.iter().chain(self.leaders_memory()).any(is_foreign) {
             waits.push(Wait::OtherJob);
         }
-        let has_former = with_hosts.iter().any(|record| !is_foreign(record) && Some(record.job) != world.job);
+        // While no host has a job, a leader goes by one that it has seen earlier.
+        let seen = if with_hosts.is_empty() { self.leaders_memory().cloned().collect() } else { with_hosts.clone() };
+        let has_former = seen.iter().any(|record| !is_foreign(record) && Some(record.job) != world.job);
         if has_former && ledger.state.job.is_none() && self.in_sight(std::iter::empty()).is_empty() {
-            waits.extend(self.former_job(&with_hosts).map(Wait::FormerJob));
+            waits.extend(self.former_job(&seen).map(Wait::FormerJob));
         }
         // A leader may or may not remember hosts that have left.
         waits.extend(self.in_sight(with_hosts.iter()).is_empty().then_some(Wait::NoJob));

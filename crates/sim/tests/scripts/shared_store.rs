@@ -340,3 +340,19 @@ fn a_job_that_is_created_as_another_puts_a_record_into_its_emptied_store_is_a_kn
         assert_eq!((job.store().records.len(), job.excuse()), (2, Some("excused: two jobs met in an emptied store")));
     });
 }
+
+#[test]
+fn a_leader_that_has_seen_another_job_in_a_store_waits_when_that_store_is_emptied() {
+    with_a_store().play(|job| {
+        job.black_out();
+        job.run_for(ms(500));
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        create_another_job(job, 1);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("another leader to stop");
+        job.damage_store(|store| store.records.clear());
+        job.run_until_waiting_for("is it mounted?");
+        job.settle_with_operator();
+    });
+}
