@@ -135,6 +135,13 @@ impl Cluster {
             world.oracle.records.excuse_for_term(own.ballot(), newest.ballot()).filter(|_| is_apart)
         });
         waits.extend(fork.or(missed_loss).map(Wait::TwoHistories));
+        // Of two histories, `instep recover` keeps the ledger's, which may have another store than the newer one.
+        let is_choosing = fork.is_some() && world.operator.running().is_some_and(|it| it.kind == DecisionKind::Recover);
+        if let Some(store) = ledger.newest_record().filter(|_| is_choosing).map(|record| StoreId::of(record))
+            && self.fleet_controls().any(|control| control.may_use_other_store(store))
+        {
+            waits.push(Wait::OtherStore(store));
+        }
         // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
         let counts = |it: &CommitRecord| it.id.generation >= newest.last_loss || it.id.term > newest.id.term;
         let ahead = in_sight.iter().filter(|it| counts(it) && it.state() > newest.state());

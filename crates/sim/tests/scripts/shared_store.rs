@@ -356,3 +356,27 @@ fn a_leader_that_has_seen_another_job_in_a_store_waits_when_that_store_is_emptie
         job.settle_with_operator();
     });
 }
+
+#[test]
+fn the_history_that_recover_keeps_may_need_a_coordinator_with_another_store() {
+    Setup { cold: true, ..with_a_store() }.play(|job| {
+        let store = job.store_id();
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        job.run_until("the store has the job", |job| !job.store().records.is_empty());
+        job.kill_coordinator(0);
+        job.set_store_flag(None);
+        job.start_all();
+        job.run_steps(2);
+        job.kill_coordinator(0);
+
+        job.allow_excused_fork();
+        job.set_store_flag(Some(store));
+        let stray = job.start_stray_run();
+        job.run_until("the stray run has gone further", |job| {
+            job.status_of(job.stray_coordinator()).is_some_and(|it| it.committed.0 > 20)
+        });
+        job.kill_host(stray);
+        job.settle_with_operator();
+    });
+}
