@@ -30,7 +30,7 @@ pub enum Wait {
     FormerJob(FormerJob),
     /// A coordinator's `--store` is not this one, which is the job's.
     OtherStore(Option<StoreId>),
-    /// A fault has destroyed a piece of the newest record.
+    /// A fault has destroyed a piece of the newest record, or every record of the snapshot that replaced it.
     DataLost,
     /// Too many disks of a witness set are gone.
     NoQuorum,
@@ -153,7 +153,7 @@ impl Cluster {
                 self.newest_in(StoreId::of(record)?).filter(|it| it.id > record.id && it.state() >= record.state())
             };
             let record = std::iter::successors(Some(record.clone()), newer).last().expect("it starts with one");
-            waits.extend(self.waits_after(&record, absent, is_recovering, fork.is_some()));
+            waits.extend(self.waits_after(&record, &in_sight, absent, is_recovering, fork.is_some()));
         }
         waits
     }
@@ -175,6 +175,7 @@ impl Cluster {
     fn waits_after(
         &self,
         newest: &CommitRecord,
+        in_sight: &[Arc<CommitRecord>],
         absent: Option<usize>,
         is_recovering: bool,
         is_forked: bool,
@@ -200,9 +201,17 @@ impl Cluster {
             };
             world.storage.destroyed.contains(&key) || stores.any(is_lost)
         };
-        let has_cause = absent.is_some()
-            || is_forked
-            || newest.needed().any(|it| !pieces.contains(&it.key) && was_destroyed(it.key, it.object));
+        // The job has let a piece go for a later snapshot, and a fault or an operator has since taken that one's records.
+        let was_released = |key: PieceKey| {
+            let counting = || in_sight.iter().filter(|it| it.id.generation >= newest.last_loss);
+            world
+                .oracle
+                .releases(newest, key.step)
+                .any(|later| counting().all(|it| it.snapshot.as_ref() != Some(later)))
+        };
+        let mut missing = newest.needed().filter(|it| !pieces.contains(&it.key));
+        let has_cause =
+            absent.is_some() || is_forked || missing.any(|it| was_destroyed(it.key, it.object) || was_released(it.key));
         if rebuildable(newest, &pieces) < newest.state() && has_cause {
             waits.push(Wait::DataLost);
         }

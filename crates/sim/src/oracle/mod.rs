@@ -113,6 +113,8 @@ pub struct Oracle {
     pub initial_states: Vec<State>,
     /// Every snapshot that a commit record has named.
     manifests: Vec<Arc<Manifest>>,
+    /// The ids of those that a record on a disk has named.
+    synced_snapshots: FxHashSet<u64>,
     /// Every object that one has named.
     named_objects: FxHashSet<ObjectName>,
     /// The newest snapshot was committed while the job had no store.

@@ -1,5 +1,7 @@
 //! Promise 2: a step that any worker has had reported as committed stays that step, can be rebuilt, and used each sample once.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
@@ -99,6 +101,20 @@ impl Oracle {
 
     pub fn syncs(&mut self, disk: DiskId, record: &CommitRecord) {
         self.records.syncs(disk, record, is_unapplied(&self.log));
+        self.synced_snapshots.extend(record.snapshot.as_ref().map(|snapshot| snapshot.id));
+    }
+
+    /// The snapshots that have rightly released what `record` needs for this step: each was taken later than the record's
+    /// own, has that step, and has been named by a disk.
+    pub fn releases(&self, record: &CommitRecord, step: Step) -> impl Iterator<Item = &Arc<Manifest>> {
+        let later = self.manifests.iter().skip_while(|it| Some(*it) != record.snapshot.as_ref());
+        later.filter(move |it| {
+            let last = (it.step > Step(0)).then_some(Position { step: it.step, attempt: it.attempt });
+            self.synced_snapshots.contains(&it.id)
+                && it.owner.job == record.job
+                && record.snapshot.as_ref().is_some_and(|own| own.step < it.step)
+                && self.ancestor(last, step) == self.ancestor(Position::of(record), step)
+        })
     }
 
     pub(super) fn applies(&mut self, now: Time, application: &Application, storage: &Storage) -> Result<(), Violation> {

@@ -194,3 +194,29 @@ fn the_steps_of_a_second_history_are_given_up_although_the_first_has_nothing_lef
         job.settle();
     });
 }
+
+#[test]
+fn a_job_waits_for_pieces_that_were_released_by_a_snapshot_whose_records_are_all_lost() {
+    Setup { hosts: 1, store: true, first_loop: Some(6), ..Setup::default() }.play(|job| {
+        let record = job.intercept("the record of the loop's last snapshot", |request| {
+            let Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } = request else {
+                return false;
+            };
+            record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == Step(6))
+        });
+        let (store, ledger) = (job.back_up_store(), job.back_up_ledger());
+        job.hang_worker(0, 0);
+        job.release(record);
+        let first = job.ledger().commit.needed().next().unwrap().object;
+        job.run_until("the first snapshot is deleted everywhere", |job| {
+            !job.store().objects.contains_key(&first) && job.disk(0).pieces.keys().all(|key| key.step > Step(3))
+        });
+        job.black_out();
+        job.run_for(ms(500));
+        job.lose_disk(0);
+        job.restore_ledger(ledger);
+        job.damage_store(|now| now.records.clone_from(&store.contents().records));
+        job.settle_with_operator();
+        assert_eq!(job.count("waits: data lost"), 1);
+    });
+}
