@@ -117,6 +117,8 @@ pub struct World {
     pub storage: Storage,
     /// A worker steps aside only at the end of a step, which may be long after the fault that told it to.
     pub aside_until: Time,
+    /// When a put that a store had failed last became its newest record. The store's fault lasts until then.
+    pub late_record_at: Time,
     /// When a host last fetched something, or a worker last started, replayed a step, or may be taken to be loading.
     pub learning_until: Time,
     /// When the last fault ends that may keep sound machines from reaching the leader.
@@ -165,6 +167,7 @@ impl World {
             ledgers: Default::default(),
             storage,
             aside_until: Time::ZERO,
+            late_record_at: Time::ZERO,
             learning_until: Time::ZERO,
             unsettled_until: Time::ZERO,
             job: None,

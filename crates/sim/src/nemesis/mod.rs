@@ -177,7 +177,8 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn note_aside(&mut self, until: Time) {
+    /// Something that the nemesis didn't time may hold the whole job up until then.
+    pub fn note_trouble_until(&mut self, until: Time) {
         self.troubled_until = self.troubled_until.max(until);
         self.widespread_until = self.widespread_until.max(until);
     }

@@ -1,5 +1,7 @@
 //! Holding requests back, so that a script decides a race.
 
+use std::time::Duration;
+
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::host::WriteId;
@@ -107,6 +109,16 @@ impl Script {
                 *answer = StoreAnswer::Failed("the connection was reset".into());
             }
             self.deliver(event);
+        }
+    }
+
+    /// The requests to the store that were kept back get no answer, and take effect after this long.
+    pub fn land_late(&mut self, hold: Hold, delay: Duration) {
+        for mut event in self.stop_holding(hold, "delayed") {
+            if let Event::Store(call) = &mut event {
+                call.id = None;
+            }
+            self.cluster.world.after(delay, event);
         }
     }
 

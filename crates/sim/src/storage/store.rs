@@ -220,7 +220,13 @@ impl World {
     pub fn serve_store(&mut self, call: StoreCall) {
         let Some(id) = call.id else {
             self.count("store requests that took effect after an error");
-            return drop(self.execute(&call));
+            let newest = |world: &Self| world.storage.store(call.store).contents.newest().map(|slot| slot.record.id);
+            let before = newest(self);
+            self.execute(&call);
+            if newest(self) > before {
+                self.late_record_at = self.now;
+            }
+            return;
         };
         let control = call.control;
         let answer = match self.handling(call.store) {

@@ -380,3 +380,14 @@ fn the_history_that_recover_keeps_may_need_a_coordinator_with_another_store() {
         job.settle_with_operator();
     });
 }
+
+#[test]
+fn a_record_that_lands_late_begins_the_takeover_wait_again() {
+    Setup { takeover_wait: secs(12), ..with_a_store() }.play(|job| {
+        let record = intercept_record(job, 0);
+        job.kill_coordinator(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.land_late(record, secs(11));
+        job.settle();
+    });
+}
