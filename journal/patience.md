@@ -59,6 +59,15 @@ turns the rule off.
 One slow step is enough to remove a laggard again, but only if it is its first since it returned. At first any slow step within
 30 s was enough, and so a healthy worker with an occasional hiccup could be kept out for a minute at a time ([sweeps.md](sweeps.md)).
 
+## A member that is late now and then
+Each removal for lateness doubled the next absence, up to 64 s, and was forgotten only after 30 s without another. The simulator's workers
+are late in about one step of 75. At 300 ms a step that is once in 30 s, so in a few runs a healthy worker was soon kept out for a minute at a
+time, in a fleet of five that it served well (seeds 93080646 and 117090177 on `d5c2965`).
+
+A late step costs every member the wait, and a step that is served gains one member's time. So the removals are now also forgotten once the
+worker has served for the wait times the number of members: 5 s in a fleet of five with quick steps. From 30 members on, the 30 s come first, and
+nothing changes. A shorter fixed memory was rejected by that arithmetic, since among 512 workers one late step costs more than a worker brings in 8 minutes.
+
 ## On real machines
 The main job on 32 four-core VMs, where healthy hosts do fall silent:
 

@@ -378,6 +378,7 @@ impl Leader {
             proposal.because(format!("{} left as announced", negotiation.leaving.len()));
             proposal.leave = std::mem::take(&mut negotiation.leaving);
         }
+        self.liveness.forgive_lateness(cx);
         self.liveness.add_dead(cx, &mut proposal);
         if !ending {
             self.liveness.add_laggards(cx, &mut proposal);

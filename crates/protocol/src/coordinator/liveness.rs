@@ -38,6 +38,8 @@ struct Reputation {
     patience: Duration,
     /// It was late although it had been a member for a while, so warming up is not its excuse.
     slow: bool,
+    /// For how long it has taken part in steps since it was last removed.
+    served: Duration,
 }
 
 impl Reputation {
@@ -49,7 +51,7 @@ impl Reputation {
     /// Keeps a slow worker out for about `absence`, and in any case for longer than the last time.
     fn bar(&mut self, now: Time, absence: Duration) {
         let strikes = (3 + absence.as_secs().max(2).ilog2()).max(self.strikes + 1);
-        *self = Self { strikes, last: now, slow: true, ..*self };
+        *self = Self { strikes, last: now, slow: true, served: Duration::ZERO, ..*self };
     }
 }
 
@@ -132,9 +134,21 @@ impl Liveness {
         self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
     }
 
+    /// A step is about to be agreed. A member that was late is forgiven once its work has made up for the others' wait.
+    pub fn forgive_lateness(&mut self, cx: &Context) {
+        let membership = &cx.record.membership;
+        let cost = Self::lateness(cx) * membership.len() as u32;
+        self.reputations.retain(|worker, reputation| {
+            if reputation.slow && membership.contains(*worker) {
+                reputation.served += ms(cx.record.typical_ms.into());
+            }
+            reputation.served <= cost
+        });
+    }
+
     pub fn strike(&mut self, now: Time, worker: WorkerId) {
         let reputation = self.reputations.entry(worker).or_default();
-        (reputation.strikes, reputation.last) = (reputation.strikes + 1, now);
+        (reputation.strikes, reputation.last, reputation.served) = (reputation.strikes + 1, now, Duration::ZERO);
     }
 
     /// A worker that is likely to fail in the same way again waits even before its first return: 1 s, then 8 s, then 64 s.

@@ -1,5 +1,7 @@
 //! A member that is slow now and then must not be treated as one that is always slow.
 
+use std::time::Duration;
+
 use instep_sim::script::{Script, Setup, ms, secs};
 
 const REMOVED_AS_STRAGGLER: &str = "cost more time than they were worth";
@@ -41,4 +43,28 @@ fn members_that_wait_for_each_commit_are_no_stragglers_beside_members_that_advan
         job.run_steps(30);
         assert!(!job.has_logged(REMOVED_AS_STRAGGLER));
     });
+}
+
+/// Has one of three members removed for lateness seven times, with `work` in between. Returns its last absence.
+fn absence_after_late_steps(job: &mut Script, work: Duration) -> Duration {
+    let mut absence = Duration::ZERO;
+    job.run_steps(5);
+    for _ in 0..7 {
+        job.make_slow_once(2, 0, secs(2));
+        job.run_until("it is removed", |job| job.ledger().membership.len() == 2);
+        let removed = job.now();
+        job.run_until_members(3);
+        absence = job.now() - removed;
+        job.run_for(work);
+    }
+    absence
+}
+
+#[test]
+fn a_member_that_is_late_now_and_then_is_kept_out_only_if_it_costs_more_than_it_brings() {
+    for (work, is_kept_out) in [(secs(8), false), (ms(500), true)] {
+        Setup { timings: 2, ..Setup::default() }.play(|job| {
+            assert_eq!(absence_after_late_steps(job, work) > secs(8), is_kept_out);
+        });
+    }
 }
