@@ -216,6 +216,6 @@ fn a_joiner_whose_first_loop_ends_before_the_newest_step_goes_on_with_its_second
             job.is_holding(committed) && job.ledger().membership.workers().any(|it| it.host.disk == job.disk_id(1))
         });
         job.release(committed);
-        job.run_steps(3);
+        job.expect_within(secs(5), "it has taken a step", |job| job.committed() > 21);
     });
 }
