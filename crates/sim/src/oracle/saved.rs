@@ -300,7 +300,13 @@ impl Oracle {
                 if self.fork.is_some() {
                     self.turn_to_history_of(loss);
                 }
-                self.give_up_after(loss.kept);
+                // The leader may have been paused for so long that a later term has steps, which it never decided about.
+                let next = self.log.get(loss.kept.map_or(0, |kept| kept.0 as usize));
+                if next
+                    .is_none_or(|next| self.records.began_before(self.records.origin(next.attempt).ballot, loss.ballot))
+                {
+                    self.give_up_after(loss.kept);
+                }
                 let tips = std::mem::take(&mut self.other_tips);
                 self.other_tips = tips.into_iter().filter(|tip| !self.is_given_up(tip.attempt, tip.step)).collect();
             }

@@ -220,3 +220,22 @@ fn a_job_waits_for_pieces_that_were_released_by_a_snapshot_whose_records_are_all
         assert_eq!(job.count("waits: data lost"), 1);
     });
 }
+
+#[test]
+fn a_leader_that_wakes_to_the_news_that_it_has_created_the_job_gives_up_no_later_step() {
+    Setup { coordinators: 2, cold: true, hosts: 1, late_hosts: 1, ..Setup::default() }.play(|job| {
+        job.start_host(1);
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        let fence = job.intercept("the fence", |it| matches!(it, Request::Append { item: Item::Checkpoint(_), .. }));
+        let (before, pauses) = (job.back_up_ledger(), [job.pause_coordinator(0), job.pause_host(1)]);
+        job.release(fence);
+        job.restore_ledger(before);
+        job.start_coordinator(1);
+        job.start_host(0);
+        job.run_steps(3);
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.expect_throughout(secs(1), "the steps count", |job| job.committed() >= 3);
+        job.settle();
+    });
+}
