@@ -33,6 +33,15 @@ pub fn is_at_an_end(cx: &Context) -> bool {
     cx.record.finished && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
 }
 
+/// Whether some member is in a loop. After a finish, that is a further one, which may be waiting for joiners.
+pub fn has_member_in_a_loop(cx: &Context) -> bool {
+    cx.record.membership.workers().any(|worker| {
+        cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| {
+            roster.alive.contains(&worker.serial) && roster.resting.iter().all(|(serial, _)| *serial != worker.serial)
+        })
+    })
+}
+
 /// Whether `status` calls the job finished. While samples are left, members that stay may begin another loop.
 pub fn has_finished(cx: &Context) -> bool {
     (cx.record.finished && cx.record.is_over()) || (is_at_an_end(cx) && cx.record.membership.is_empty())

@@ -154,3 +154,13 @@ fn nothing_is_deleted_for_a_snapshot_that_no_disk_names_yet() {
         assert!(job.store().pieces().any(|key| key.step.0 == 1), "the store has let the log go");
     });
 }
+
+#[test]
+fn members_that_wait_for_workers_in_their_second_loop_repair_the_snapshot_of_their_first() {
+    Setup { min_workers: 3, copies: 1, first_loop: Some(5), ..Setup::default() }.play(|job| {
+        job.run_until("the first loop has finished", |job| job.ledger().finished);
+        job.lose_disk(2);
+        job.start_host(2);
+        job.expect_within(secs(8), "the second loop has taken a step", |job| job.committed() > 5);
+    });
+}
