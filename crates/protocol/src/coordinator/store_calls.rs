@@ -14,6 +14,8 @@ const RETRY_AFTER: Duration = ms(100);
 const SLOW: Duration = ms(1_000);
 /// How long a lookup of new objects is repeated after errors.
 const LOOKUP_RETRIES: Duration = ms(5_000);
+/// It is given up after [`SLOW`] already if the store has answered other requests in between so many of its errors.
+const LONE_ERRORS: u32 = 2;
 
 #[derive(Clone, Debug)]
 struct Call {
@@ -27,6 +29,9 @@ struct Call {
     on_failure: OnFailure,
     /// How often it has been answered with SlowDown.
     slow_downs: u32,
+    /// When it last failed, and how often it has failed although the store had answered another request since then.
+    failed: Option<Time>,
+    lone_errors: u32,
 }
 
 impl Call {
@@ -59,7 +64,8 @@ impl Call {
     /// A lookup that keeps failing may be about one bad object. It is reported, so that another can take its place.
     fn is_worth_repeating(&self, now: Time) -> bool {
         let is_lookup = matches!(self.request, StoreRequest::FindObjects(_));
-        self.on_failure == OnFailure::Retry && !(is_lookup && now.saturating_sub(self.since) >= LOOKUP_RETRIES)
+        let limit = if self.lone_errors >= LONE_ERRORS { SLOW } else { LOOKUP_RETRIES };
+        self.on_failure == OnFailure::Retry && !(is_lookup && now.saturating_sub(self.since) >= limit)
     }
 }
 
@@ -109,6 +115,8 @@ impl StoreCalls {
                 failure: None,
                 on_failure,
                 slow_downs: 0,
+                failed: None,
+                lone_errors: 0,
             },
         );
         Action::Store { id: self.next_id, url: url.into(), request }
@@ -127,6 +135,9 @@ impl StoreCalls {
         }
         let call = self.calls.get_mut(&id)?;
         call.slow_downs += u32::from(failure == Some(FailureKind::SlowDown));
+        if failure.is_some_and(|kind| kind != FailureKind::SlowDown) {
+            call.lone_errors += u32::from(call.failed.replace(now).is_some_and(|last| call.heard > last));
+        }
         if failure.is_none() && call.failure.is_none() && call.is_small() {
             self.usual.record(now.saturating_sub(call.since));
         }

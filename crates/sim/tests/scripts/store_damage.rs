@@ -116,3 +116,16 @@ fn a_part_whose_lookup_only_gives_errors_is_saved_again() {
         job.settle();
     });
 }
+
+#[test]
+fn a_new_object_that_cannot_be_looked_up_is_soon_written_again_while_the_store_answers_other_requests() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let lookup = job.intercept("the lookup of a step", |request| {
+            matches!(request, Request::Store { request: StoreRequest::FindObjects(_), .. })
+        });
+        let object = *job.store().objects.keys().max_by_key(|name| name.step).unwrap();
+        job.make_unreadable(object);
+        job.release(lookup);
+        job.expect_within(secs(3), "the step is committed", |job| job.committed() >= object.step.0);
+    });
+}
