@@ -217,7 +217,11 @@ impl Cluster {
         }
 
         let in_store = contents.and_then(|contents| contents.newest());
-        if in_store.is_some_and(|slot| slot.is_damaged && slot.record.id > newest.id) {
+        // Only its number can be seen, and a late put of an earlier term may have the highest.
+        let highest = contents.and_then(|contents| contents.records.keys().last().copied());
+        if in_store
+            .is_some_and(|slot| slot.is_damaged && (slot.record.id > newest.id || highest > Some(newest.id.sequence)))
+        {
             waits.push(Wait::RecordLost);
         }
         if let Some(store) = store.filter(|store| in_store.is_none() && world.storage.store(*store).was_emptied) {

@@ -239,3 +239,19 @@ fn a_leader_that_wakes_to_the_news_that_it_has_created_the_job_gives_up_no_later
         job.settle();
     });
 }
+
+#[test]
+fn a_job_waits_for_a_damaged_record_with_the_highest_number_although_it_is_of_an_earlier_term() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_steps(2);
+        job.black_out();
+        job.run_for(ms(500));
+        let highest = job.store().records.keys().last().unwrap() + 1;
+        job.damage_store(|store| drop(store.records.insert(highest, store.records[&1].clone())));
+        job.damage_record(highest);
+        job.settle_with_operator();
+        assert_eq!(job.count("waits: the newest record is lost"), 1);
+    });
+}
