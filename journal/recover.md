@@ -105,3 +105,12 @@ last good step goes into the ledger.
 The first version let `recover` use that step whenever it was there. Two of 19,200 seeds then lost steps: one worker had failed
 three replays, healthy ones came later, and the operator ran `recover` for another reason, such as a missing quorum. One gave up
 120 steps that were whole. So the limit counts only while no other worker is running, and a replay that succeeds removes it.
+
+## A loss that a rival overtakes
+A loss replaces every record of an earlier generation. In three seeds of the aimed sweeps, the hosts had answered the leader that carried out
+`instep recover`, and had then gone over to a rival on a copy of the ledger, with a later term. They refused the loss's fence, but it stayed in
+the ledger. The next leader built on it, and dropped the rival's committed steps, which the operator had never been offered.
+
+Asking the hosts again just before the fence would shorten that race from 2 s to one round trip, and not end it. Letting every later term outrank
+a loss would bring back the steps of hosts that were absent. So a record outranks a loss only if it is of a later term than the newest record
+**and** is held by one of that record's own witnesses. Such a host can't have taken the loss, and it was not absent.

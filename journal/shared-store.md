@@ -36,6 +36,17 @@ One case is left: a deletion that is on its way while the store is emptied and g
 would close it. We did not do that, since a fence works because every leader, of whatever job, competes for the same name. The
 new job loses an old record by it, or its fence, or its newest record, which its ledger and its hosts repair as they do any that the store has lost.
 
+## A fence that is damaged
+Hosts check their store by reading the term's fence, so the leader used to overwrite a fence that it found damaged. That was the only
+unconditional put of a record. In seed 118011596 the leader was paused between its read and its put. The store lost the record meanwhile,
+another job was created there, and the put replaced that job's fence. A rival of the same job could have lost its fence in the same way.
+
+| option | result |
+| --- | --- |
+| Read the record again just before the put | It shortens the race and doesn't end it. |
+| Put only if the object's ETag is unchanged | A directory can't do that, and every other store would need a second kind of conditional put. |
+| **Begin another term, which puts a new fence** | Chosen. It costs one takeover, and the request that overwrites a record is gone. |
+
 ## An agreed step after `instep recover` has chosen a history
 The other history's leader had deleted our snapshot, which it no longer needed. `recover` kept our side with one agreed step, and members
 that wait in `commit` can't save a snapshot, so that step got a receipt although the store could not rebuild it. Agreed steps are now

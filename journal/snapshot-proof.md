@@ -39,6 +39,8 @@ two differing copies set off. Two copies are still compared, since each of them 
 
 With a store, the leader looks each object up, with its size, before a record names it. It reads the first byte and not the
 bucket's listing, so that a slow listing doesn't hold snapshots up. The answer to a HEAD can't tell a missing object from a missing bucket.
+A lookup that gives only errors is repeated for 5 s before its objects are written again, or for 1 s if the store answers other requests in between.
+One unreadable object had otherwise held all commits for those 5 s.
 
 ## When a writer is lost
 The state moves on, so only a host that copied a slice in time can save it.
