@@ -213,3 +213,25 @@ fn a_stale_quorum_may_first_show_as_the_refusal_of_a_committed_step() {
         job.run_until("the job has two histories", |job| job.excuse().is_some());
     });
 }
+
+#[test]
+fn a_leader_that_was_paused_before_its_first_witnesses_answered_does_not_go_on_with_other_hosts() {
+    Setup { hosts: 2, coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        (0..2).for_each(|host| job.start_host(host));
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        job.run_until("the ledger names witnesses", |job| !job.ledger().commit.quorums.witnesses.is_empty());
+        let (pause, ledger) = (job.pause_coordinator(0), job.back_up_ledger());
+        job.start_coordinator(1);
+        job.run_until_committed(3);
+        job.kill_coordinator(1);
+        for host in 0..2 {
+            job.lose_disk(host);
+            job.start_host(host);
+        }
+        job.restore_ledger(ledger);
+        job.end(pause);
+        job.expect_throughout(secs(10), "no step is agreed", |job| job.ledger().agreed.0 == 0);
+        job.settle_with_operator();
+    });
+}

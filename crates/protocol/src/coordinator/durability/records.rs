@@ -212,6 +212,10 @@ impl RecordWriter {
             return true;
         }
 
+        // No set has committed a record of ours, but a successor would have gone on with the one that the ledger names.
+        if self.was_out_of_touch && self.last_sets.iter().all(Witnesses::is_empty) {
+            self.last_sets = commit.quorums.all().cloned().collect();
+        }
         self.missing = self.unmet(&witnesses).cloned();
         if self.missing.is_some() || witnesses.is_empty() {
             return false;
