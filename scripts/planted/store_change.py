@@ -48,7 +48,7 @@ STORE_CHANGE = [
     ),
     scripted(
         "finished-job-is-not-repaired-for-a-move",
-        [Edit(LEADER, "|| finish::has_member_in_a_loop(cx) || cx.decisions.current().is_some())", ")")],
+        [Edit(LEADER, "|| finish::has_member_in_a_loop(cx))", ")")],
         "a_job_that_is_between_two_loops_replaces_a_lost_object_and_moves",
     ),
     scripted(

@@ -28,9 +28,11 @@ pub fn may_join(record: &Record, roster: &Roster) -> bool {
     !record.finished || roster.finished_at == Some(record.agreed)
 }
 
-/// Whether the members have reached the end of a loop, and no other worker is ready to go further.
+/// Whether the members have reached the end of a loop, and no worker is ready to go further.
 pub fn is_at_an_end(cx: &Context) -> bool {
-    cx.record.finished && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
+    cx.record.finished
+        && !has_member_in_a_loop(cx)
+        && cx.fleet.awake(cx.now).all(|(_, roster)| roster.candidates.is_empty())
 }
 
 /// Whether some member is in a loop. After a finish, that is a further one, which may be waiting for joiners.

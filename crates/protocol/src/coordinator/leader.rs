@@ -217,10 +217,10 @@ impl Leader {
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
             // Repairs usually wait for a commit, so that workers copy while they compute. A finished job needs none,
-            // unless members have begun another loop or an operator's command waits for it.
+            // unless members have begun another loop.
             let no_commit_soon = !cx.record.can_step() || cx.since(self.last_commit) > 2 * Liveness::lateness(cx);
             if !cx.record.membership.is_empty()
-                && (!cx.record.finished || finish::has_member_in_a_loop(cx) || cx.decisions.current().is_some())
+                && (!cx.record.finished || finish::has_member_in_a_loop(cx))
                 && no_commit_soon
                 && self.snapshots.needs_repair(cx, Protection::of(cx))
             {

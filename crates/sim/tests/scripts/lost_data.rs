@@ -63,3 +63,17 @@ fn a_repair_does_not_wait_for_the_hashes_of_silent_members_while_the_others_flus
         job.settle();
     });
 }
+
+#[test]
+fn members_that_have_begun_a_second_loop_say_that_they_need_a_worker_and_save_the_state_again_for_it() {
+    Setup { hosts: 2, min_workers: 2, first_loop: Some(4), ..Setup::default() }.play(|job| {
+        job.run_until("the first loop has ended", |job| job.ledger().finished);
+        job.run_for(ms(20));
+        job.lose_disk(1);
+        job.damage_disk(0, |disk| disk.pieces.clear());
+        job.expect_within(secs(5), "it says what it waits for", |job| job.waiting_for().starts_with("workers"));
+        job.start_host(1);
+        job.expect_within(secs(8), "the job goes on", |job| job.committed() > 4);
+        job.settle();
+    });
+}
