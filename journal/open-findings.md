@@ -8,10 +8,10 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
   a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
 - With a store, a snapshot in progress is given up and taken again if all three holders of one slice are lost before it is put.
   That costs time, and [no committed data](copies.md#a-slice-that-loses-its-holders).
-- A loop of the plain API that has borrowed the state at a `flush` or a `break` is found out by a fingerprint. Above 256 KiB that reads only
-  a sample, so a change to a few elements inside a large array can still be proved and saved, if the step's result has no saved hash yet.
-- A second run of a job whose last step has no saved hash believes the majority of the replays that end within 3 s of the first.
-  A lone one is believed by itself, as a lone member's next step would be.
+- A state that is borrowed at a `flush` or a `break` can still be saved if it is the job's only copy, its result was not hashed before the loop got it,
+  and the change escapes a sample. It is listed as a limit, and the leader warns. Nothing compares that snapshot with the state that the loop puts back later.
+- In the plain API, a `break` right after a step saves no last snapshot if a member's share is over 8 MiB, unless it has joined with `borrows_state=True`.
+  Only the leader's log says so.
 - A worker shows no progress while it copies. The leader waits 10 s and two steps for it, and twice as long after each failure.
 - While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.

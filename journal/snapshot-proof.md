@@ -69,8 +69,7 @@ The job finishes only once that snapshot is committed. Workers that have had the
 and the others leave with a warning after `timeout`. When the job is run again, nobody may ever become a member. So a worker whose
 loop ends at the newest step stays until that step has a snapshot.
 
-After a `break`, nothing says that the step was the last until the user's code has run on, and that often loads other weights.
-So the state is hashed at the `break`, and a worker whose state has changed by the time that it leaves saves no snapshot.
+After a `break`, nothing says that the step was the last until the user's code has run on. That case is [below](#a-state-that-is-borrowed-at-a-flush-or-a-break).
 
 ## What went wrong on the way
 - We refuted a snapshot as soon as two copies of a slice differed. In the last step that came before the hashes that name the
@@ -99,8 +98,25 @@ all members have borrowed alike, their hashes agree and the wrong snapshot is pr
 | Hash each result before `advance` returns | It is exact, but puts the audit on the step's path: 2 s for a lone worker with 15.8 GB. |
 | Begin that hash in the background | It races with the loop, and so proves nothing. |
 | Take no snapshot after a `break`, and none during a `flush` | Every early stop would leave a log to replay, and a repair that a flush waits for could never be made. |
-| Take a fingerprint before `advance` returns, and compare it before the state is given to a snapshot | Chosen. It reads 256 KiB, and 256 bytes of each array. |
+| Take a fingerprint before `advance` returns, and compare it before the state is given to a snapshot | Chosen at first. It reads 256 KiB, and 256 bytes of each array, so it missed a change to a few elements. |
 
 The fingerprint is of the arrays as `apply` left them, and the next audit reads the same ones. So an entry that the loop has only replaced
 doesn't reach the snapshot at all. A flush with a changed state puts the snapshot's work off and warns. An error there would end
 every worker for a repair that usually holds nothing up.
+
+### Believing no sample
+With real processes, two workers changed one byte of 16 MiB before a `break`, and that state was proved and saved. Passing the fingerprint had
+been taken for proof. Now a worker marks the hashes that it takes in a `flush` or after a `break`. They are compared as before, but they
+can't stand in for the step's hash (`durability/proof.rs`). That hash has to come from before the loop got the state.
+
+| option | verdict |
+| --- | --- |
+| Every member hashes its share before `advance` returns | By arithmetic, 23 ms of a 333 ms step among 256 members at 15.8 GB, and 2 s for a lone worker. |
+| The same, only where it is nearly free | Chosen. A share of up to 8 MiB takes about 1 ms. A loop with `borrows_state`, and so every PyTorch loop, already waited for these hashes before its next step, and now waits for them a moment earlier. |
+| After a `break`, load the last snapshot and replay the log | It would overwrite weights that the program loaded on purpose, and call `apply` again during `close`. |
+| Otherwise take no snapshot after a `break` | Chosen. The log has every step, and the members leave after three tries, which is under a second. |
+| Otherwise let a repair wait, too | The loops wait in `flush` for that repair, so no better hash can come. At their `timeout` a program that borrowed nothing would lose committed steps. |
+
+So a repair that nothing else can make still takes the state on trust, with a warning. Only a hash of the whole state by every member in every step would close that
+case, since the members that hashed some share may be among the lost. The fingerprint stays for it, as a reason to refuse. The two hashes of the whole state at a
+`break` and at `close` are gone, since the step's hash now does their work.

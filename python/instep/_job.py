@@ -83,13 +83,7 @@ class Job:
             if offer is None:
                 return
             step = Step(self._native, *offer, self._callbacks)
-            try:
-                yield step
-            except GeneratorExit:
-                # The job may be closed already, and whatever else is wrong will show when it is.
-                with contextlib.suppress(Exception):
-                    self._native.note_break()
-                raise
+            yield step
             step._collect_refusal()
 
     def flush(self) -> bool:
@@ -174,8 +168,8 @@ def join(
             `job.applied` and may be ahead of the receipt.
         on_resize: Gets this worker's first receipt of each epoch, as one of those calls returns. It ties no step.
         borrows_state: The loop changes the state for a while, as to evaluate averaged weights, and puts the same bits
-            back before `advance`, `commit`, `flush`, `aside` or the next step. The state is then hashed before each
-            step is offered, and not while it is computed.
+            back before `advance`, `commit`, `flush`, `aside` or the next step. The state is then hashed before
+            `advance` or `commit` returns, and not while the next step is computed.
     """
     if (batch is None) == (global_batch is None):
         raise UsageError("give exactly one of batch= and global_batch=")

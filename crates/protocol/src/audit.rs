@@ -17,6 +17,8 @@ use crate::saved::part_range;
 use crate::{Step, WorkerId};
 
 pub const BLOCK_BYTES: u64 = 256 << 10;
+/// One core hashes this much in about a millisecond, which every step can afford.
+pub const QUICK_BYTES: u64 = 8 << 20;
 /// The window covers the whole state in at most this many steps.
 const WINDOWS: u64 = 256;
 
@@ -52,6 +54,11 @@ impl Duty {
                 shares.next().unwrap_or(Self::Whole)
             }
         })
+    }
+
+    /// Whether this share of a state of so many blocks is at most [`QUICK_BYTES`].
+    pub fn is_quick(self, blocks: u64) -> bool {
+        blocks.div_ceil(self.share(Step(0), blocks).count.into()) <= QUICK_BYTES / BLOCK_BYTES
     }
 
     /// Members that have the same share are far apart in rank, and so usually on different hosts.
@@ -201,6 +208,11 @@ impl Audit {
     pub fn unanimous(&self) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;
         (votes >= 2 || self.by_worker.len() == 1).then_some(hash)
+    }
+
+    /// Whether nobody differs, and somebody has hashed each block.
+    pub fn is_complete(&self) -> bool {
+        self.consensus().is_some()
     }
 
     pub fn is_empty(&self) -> bool {

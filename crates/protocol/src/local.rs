@@ -49,6 +49,8 @@ pub enum ToAgent {
     HashedForSnapshot {
         snapshot: u64,
         hashes: Hashes,
+        /// They were taken in a `flush` or after a `break`, where the loop may have the state borrowed.
+        may_be_borrowed: bool,
     },
     /// A replay found its state to be wrong, at the step after `passed`. An earlier `Reached` can't say where, since
     /// that may be about the state that a load has replaced.

@@ -330,8 +330,9 @@ pub struct Roster {
 /// How a host's part in a snapshot is getting on. Any report may be repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SnapshotReport {
-    /// A worker's hashes of the state. `None` if it is gone, or doesn't have that state.
-    Hashed { serial: Serial, hashes: Option<Hashes> },
+    /// A worker's hashes of the state. `None` if it is gone, or doesn't have that state. `may_be_borrowed`
+    /// is that of [`crate::local::ToAgent::HashedForSnapshot`].
+    Hashed { serial: Serial, hashes: Option<Hashes>, may_be_borrowed: bool },
     /// These slices are in the host's memory.
     Copied(Copied),
     /// These never will be.

@@ -324,10 +324,6 @@ impl Job {
         self.session.with(py, |session| Ok(session.worker.upcoming(steps).iter().map(positions).collect()))
     }
 
-    fn note_break(&self, py: Python<'_>) -> PyResult<()> {
-        self.session.with(py, |session| session.wait(py, Worker::note_break))
-    }
-
     fn step_aside(&self, py: Python<'_>) -> PyResult<()> {
         self.session.with(py, |session| {
             self.between_steps(py, session, Worker::step_aside)?;

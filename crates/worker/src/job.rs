@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use instep_protocol::cursor::Pace;
 use instep_protocol::local::Introduction;
 use instep_protocol::message::Rest;
-use instep_protocol::worker::{Next, Process, TimeWaited, Worker};
+use instep_protocol::worker::{Next, TimeWaited, Worker};
 use instep_protocol::{Step, WorkerId};
 
 use crate::chores::Guarded;
@@ -26,8 +26,6 @@ pub struct Job<R> {
     waited: TimeWaited,
     pace: Pace,
     pub(crate) member_names: MemberNames,
-    /// The hash of the state when the user walked out of a loop, until another begins.
-    hash_at_break: Option<u64>,
     _embedded: Option<Embedded>,
 }
 
@@ -73,7 +71,6 @@ impl<R: Replica> Job<R> {
             waited: TimeWaited::default(),
             pace,
             member_names: MemberNames::default(),
-            hash_at_break: None,
             _embedded: embedded,
         };
         job.wait_until("the job's state", Worker::poll_join)?;
@@ -115,7 +112,6 @@ impl<R: Replica> Job<R> {
     /// has ended, or this worker is to leave.
     pub fn next_step(&mut self, until: Option<Step>) -> Result<Option<Offer>, Error> {
         self.check_is_open()?;
-        self.hash_at_break = None;
         self.process.state.take_back();
         self.abandon()?;
         let mut wait = Wait::new("its next step");
@@ -160,17 +156,6 @@ impl<R: Replica> Job<R> {
         self.machine.rest(&mut self.process, Rest::Aside)
     }
 
-    /// The user has walked out of the loop. The code that follows may well change the state, as by loading the best
-    /// weights, and nobody has hashed the last step's result yet. So [`Self::leave`] compares the state with this one.
-    pub fn note_break(&mut self) -> Result<(), Error> {
-        self.check_is_open()?;
-        // A step whose wait was interrupted may yet be applied.
-        if self.machine.attempt().is_none_or(|attempt| !attempt.is_closed()) {
-            self.hash_at_break = Some(self.process.hash_state()?);
-        }
-        Ok(())
-    }
-
     /// Leaves for good. The last to leave stay until a snapshot of the last step is saved.
     pub fn leave(&mut self) -> Result<(), Error> {
         let left = if self.process.link.is_closed() || self.machine.has_ended() {
@@ -193,11 +178,7 @@ impl<R: Replica> Job<R> {
     fn end_loop(&mut self) -> Result<(), Error> {
         self.abandon()?;
         self.flush()?;
-        let has_changed_since_break = match self.hash_at_break {
-            Some(hash) => self.process.hash_state()? != hash,
-            None => false,
-        };
-        if has_changed_since_break || self.process.state.is_changed() {
+        if self.process.state.is_changed() {
             tell_user(&format!(
                 "warning: the state of worker {} was changed after the loop, or was borrowed when that ended, so it saves \
                  no snapshot of step {}; every step is in the log\nhint: change the state only after the job is closed",

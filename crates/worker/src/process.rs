@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use instep_protocol::audit::Hashes;
+use instep_protocol::audit::{Duty, Hashes};
 use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Chore, Span, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::tensor::{Key, Signature};
@@ -93,6 +93,10 @@ impl<R: Replica> Process for RealProcess<R> {
 
     fn borrows_state(&self) -> bool {
         self.state.get().is_borrowed_by_loop()
+    }
+
+    fn is_quick_to_hash(&mut self, duty: Duty) -> Result<bool, Error> {
+        Ok(duty.is_quick(self.state.flat()?.blocks()))
     }
 
     fn may_read_state(&mut self) -> bool {

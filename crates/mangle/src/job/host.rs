@@ -193,7 +193,7 @@ impl Agent {
             ToWorker::Verify { request, .. } => ToAgent::Verified { request, passed: true },
             ToWorker::Chore(chore) => {
                 let (snapshot, hashes) = (chore.snapshot, Hashes::of_one_block(STATE_BYTES, 0));
-                self.said.push_back((serial, ToAgent::HashedForSnapshot { snapshot, hashes }));
+                self.said.push_back((serial, ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed: false }));
                 let slices = chore.copy.iter().map(|&index| SliceHashes { index, checksum: 1, blocks: 0 }).collect();
                 ToAgent::Copied { snapshot, place: 0, copied: Copied { state_bytes: STATE_BYTES, model: 1, slices } }
             }

@@ -429,8 +429,9 @@ impl Leader {
         if !saved {
             self.snapshots.order_final(cx);
             // The log has every step, so workers whose machines are about to go don't stay for a snapshot that fails.
+            // Nor do those that have left their loops stay for one that they can't prove.
             let has_notice = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.going.is_empty());
-            if !(has_notice && self.snapshots.is_failing(cx)) {
+            if !((has_notice || self.snapshots.was_unprovable) && self.snapshots.is_failing(cx)) {
                 return None;
             }
         }

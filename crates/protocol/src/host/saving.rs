@@ -61,7 +61,7 @@ impl Saving {
             if is_able(&serial) {
                 chores.insert(serial, Chore { duty: Some(duty), ..blank.clone() });
             } else {
-                refusals.push(SnapshotReport::Hashed { serial, hashes: None });
+                refusals.push(SnapshotReport::Hashed { serial, hashes: None, may_be_borrowed: false });
             }
         }
         let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
@@ -100,9 +100,9 @@ impl Saving {
         self.order.owner.term != cx.record.commit.owner().term
     }
 
-    pub fn handle_hashed(&mut self, cx: &mut Context, serial: Serial, hashes: Option<Hashes>) {
+    pub fn handle_hashed(&mut self, cx: &mut Context, serial: Serial, hashes: Option<Hashes>, may_be_borrowed: bool) {
         if self.hashing.remove(&serial) {
-            self.report(cx, SnapshotReport::Hashed { serial, hashes });
+            self.report(cx, SnapshotReport::Hashed { serial, hashes, may_be_borrowed });
         }
     }
 
@@ -174,7 +174,7 @@ impl Saving {
         };
         let lost: Vec<Serial> = self.hashing.iter().chain(self.copying.keys()).copied().filter(is_lost).collect();
         for serial in lost {
-            self.handle_hashed(cx, serial, None);
+            self.handle_hashed(cx, serial, None, false);
             if let Some(slices) = self.copying.remove(&serial) {
                 self.report(cx, SnapshotReport::NotCopied(slices));
             }

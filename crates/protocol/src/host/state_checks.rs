@@ -67,7 +67,8 @@ struct Tie {
 struct Reported {
     attempt: AttemptId,
     hashes: Hashes,
-    at: Time,
+    /// When they go to the leader, unless a commit has saved the hash by then.
+    due: Time,
     /// The term of the leader that has them.
     sent: Option<Term>,
 }
@@ -159,7 +160,9 @@ impl StateChecks {
     }
 
     /// The user's code may have changed the state since its last comparison, so the end of a loop gets a new one.
+    /// A worker that leaves may take its host along, and the last snapshot may need its hashes, so those are due at once.
     pub fn handle_rest(&mut self) {
+        self.reported.iter_mut().for_each(|reported| reported.due = Time::ZERO);
         self.verification.take_if(|asked| asked.has_passed);
     }
 
@@ -169,7 +172,7 @@ impl StateChecks {
     }
 
     pub fn handle_hashed(&mut self, now: Time, attempt: AttemptId, hashes: Hashes) {
-        self.reported = Some(Reported { attempt, hashes, at: now, sent: None });
+        self.reported = Some(Reported { attempt, hashes, due: now + REPORT_DELAY, sent: None });
     }
 
     pub fn handle_drifted(&mut self) {
@@ -271,7 +274,7 @@ pub fn report<'a>(cx: &mut Context, is_saving: bool, workers: impl Iterator<Item
         |reported: &&mut Reported| reported.attempt == record.last_agreed && reported.sent != Some(record.term);
     let unsent: Vec<_> =
         workers.filter_map(|(serial, checks)| Some((serial, checks.reported.as_mut().filter(is_unsent)?))).collect();
-    let is_late = unsent.iter().any(|(_, reported)| cx.since(reported.at) >= REPORT_DELAY);
+    let is_late = unsent.iter().any(|(_, reported)| cx.now >= reported.due);
     if unsent.is_empty() || !(is_late || is_saving || follows_snapshot(record, record.agreed)) {
         return;
     }

@@ -290,6 +290,7 @@ impl<B> Worker<B> {
                     self.replica.audit_result(process)?;
                     process.finish_audit();
                 }
+                self.replica.audit_result_if_free(process, duty)?;
                 if matches!(phase, Phase::Closed { last: true, .. }) && process.has_notice() {
                     self.ending = Some(Ending::Preempted);
                 }

@@ -167,6 +167,7 @@ impl<B> Worker<B> {
     /// Waits until everything in the worker's state is committed or given up. Returns `false` if a step that it had
     /// applied has been given up since the last flush, or is still in its state.
     pub fn poll_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
+        self.replica.set_may_be_borrowed(true);
         if self.poll_committed(process)?.is_pending() {
             return Ok(Poll::Pending);
         }
@@ -247,6 +248,7 @@ impl<B> Worker<B> {
         until: Option<Step>,
     ) -> Result<Next, P::Error> {
         assert!(self.attempt.is_none(), "the last attempt has not ended");
+        self.replica.set_may_be_borrowed(false);
         self.until = until;
         self.ended = None;
         let is_the_jobs = !self.replica.is_wrong() && !self.replica.is_initial();
@@ -313,6 +315,9 @@ impl<B> Worker<B> {
 
     /// Tells the agent that the worker leaves before the end of a loop. Flush first, and wait with [`Self::poll_released`] next.
     pub fn leave<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        self.replica.set_may_be_borrowed(true);
+        // The hashes of the last result must reach the host before it hears of the end.
+        process.finish_audit();
         self.rest(process, Rest::Left)
     }
 

@@ -61,7 +61,13 @@ pub trait Process {
         false
     }
 
+    /// Whether this duty is at most [`crate::audit::QUICK_BYTES`] to hash.
+    fn is_quick_to_hash(&mut self, _duty: Duty) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
+
     /// Whether the state may be hashed and copied for a snapshot now. It may not if the loop is seen to have it borrowed.
+    /// This only refuses. Passing it proves nothing.
     fn may_read_state(&mut self) -> bool {
         true
     }

@@ -32,6 +32,8 @@ pub(super) struct Replica {
     origin: Origin,
     /// The duty of the last audit that was started of the present state.
     audited: Option<Duty>,
+    /// The loop has had the present state, and has not given it back by asking for a step.
+    may_be_borrowed: bool,
     /// Snapshot tasks for steps that have not been applied yet.
     chores: Vec<Chore>,
 }
@@ -154,7 +156,7 @@ impl Replica {
     /// The state is now that after `step`.
     fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
         (self.applied, self.unflushed) = (step, self.unflushed.max(step));
-        self.audited = None;
+        (self.audited, self.may_be_borrowed) = (None, false);
         self.start_due_chores(process, false)
     }
 
@@ -180,6 +182,29 @@ impl Replica {
         }
     }
 
+    /// Hashes a step's result before the loop gets it, where that costs next to nothing. If the loop then flushes or
+    /// breaks, no other hash can prove a snapshot of that step. See journal/snapshot-proof.md.
+    pub fn audit_result_if_free<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<(), P::Error> {
+        if self.audited.is_some() {
+            return Ok(());
+        }
+        if process.borrows_state() {
+            // The loop would wait for the same hashes before its next step.
+            self.audit_result(process)?;
+        } else if process.is_quick_to_hash(duty)? {
+            self.audit_result(process)?;
+            process.finish_audit();
+            // The next step hashes again, so that it finds a change that the loop makes in between.
+            self.audited = None;
+        }
+        Ok(())
+    }
+
+    /// The loop flushes or leaves, so it may have the state borrowed; or it asks for a step, and has put it back.
+    pub fn set_may_be_borrowed(&mut self, may_be_borrowed: bool) {
+        self.may_be_borrowed = may_be_borrowed;
+    }
+
     pub fn add_chore<P: Process>(&mut self, process: &mut P, chore: Chore, in_attempt: bool) -> Result<(), P::Error> {
         self.chores.push(chore);
         self.start_due_chores(process, in_attempt)
@@ -201,17 +226,25 @@ impl Replica {
     /// The next attempt uses the same hashes, and one that has begun has taken them already.
     fn do_chore<P: Process>(&mut self, process: &mut P, chore: Chore, in_attempt: bool) -> Result<(), P::Error> {
         let Chore { snapshot, duty, .. } = chore;
+        let mut may_be_borrowed = false;
         if let Some(duty) = duty.filter(|_| !in_attempt) {
             // No next step will notice a change since the last hashing, so that is not relied on.
             self.audited.take_if(|_| duty == Duty::Whole);
-            self.audit(process, duty)?;
+            may_be_borrowed = self.may_be_borrowed && self.audited != Some(duty);
+            if may_be_borrowed {
+                // These hashes are neither reported as the step's result, nor used for the next step.
+                process.start_audit(AuditTask { step: self.applied.next(), duty, result_of: None })?;
+                self.audited = None;
+            } else {
+                self.audit(process, duty)?;
+            }
         }
         if !chore.copy.is_empty() {
             process.start_copy(chore)?;
         }
         if duty.is_some() {
             let hashes = process.finish_audit();
-            process.send(ToAgent::HashedForSnapshot { snapshot, hashes })?;
+            process.send(ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed })?;
         }
         Ok(())
     }

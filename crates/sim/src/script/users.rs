@@ -47,6 +47,12 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Err(Mistake::DType, u32::MAX));
     }
 
+    /// One worker leaves after its next step, with a state that it has borrowed and not put back.
+    pub fn make_leave_with_borrowed_state(&mut self, host: usize, worker: usize) {
+        self.make_leave(host, worker);
+        self.user(host, worker).leaves_borrowed = true;
+    }
+
     /// One worker leaves after its next step, as by `break` or `sys.exit(0)`.
     pub fn make_leave(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} will leave its loop"), Reach::Workers);

@@ -106,6 +106,8 @@ pub struct User {
     /// The attempts that it has set out to give up since it last took part in a step.
     given_up: u32,
     pub noticed: bool,
+    /// If it leaves its loop, it does so with other weights in one block of its state.
+    pub leaves_borrowed: bool,
     pub whim: Option<Whim>,
     /// The next piece of the user's code doesn't return before this time. The process lives, and keeps its heartbeat.
     pub hangs_until: Time,
@@ -213,6 +215,7 @@ impl Worker {
             epochs: None,
             given_up: 0,
             noticed: false,
+            leaves_borrowed: false,
             whim: None,
             hangs_until: Time::ZERO,
             first_hung_load: None,
@@ -445,6 +448,9 @@ impl Worker {
                 process.borrow_state();
             }
             let then = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_) | Whim::Leave));
+            if matches!(then, Some(Whim::Leave)) && process.user.leaves_borrowed {
+                process.user.state.0[0] ^= 4;
+            }
             if then.is_some() || world.finishing.flushes_now() {
                 self.flush = Some(Flush { since: world.now, then });
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::audit::{Hashes, Plan};
+use instep_protocol::audit::{BLOCK_BYTES, Duty, Hashes, Plan};
 use instep_protocol::local::{AttemptStart, Chore, Copied, Finish, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
@@ -143,6 +143,11 @@ impl Process for Simulated<'_> {
 
     fn has_notice(&self) -> bool {
         self.user.noticed
+    }
+
+    fn is_quick_to_hash(&mut self, duty: Duty) -> Result<bool, Error> {
+        let Scenario { words, word_bytes, .. } = self.world.scenario;
+        Ok(duty.is_quick((words * word_bytes).div_ceil(BLOCK_BYTES)))
     }
 
     fn note_holdup(&mut self, _: Holdup) {}

@@ -288,3 +288,50 @@ fn a_repair_finds_a_member_that_has_drifted_outside_the_blocks_that_it_hashes() 
         job.settle();
     });
 }
+
+/// Too large for a member to hash before its loop runs again.
+const LARGE: u64 = 64 << 20;
+
+/// Has every member leave after the step that it is computing, and returns that step.
+fn leave_together(job: &mut Script, hosts: usize, leave: fn(&mut Script, usize, usize)) -> u64 {
+    job.run_steps(5);
+    job.run_for(ms(10));
+    let last = job.ledger().agreed.0 + 1;
+    (0..hosts).for_each(|host| leave(job, host, 0));
+    job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
+    last
+}
+
+#[test]
+fn a_state_that_all_have_borrowed_alike_at_a_break_is_in_no_snapshot() {
+    for (hosts, state_bytes) in [(1, LARGE), (3, LARGE), (3, SMALL)] {
+        Setup { hosts, state_bytes, ..Setup::default() }.play(|job| {
+            leave_together(job, hosts, Script::make_leave_with_borrowed_state);
+            assert!(job.snapshot() == Some(0) && has_given_up(job));
+        });
+    }
+}
+
+#[test]
+fn a_break_has_a_snapshot_if_the_result_was_hashed_before_the_loop_got_it() {
+    Setup { state_bytes: SMALL, ..Setup::default() }.play(|job| {
+        let last = leave_together(job, 3, Script::make_leave);
+        assert_eq!(job.snapshot(), Some(last));
+    });
+}
+
+#[test]
+fn the_only_copy_of_a_state_is_saved_at_a_flush_with_a_warning() {
+    Setup { store: true, state_bytes: LARGE, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.make_all_flush();
+        let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+        job.damage_store(|store| drop(store.objects.remove(&object)));
+        job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace them"));
+        job.release(puts);
+        job.expect_within(secs(8), "the store is repaired", |job| job.snapshot() > Some(0));
+        assert!(job.has_logged("No earlier hash can check it"));
+        job.settle();
+    });
+}

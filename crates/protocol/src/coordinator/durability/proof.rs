@@ -28,13 +28,15 @@ impl Comparison {
     }
 }
 
-/// The hashes of the state that workers took for one snapshot, before their loops ran again.
+/// The hashes of the state that workers took for one snapshot.
 #[derive(Clone, Debug)]
 pub struct Proof {
     pub comparison: Comparison,
     /// The workers that were asked, and have neither answered nor gone.
     awaited: BTreeSet<WorkerId>,
     audit: Audit,
+    /// The part of `audit` that is of states which no loop can have had borrowed.
+    unborrowed: Audit,
 }
 
 /// What the slices that have been copied add up to.
@@ -59,13 +61,15 @@ pub enum Verdict {
     Refuted,
     /// The workers' hashes are incomplete or contradict each other, so only the next step can say what the result is.
     Unsettled,
+    /// The copy has the workers' hash, but their loops may all have borrowed the state alike.
+    MayBeBorrowed(u64),
     /// Some workers' states are not the step's result.
     Drifted(Finding),
 }
 
 impl Proof {
     pub fn new(comparison: Comparison, asked: impl IntoIterator<Item = WorkerId>) -> Self {
-        Self { comparison, awaited: asked.into_iter().collect(), audit: Audit::default() }
+        Self { comparison, awaited: asked.into_iter().collect(), audit: Audit::default(), unborrowed: Audit::default() }
     }
 
     pub fn awaited(&self) -> impl Iterator<Item = WorkerId> {
@@ -73,10 +77,13 @@ impl Proof {
     }
 
     /// Takes a worker's answer, which is `None` if it has none to give. Returns whether that was awaited.
-    pub fn handle_answer(&mut self, worker: WorkerId, hashes: Option<Hashes>) -> bool {
+    pub fn handle_answer(&mut self, worker: WorkerId, hashes: Option<Hashes>, may_be_borrowed: bool) -> bool {
         let was_awaited = self.awaited.remove(&worker);
         if was_awaited && let Some(hashes) = hashes {
             self.audit.add(worker, hashes);
+            if !may_be_borrowed {
+                self.unborrowed.add(worker, hashes);
+            }
         }
         was_awaited
     }
@@ -95,6 +102,7 @@ impl Proof {
     /// | whole | differ from each other, or from `known` | | (drifted) |
     /// | | | is there | `known` |
     /// | | some have yet to answer | | (pending) |
+    /// | | agree, but hashed some block only in a `flush` or after a `break` | | their hash (may be borrowed) |
     /// | | agree, two on each block unless there is only one | | their hash |
     /// | | anything else | | (unsettled) |
     pub fn verdict(&self, record: &Record, known: Option<u64>, copied: Copied) -> Verdict {
@@ -112,7 +120,13 @@ impl Proof {
         match (known.or_else(|| self.audit.unanimous()), copied) {
             (None, _) => Verdict::Unsettled,
             (Some(_), Copied::Partly) => Verdict::Pending,
-            (Some(result), Copied::Wholly(hash)) if hash == result => Verdict::Proved(hash),
+            (Some(result), Copied::Wholly(hash)) if hash == result => {
+                if known.is_some() || self.unborrowed.is_complete() {
+                    Verdict::Proved(hash)
+                } else {
+                    Verdict::MayBeBorrowed(hash)
+                }
+            }
             (Some(_), Copied::Wholly(_) | Copied::Differently) => Verdict::Refuted,
         }
     }
@@ -132,15 +146,15 @@ mod tests {
     }
 
     /// One letter for each worker that was asked about a state of four blocks: its state is `r`ight or `w`rong, it has
-    /// `g`one, or it is `l`ate.
+    /// `g`one, it is `l`ate, or it is in a `f`lush with a state that it has borrowed.
     fn proof(comparison: Comparison, workers: &str) -> Proof {
         let members = workers.len() as u32;
         let mut proof = Proof::new(comparison, (0..members).map(worker));
         for (letter, member) in workers.chars().zip(0..).filter(|(letter, _)| *letter != 'l') {
             let duty = if comparison == Comparison::Whole { Duty::Whole } else { Duty::Share { member, members } };
-            let block_hash = if letter == 'w' { WRONG } else { RIGHT } / 4;
+            let block_hash = if matches!(letter, 'w' | 'f') { WRONG } else { RIGHT } / 4;
             let hashes = Plan::new(Step(1), duty, 4).hashes(4, |blocks| block_hash * (blocks.end - blocks.start));
-            proof.handle_answer(worker(member), (letter != 'g').then_some(hashes));
+            proof.handle_answer(worker(member), (letter != 'g').then_some(hashes), letter == 'f');
         }
         proof
     }
@@ -149,7 +163,7 @@ mod tests {
     fn a_copy_counts_only_if_it_has_the_hash_of_the_result() {
         use Comparison::{Shares, Whole};
         use Copied::{Differently, Partly, Wholly};
-        use Verdict::{Pending, Proved, Refuted, Unsettled};
+        use Verdict::{MayBeBorrowed, Pending, Proved, Refuted, Unsettled};
         let drifted =
             |serials: &[Serial]| Verdict::Drifted(Finding::Drifted(serials.iter().copied().map(worker).collect()));
         let rows = [
@@ -171,6 +185,10 @@ mod tests {
             (Whole, "rrw", None, Wholly(RIGHT), drifted(&[2])),
             (Whole, "rrw", None, Differently, drifted(&[2])),
             (Whole, "rww", Some(RIGHT), Wholly(WRONG), drifted(&[1, 2])),
+            (Whole, "ff", None, Wholly(WRONG), MayBeBorrowed(WRONG)),
+            (Whole, "ff", Some(RIGHT), Wholly(WRONG), drifted(&[0, 1])),
+            (Whole, "fw", None, Wholly(WRONG), Proved(WRONG)),
+            (Shares, "fwfw", None, Wholly(WRONG), MayBeBorrowed(WRONG)),
             (Whole, "w", Some(RIGHT), Wholly(WRONG), drifted(&[0])),
         ];
         for (comparison, workers, known, copied, expected) in rows {

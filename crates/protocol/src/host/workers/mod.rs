@@ -208,9 +208,9 @@ impl Host {
                     saving.handle_copied(cx, serial, place, copied);
                 }
             }
-            ToAgent::HashedForSnapshot { snapshot, hashes } => {
+            ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed } => {
                 if let Some(saving) = self.saving.as_mut().filter(|saving| saving.is(snapshot)) {
-                    saving.handle_hashed(cx, serial, Some(hashes));
+                    saving.handle_hashed(cx, serial, Some(hashes), may_be_borrowed);
                 }
             }
             ToAgent::Reached(step) => {

@@ -58,6 +58,8 @@ pub struct Snapshots {
     /// A snapshot of this term has failed its proof. The user's loop may borrow the state between any two steps, so
     /// from then on it waits until the slices are copied.
     holds_loop: bool,
+    /// The last one was given up because the state may have been borrowed.
+    pub was_unprovable: bool,
     /// Since when the last snapshot has waited for more workers to replay its step.
     gathering: Option<Time>,
     pub state_bytes: u64,
@@ -238,7 +240,11 @@ impl Snapshots {
         // A worker shows no progress while it copies, so the wait is doubled until a slow one gets there.
         let patience = (STALL + ms(cx.record.typical_ms.into()) * 2) * (1 << self.unanswered.min(6));
         let newest = NewestResult { hash: newest_hash, comparison: Comparison::of(cx), is_held_back };
-        let why = match taking.advance(cx, newest, patience) {
+        let outcome = taking.advance(cx, newest, patience);
+        if let Err(failure) = &outcome {
+            self.was_unprovable = *failure == Failure::MayBeBorrowed;
+        }
+        let why = match outcome {
             Ok(()) => return,
             Err(Failure::Refuted) if !self.holds_loop => {
                 self.holds_loop = true;
@@ -253,6 +259,10 @@ impl Snapshots {
                 self.finding = Some(finding);
                 "not every worker has that step's result".into()
             }
+            Err(Failure::MayBeBorrowed) => "the loop had the state before it was hashed, and may have changed it. Every \
+                 step is in the log\nhint: to get this snapshot, end the loop by `until=`, test for a `break` at the top of \
+                 the loop, or join with `borrows_state=True`"
+                .into(),
             Err(Failure::Unanswered) => {
                 self.unanswered += 1;
                 format!("workers have not copied or hashed the state in {} s", patience.as_secs())

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::super::copies::Protection;
 use super::super::placement::Ring;
 use super::super::proof::{Comparison, Copied, Proof, Verdict};
 use super::slices::{Lost, Saved, Slices};
@@ -34,6 +35,8 @@ pub enum Failure {
     /// Its bytes are not the step's result. The user's loop may have changed them while they were copied.
     Refuted,
     Drifted(Finding),
+    /// Nothing shows that the workers' loops had not borrowed the state.
+    MayBeBorrowed,
     /// Workers have not copied or hashed the state, and have given no sign of doing so.
     Unanswered,
     Other(String),
@@ -64,6 +67,8 @@ pub struct Taking {
     proof: Proof,
     /// Two workers have copied from states of different sizes.
     do_sizes_differ: bool,
+    /// Its state may have been borrowed, but the job has no other copy of it.
+    is_taken_on_trust: bool,
     began: Time,
     /// How long it took until half of its slices had reached the store, once they have.
     half_took: Option<Duration>,
@@ -117,6 +122,7 @@ impl Taking {
             slices,
             proof: Proof::new(comparison, hashers.into_keys()),
             do_sizes_differ: false,
+            is_taken_on_trust: false,
             began: cx.now,
             half_took: None,
             moved: cx.now,
@@ -153,8 +159,8 @@ impl Taking {
     pub fn handle_report(&mut self, cx: &mut Context, host: HostId, report: SnapshotReport) {
         let mut has_moved = false;
         match report {
-            SnapshotReport::Hashed { serial, hashes } => {
-                has_moved = self.proof.handle_answer(WorkerId { host, serial }, hashes);
+            SnapshotReport::Hashed { serial, hashes, may_be_borrowed } => {
+                has_moved = self.proof.handle_answer(WorkerId { host, serial }, hashes, may_be_borrowed);
             }
             SnapshotReport::Copied(copied) => {
                 for hashes in copied.slices {
@@ -209,7 +215,7 @@ impl Taking {
         self.send_orders(cx);
         let silent = self.silent_hosts(cx);
         for worker in Vec::from_iter(self.proof.awaited().filter(|worker| silent.contains(&worker.host))) {
-            self.proof.handle_answer(worker, None);
+            self.proof.handle_answer(worker, None, false);
         }
         let state_hash = self.proved_hash(cx, newest)?;
         // A saved snapshot needs nothing more from its writers. Its further copies are made from their disks.
@@ -247,7 +253,7 @@ impl Taking {
     }
 
     /// The hash of the copied state, once that is proved to be the step's result.
-    fn proved_hash(&self, cx: &Context, newest: NewestResult) -> Result<Option<u64>, Failure> {
+    fn proved_hash(&mut self, cx: &mut Context, newest: NewestResult) -> Result<Option<u64>, Failure> {
         let (record, step) = (&cx.record, self.manifest.step);
         // A job that has no state yet may still have a hash of one that was given up.
         let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
@@ -255,6 +261,7 @@ impl Taking {
         let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),
+            Verdict::MayBeBorrowed(hash) => self.judge_borrowed(cx, newest, hash),
             Verdict::Pending => Ok(None),
             Verdict::Unsettled | Verdict::Refuted
                 if newest.is_held_back
@@ -268,6 +275,32 @@ impl Taking {
             Verdict::Refuted => Err(Failure::Refuted),
             Verdict::Drifted(finding) => Err(Failure::Drifted(finding)),
         }
+    }
+
+    /// A state that may be borrowed doesn't count while the job can do without it.
+    ///
+    /// | case | the snapshot |
+    /// | --- | --- |
+    /// | a further step is coming | waits for that step's hash |
+    /// | none is, and the saved data can rebuild the state | is given up |
+    /// | none is, and only the workers have the state | counts, with a warning. Waiting would lose committed steps |
+    fn judge_borrowed(&mut self, cx: &mut Context, newest: NewestResult, hash: u64) -> Result<Option<u64>, Failure> {
+        if self.is_taken_on_trust {
+            return Ok(Some(hash));
+        }
+        if !newest.is_held_back && newest.comparison == Comparison::Shares {
+            return Ok(None);
+        }
+        if !newest.is_held_back && Protection::of(cx).allows_commit(cx) {
+            return Err(Failure::MayBeBorrowed);
+        }
+        self.is_taken_on_trust = true;
+        cx.note(format!(
+            "warning: the job needs a snapshot of step {}, and takes it from loops that have flushed or left. No earlier \
+             hash can check it, so it is right only if they had put back any state that they borrowed",
+            self.manifest.step
+        ));
+        Ok(Some(hash))
     }
 
     /// Gives the slices of lost, failed and straggling writers to other holders, and looks for what has been put.
