@@ -67,6 +67,13 @@ outvoted the nine until their hosts had used up their restarts.
 Each host remembers the first and last epoch in which each of its workers took a step, and reports them with the submissions, so a takeover loses nothing
 (`mismatch/seniority.rs`). The steps that the stale host took alone stay committed.
 
+Sweeps found two faults in this rule.
+- One returning worker outweighed the lone host however many other hosts agreed with it (seed 73969254 on `5ca7879`: one against four). So one stale worker could
+  end several healthy hosts, which the rule was meant to prevent. When returning members challenge a lone host, the group on more hosts now leads, and those who came
+  before decide only among equals. The price is that two stale hosts outvote the first healthy worker to return, as they would if both had taken a step.
+- A member that exited after it had submitted was reported without its epochs, as if it had never taken a step. Any returning worker then came before it, and the
+  wrong one was named (seed 92198673 on `fe7a2dc`). Its host now keeps those epochs for as long as it is a member.
+
 ### What about a culprit that is restarted for ever?
 Each of its returns costs the job one attempt and two epochs, and each process has a new identity, so holding anything
 against the worker is useless. A mismatch that names only newcomers is now held against their host, like a removal: from the

@@ -126,8 +126,6 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - The checker knows that steps were given up only if some worker had applied one. A learner that starts over for another reason is reported, even where `docs/api.md` allows it.
 
 ## Second readings
-- One returning worker outweighs a host that has had the job to itself, however many new hosts agree with that host. The oracle excuses it,
-  and the limits list it, but those hosts are evidence that is not used.
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.

@@ -11,11 +11,12 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use self::seniority::Seniority;
 pub use self::seniority::Tenure;
 use crate::catalogue::Catalogue;
 use crate::membership::Membership;
 use crate::tensor::{Key, Signature};
-use crate::{Epoch, Rank, Step, WorkerId};
+use crate::{Epoch, HostId, Rank, Step, WorkerId};
 
 /// What one member has done in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,6 +100,8 @@ impl Mismatch {
 /// the wrong. [`seniority::veterans`] says who they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Weight {
+    /// Counted only if [`Seniority::is_challenged`].
+    hosts: usize,
     veterans: usize,
     members: usize,
 }
@@ -107,8 +110,9 @@ pub struct Weight {
 pub struct Case<'a> {
     step: Step,
     membership: &'a Membership,
+    seniority: Seniority,
     /// By rank.
-    is_veteran: Vec<bool>,
+    hosts: Vec<HostId>,
     postures: Vec<Posture>,
     catalogue: &'a Catalogue,
     /// For each name and rank, what was submitted under it.
@@ -145,8 +149,9 @@ impl<'a> Case<'a> {
             }
         }
         let postures = conduct.iter().map(|member| member.posture).collect();
-        let is_veteran = seniority::veterans(membership, newcomers, conduct);
-        Some(Self { step, membership, is_veteran, postures, catalogue, sent })
+        let seniority = seniority::veterans(membership, newcomers, conduct);
+        let hosts = membership.workers().map(|worker| worker.host).collect();
+        Some(Self { step, membership, seniority, hosts, postures, catalogue, sent })
     }
 
     /// Whether the leading group would stay ahead even if every member that is late sided with the second.
@@ -159,8 +164,9 @@ impl<'a> Case<'a> {
     }
 
     fn weight(&self, ranks: &[Rank]) -> Weight {
-        let veterans = ranks.iter().filter(|rank| self.is_veteran[rank.0 as usize]).count();
-        Weight { veterans, members: ranks.len() }
+        let veterans = ranks.iter().filter(|rank| self.seniority.is_veteran[rank.0 as usize]).count();
+        let hosts = || BTreeSet::from_iter(ranks.iter().map(|rank| self.hosts[rank.0 as usize])).len();
+        Weight { hosts: if self.seniority.is_challenged { hosts() } else { 0 }, veterans, members: ranks.len() }
     }
 
     fn workers(&self, ranks: &[Rank]) -> Vec<WorkerId> {

@@ -46,6 +46,7 @@ use crate::membership::HostInfo;
 use crate::message::{
     CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble,
 };
+use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
 use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
@@ -70,6 +71,8 @@ pub struct Host {
     plan: Option<Arc<KnownPlan>>,
     planned: Option<(AttemptId, u64)>,
     workers: BTreeMap<Serial, Worker>,
+    /// Of the members that have exited, since what they have submitted is still judged.
+    last_tenures: BTreeMap<Serial, Tenure>,
     /// The serials of its members, and the last epoch that may have changed them.
     crew: (Vec<Serial>, Epoch),
     /// Workers that have been launched and have not attached yet.
@@ -110,6 +113,7 @@ impl Host {
             plan: None,
             planned: None,
             workers: BTreeMap::new(),
+            last_tenures: BTreeMap::new(),
             crew: Default::default(),
             starting: 0,
             leaving: false,
@@ -227,7 +231,7 @@ impl Host {
                 if let Some(open) = self.attempt.as_ref().filter(|open| open.id == attempt) {
                     self.cx.send(ToLeader::Report(
                         attempt,
-                        Report::Testimony(open.testimony(|serial| self.workers.get(&serial)?.tenure)),
+                        Report::Testimony(open.testimony(|serial| self.tenure(serial))),
                     ));
                 }
             }
@@ -375,6 +379,7 @@ impl Host {
         let members = self.cx.record.membership.crew(self.cx.id()).into_iter().flat_map(|crew| &crew.members);
         let crew: Vec<Serial> = members.map(|member| member.serial).collect();
         if crew != self.crew.0 {
+            self.last_tenures.retain(|serial, _| crew.contains(serial));
             self.crew = (crew, self.cx.record.epoch());
         }
         self.begun = self.cx.record.attempt;

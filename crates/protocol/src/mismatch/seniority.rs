@@ -15,11 +15,20 @@ pub struct Tenure {
     pub last: Epoch,
 }
 
-/// For each rank, whether it is a veteran. Those are the members of the last step.
+/// What makes one group of members count for more than another.
+pub struct Seniority {
+    /// By rank.
+    pub is_veteran: Vec<bool>,
+    /// Members that are back have challenged a lone host. Neither side is then sure to be right, so the group that is
+    /// on more hosts leads, and the veterans decide only among equals.
+    pub is_challenged: bool,
+}
+
+/// The veterans are the members of the last step.
 ///
 /// But one host that has had the job to itself has only agreed with itself. If members are back who took steps before
 /// any of its workers did, they are the veterans. The same holds against one host that has not taken a step yet.
-pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, conduct: &[&Conduct]) -> Vec<bool> {
+pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, conduct: &[&Conduct]) -> Seniority {
     let members = || membership.workers().zip(conduct.iter().map(|member| member.tenure));
     let mut successors: Vec<_> = members().filter(|(worker, _)| !newcomers.contains(worker)).collect();
     if successors.is_empty() {
@@ -30,9 +39,10 @@ pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, conduct
     let came_before = |tenure: Tenure| took_over.is_none_or(|first| tenure.last < first);
     let predecessors: Vec<bool> = members().map(|(_, tenure)| tenure.is_some_and(came_before)).collect();
     if hosts.len() == 1 && predecessors.contains(&true) {
-        return predecessors;
+        return Seniority { is_veteran: predecessors, is_challenged: true };
     }
-    membership.workers().map(|worker| !newcomers.contains(&worker)).collect()
+    let is_veteran = membership.workers().map(|worker| !newcomers.contains(&worker)).collect();
+    Seniority { is_veteran, is_challenged: false }
 }
 
 #[cfg(test)]
@@ -51,7 +61,7 @@ mod tests {
         };
         let act = |letter| Conduct { tenure: tenure(letter), ..Conduct::default() };
         let (record, conduct) = (record(members), Vec::from_iter(members.to_lowercase().chars().map(act)));
-        let veterans = veterans(&record.membership, &record.newcomers, &Vec::from_iter(&conduct));
+        let veterans = veterans(&record.membership, &record.newcomers, &Vec::from_iter(&conduct)).is_veteran;
         members.chars().zip(veterans).filter_map(|(letter, is_veteran)| is_veteran.then_some(letter)).collect()
     }
 

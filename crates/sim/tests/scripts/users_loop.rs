@@ -1,7 +1,6 @@
 //! How loops end, who is blamed, and workers that keep giving their step up.
 
-use instep_protocol::message::DecisionKind;
-use instep_protocol::message::ToHost;
+use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 fn with_a_spare() -> Setup {
@@ -217,5 +216,49 @@ fn a_joiner_whose_first_loop_ends_before_the_newest_step_goes_on_with_its_second
         });
         job.release(committed);
         job.expect_within(secs(5), "it has taken a step", |job| job.committed() > 21);
+    });
+}
+
+/// Host 0 steps aside, and its worker will be wrong when it is back. Host 1 has the job to itself meanwhile.
+fn leave_the_job_to_host_1(job: &mut Script, is_new: bool) -> Vec<String> {
+    let first = job.status().members;
+    job.make_step_aside(0, 0, secs(5));
+    job.run_until("it is aside", |job| job.status().members.len() < first.len());
+    if is_new {
+        job.start_host(1);
+    }
+    job.run_steps(3);
+    job.make_stale(0, 0);
+    Vec::from_iter(first.into_iter().filter(|worker| !job.status().members.contains(worker)))
+}
+
+#[test]
+fn a_worker_that_comes_back_does_not_outvote_a_lone_host_that_a_new_host_agrees_with() {
+    Setup { hosts: 1, late_hosts: 2, ..Setup::default() }.play(|job| {
+        let stale = leave_the_job_to_host_1(job, true);
+        // Both newcomers are admitted in one epoch.
+        job.command(Command::Resize { min_workers: Some(3), max_workers: None });
+        job.start_host(2);
+        job.run_until("there is a mismatch", |job| job.status().mismatches > 0);
+        assert_eq!(job.status().last_mismatch.unwrap().workers, stale);
+    });
+}
+
+#[test]
+fn a_member_that_has_exited_keeps_its_seniority_in_a_mismatch() {
+    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let stale = leave_the_job_to_host_1(job, false);
+        let question = job.intercept("the leader's question", |request| {
+            matches!(request, Request::ToHost { host: 1, message: ToHost::Inquire(_), .. })
+        });
+        let rosters = job.hold(|it| matches!(it, Request::ToCoordinator { message: ToLeader::Roster(_), .. }));
+        job.kill_worker(1, 0);
+        job.run_for(ms(5));
+        job.release(question);
+        job.run_for(ms(5));
+        job.release(rosters);
+        job.run_until("there is a mismatch", |job| job.status().mismatches > 0);
+        assert_eq!(job.status().last_mismatch.unwrap().workers, stale);
     });
 }

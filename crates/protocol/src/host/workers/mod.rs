@@ -58,7 +58,7 @@ pub struct Worker {
     /// It waits for the commit of what it has been given.
     is_flushing: bool,
     knows_members_of: Option<Epoch>,
-    pub tenure: Option<Tenure>,
+    tenure: Option<Tenure>,
     rest: Option<Rest>,
     /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
     finished_by: Option<AttemptId>,
@@ -144,8 +144,18 @@ impl Host {
     }
 
     pub fn handle_gone(&mut self, serial: Serial) {
-        self.finished_by = self.workers.remove(&serial).and_then(|worker| worker.finished_by).or(self.finished_by);
+        if let Some(worker) = self.workers.remove(&serial) {
+            self.finished_by = worker.finished_by.or(self.finished_by);
+            if let Some(tenure) = worker.tenure.filter(|_| self.crew.0.contains(&serial)) {
+                self.last_tenures.insert(serial, tenure);
+            }
+        }
         self.tend_workers();
+    }
+
+    /// When a member has taken steps, if it has.
+    pub(super) fn tenure(&self, serial: Serial) -> Option<Tenure> {
+        self.workers.get(&serial).map_or_else(|| self.last_tenures.get(&serial).copied(), |worker| worker.tenure)
     }
 
     /// The worker's process was awake a moment ago.
