@@ -205,4 +205,29 @@ SCRIPTED = [
         [Edit("protocol/src/host/supply.rs", "location.replicas.extend(others.collect::<Vec<_>>());", "drop(others);")],
         "a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it",
     ),
+    scripted(
+        "hosts-not-counted",
+        [
+            Edit(
+                "protocol/src/mismatch.rs",
+                "if self.seniority.is_challenged",
+                "if false && self.seniority.is_challenged",
+            )
+        ],
+        "a_worker_that_comes_back_does_not_outvote_a_lone_host_that_a_new_host_agrees_with",
+    ),
+    scripted(
+        "exited-member-has-no-tenure",
+        [Edit(WORKERS, "self.last_tenures.insert(serial, tenure);", "let _ = tenure;")],
+        "a_member_that_has_exited_keeps_its_seniority_in_a_mismatch",
+    ),
+    scripted(
+        "borrowed-state-believed",
+        [
+            Edit(
+                "protocol/src/coordinator/durability/proof.rs", "if !may_be_borrowed {", "if !may_be_borrowed || true {"
+            )
+        ],
+        "a_state_that_all_have_borrowed_alike_at_a_break_is_in_no_snapshot",
+    ),
 ]

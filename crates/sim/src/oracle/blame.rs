@@ -1,6 +1,8 @@
 //! Promise 4: a mismatch is named alike to all, only where there is one, and is raised only on those whom it names.
 //! `progress` bounds how long that takes.
 
+use std::collections::BTreeSet;
+
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::{AttemptId, Epoch, JobId, Rank, Step, WorkerId};
 
@@ -85,7 +87,7 @@ impl Oracle {
     }
 
     /// Whether the other members surely count for more than this one. Members of the step before count first, unless
-    /// they are all on one host and somebody is back who took steps before them.
+    /// they are all on one host, no other host agrees with them, and somebody is back who took steps before them.
     fn is_outweighed(&self, origin: Origin, seen: &Seen, culprit: WorkerId) -> bool {
         let Origin { job, parent, .. } = origin;
         let Some(before) = self.attempts.get(&parent).filter(|_| seen.step > Step(1)) else {
@@ -108,13 +110,15 @@ impl Oracle {
             entrants().filter(came_before).map(|it| it.id).eq([culprit])
         };
         let is_unsure = successors.iter().all(|it| before.members.contains(&it.id) && !has_stayed(&it.id));
-        if is_unsure && successors.iter().any(|it| is_lone_predecessor(it.id.host)) {
+        let other_hosts = BTreeSet::from_iter(seen.members.iter().filter(|it| **it != culprit).map(|it| it.host));
+        let is_one_against_one = other_hosts.len() == 1;
+        if is_unsure && is_one_against_one && successors.iter().any(|it| is_lone_predecessor(it.id.host)) {
             return false;
         }
         if successors.iter().all(|it| it.id.host == successors[0].id.host) {
             let predecessors = entrants().filter(|it| successors.iter().all(|later| it.came_before(later)));
             match Vec::from_iter(predecessors.map(|it| it.id))[..] {
-                [only] if only == culprit => return false,
+                [only] if only == culprit && is_one_against_one => return false,
                 [_, ..] if matches!(successors[..], [only] if only.id == culprit && has_stayed(&culprit)) => {
                     return true;
                 }
