@@ -39,6 +39,7 @@ use self::records::Records;
 pub use self::records::{Answers, Authority};
 use self::saved::Loss;
 pub use self::saved::{Application, Applied};
+pub use self::snapshots::Hasher;
 pub use self::takeovers::{HostKnowledge, LeaderKnowledge, rebuildable};
 pub(crate) use self::violation::demand;
 pub use self::violation::{Harm, Promise, Violation, broken, broken_as};
@@ -84,6 +85,8 @@ pub struct Oracle {
     attempts: FxHashMap<AttemptId, Seen>,
     /// The first attempt that was seen in each epoch.
     epochs: BTreeMap<(JobId, Epoch), AttemptId>,
+    /// The workers that have hashed their states for each snapshot.
+    hashers: FxHashMap<u64, Vec<Hasher>>,
     pub records: Records,
     pub copies: Copies,
     pub notices: notices::Notices,

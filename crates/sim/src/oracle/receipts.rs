@@ -94,6 +94,8 @@ pub struct WorkerHistory {
     ties: FxHashSet<AttemptId>,
     /// And those whose unknown result has.
     unknown_results: FxHashSet<AttemptId>,
+    /// The snapshots that it has hashed its state for since its last load, each with that state.
+    pub hashed_for: Vec<(u64, Option<Position>)>,
 }
 
 impl WorkerHistory {
@@ -104,7 +106,7 @@ impl WorkerHistory {
 }
 
 impl Oracle {
-    fn history(&mut self, worker: WorkerId) -> &mut WorkerHistory {
+    pub(super) fn history(&mut self, worker: WorkerId) -> &mut WorkerHistory {
         self.histories.entry(worker).or_default()
     }
 
@@ -307,7 +309,9 @@ impl Oracle {
         storage: &Storage,
     ) -> Result<(), Violation> {
         let (had, was_replayed) = (self.history(worker).last, std::mem::take(&mut self.history(worker).was_replayed));
-        if let Some(had) = had.filter(|had| was_sound && had.step >= step) {
+        let hashed_for = std::mem::take(&mut self.history(worker).hashed_for);
+        let is_tied = hashed_for.iter().any(|(snapshot, at)| *at == had && self.is_snapshot_tied(*snapshot, worker));
+        if let Some(had) = had.filter(|had| was_sound && !is_tied && had.step >= step) {
             // A replay is checked against the hash in the next step. Without that step it is done again.
             let took_part = !was_replayed && self.attempts[&had.attempt].members.contains(&worker);
             let sending = self.history(worker).sending.filter(|_| !took_part);

@@ -17,7 +17,7 @@ use super::script::{self, Move};
 use super::state::{read_round, shards_of};
 use super::{Input, SOCKET_DELAY, State, User, UserStep, Whim, name};
 use crate::ledger::LedgerId;
-use crate::oracle::{Application, Entrant, broken};
+use crate::oracle::{Application, Entrant, Hasher, broken};
 use crate::scenario::Scenario;
 use crate::world::{Event, Pid, World, ms, trace};
 use crate::{Promise, agent};
@@ -130,6 +130,16 @@ impl Process for Simulated<'_> {
                 self.user.unanswered_reports += 1;
                 self.user.reported_drifts += 1;
                 self.world.oracle.has_given_a_worker_up |= self.user.is_wrong_for_the_third_time();
+            }
+            ToAgent::HashedForSnapshot { snapshot, .. } => {
+                let (id, ledger) = (self.id, &self.world.ledgers[LedgerId::FLEET.0].state);
+                let hasher = Hasher {
+                    id,
+                    has_drifted: self.user.drifted.is_some(),
+                    is_veteran: ledger.membership.contains(id) && !ledger.newcomers.contains(&id),
+                    is_hash_saved: ledger.hash_after(self.world.oracle.applied_by(id)).is_some(),
+                };
+                self.world.oracle.hashes_for_snapshot(snapshot, hasher);
             }
             _ => {}
         }

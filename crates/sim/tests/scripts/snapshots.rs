@@ -335,3 +335,14 @@ fn the_only_copy_of_a_state_is_saved_at_a_flush_with_a_warning() {
         job.settle();
     });
 }
+
+#[test]
+fn two_members_that_differ_in_the_last_snapshot_both_load_the_state_again() {
+    Setup { hosts: 2, last_step: Some(20), ..Setup::default() }.play(|job| {
+        job.run_until("step 19 is applied", |job| job.applied_on(0).iter().all(|step| step.0 == 19));
+        job.make_drift(0, 0);
+        job.run_until("every host has gone", |job| (0..2).all(|host| !job.is_running(host)));
+        assert!(job.has_logged("a replay must show") && job.count("loops finished") >= 2);
+        assert_eq!(job.snapshot(), Some(20));
+    });
+}
