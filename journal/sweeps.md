@@ -18,7 +18,7 @@ once, and had not been used before. The second run followed a fix for the first 
 | 92103024, 92040997 (everyday) | `fe7a2dc` | The job waits for a sign of life from members. | Fixed: [the first](#waits-for-repairs-and-lost-data) and [the second](#the-last-round). |
 | 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | [Fixed](#waits-for-repairs-and-lost-data). |
 | 92118745 (everyday) | `fe7a2dc` | A step is given up although a host holds it. | [Fixed](#the-last-round). |
-| 92198673 (everyday) | `fe7a2dc` | The oracle objects to who is named for a mismatch of two. | Open. |
+| 92198673 (everyday) | `fe7a2dc` | The wrong one of two members is named for a mismatch. The other had just exited, and its host had forgotten its seniority. | Fixed ([mismatch.md](mismatch.md)). |
 | 91159474, 91141429 | `aa33e57` | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | Open. |
 | 91027895, 91185924 | `aa33e57` | The job waits for a damaged commit record. | Open. |
 | 93039640 | `fe7a2dc` | The snapshot gets 2,234 steps old. | Open. |
@@ -85,6 +85,8 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 74370101 * | A drift and a wrong replay flipped the same bit, which left a sound state. | They flip different bits. |
 | 75836816 | A second job was created on an emptied ledger, which was emptied again and adopted the first. The oracle went on following the second. | It follows the job of the newest fence. |
 | 73373711 | A loss was accepted, the ledger was rolled back and took further steps, and the one disk with the loss returned. The job stopped, although the loss had no step of its own. That is right: the leader would see the same if those steps had come first, and the operator had given them up as absent hosts'. | The oracle allows that wait, if the ledger's term could not know of the loss. |
+| 75174696 | The other members left between a drift's injection and the step that it struck, and a lone member's drift is a documented limit. | The drift waits until the worker has taken a step with another member. |
+| 76004073 | A snapshot found a tie between two members, and both rightly loaded the state again. The oracle knew only of ties that a step finds. | It knows of both. |
 | 75241166 | An empty set of witnesses counted as a quorum of a job that no disk held. | A disk must hold it. |
 | 73053509, 73509529, 73531798, 73813582, 73813518, 73022456 | Errors of the oracle that the full sweep had found too. These seeds pass on 89cf597, and were not studied one by one. | |
 
@@ -114,13 +116,7 @@ Each cause has a script that fails without its fix.
 | 104078654, 104325046 | An error of the oracle. It took the last fence before an initial state was loaded for the term that had saved it. | It notes that term. |
 
 ### Not fixed
-| seed | commit | what happens |
-| --- | --- | --- |
-| 75174696 | a796196 | The other members leave just after a drift is injected, and a lone member's drift is a documented limit. The fault should not strike then. |
-| 76004073 | a796196 | A snapshot finds a tie between two members, and both rightly load the state again. The oracle knows only of ties that a step finds. |
-
-Seed 73969254 also shows a weakness of the rule of seniority. One worker that had been away longest outranked four, since the two
-of them that had stayed were on one host, although the other two had taken steps with those.
+None is left of the seeds that failed up to `a796196`.
 
 ### Waits for repairs and lost data
 Each cause has a script in `lost_data.rs` that fails without its fix.

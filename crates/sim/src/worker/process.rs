@@ -214,7 +214,11 @@ impl Process for Simulated<'_> {
             user.was_wrong_in_tie &= user.epochs.as_ref().is_none_or(|epochs| *epochs.end() != epoch);
             user.epochs = Some(user.epochs.as_ref().map_or(epoch, |epochs| *epochs.start())..=epoch);
         }
-        if std::mem::take(&mut user.drifts) {
+        // A lone member's drift is a documented limit. If the others have left since the fault, it waits for their return.
+        let ledger = &world.ledgers[LedgerId::FLEET.0].state;
+        let veterans = || ledger.membership.workers().filter(|worker| !ledger.newcomers.contains(worker));
+        let is_alone = user.drifts && !replayed && veterans().eq([*id]);
+        if !is_alone && std::mem::take(&mut user.drifts) {
             user.state.0[world.rng.usize(..world.scenario.words as usize)] ^= 1;
             user.drifted = Some(step);
             user.drifted_as_learner = replayed;

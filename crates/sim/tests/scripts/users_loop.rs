@@ -262,3 +262,17 @@ fn a_member_that_has_exited_keeps_its_seniority_in_a_mismatch() {
         assert_eq!(job.status().last_mismatch.unwrap().workers, stale);
     });
 }
+
+#[test]
+fn a_drift_strikes_only_once_the_member_has_another_to_be_compared_with() {
+    Setup { hosts: 2, late_hosts: 2, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.run_for(ms(10));
+        job.give_notice(1);
+        job.run_until_members(1);
+        job.make_drift(0, 0);
+        job.run_steps(30);
+        [2, 3].into_iter().for_each(|host| job.start_host(host));
+        job.run_until("the drift is found", |job| job.count("drifts healed") == 1);
+    });
+}
