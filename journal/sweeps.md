@@ -157,6 +157,20 @@ Aimed sweeps give every run the same few faults, which makes these failures seve
 | `bf49ea7`+ | 50,000 from 81,300,000 | C: `SwapDisk,AcceptLoss,LedgerBack,NewFleet,SecondLedger,PausedRestore,DiskLoss,Blackout,ChangeStore,Isolate,DiskFull` | 2 | 3 |
 | `b03f772` | 40,000 from 81,400,000 | D: `StrayRun,SecondLedger,StoreBack,LedgerBack,StoreDamage,PausedRestore,AcceptLoss,Blackout,KillCoordinator,ChangeStore,Isolate` | | 1 |
 
+The rule on [refusals after a lost fence](shared-store.md#two-live-leaders-and-a-lost-fence) was swept with
+E: `SecondLedger,StoreBack,LedgerBack,PausedRestore,Isolate,KillMachine,NewFleet,SwapDisk,AcceptLoss,DiskHung`, and with F, which has `PauseCoordinator` after
+`PausedRestore` and no `DiskHung`. The builds were near `6a2d753`, and the first two were made before it landed.
+
+| build | seeds | failures |
+| --- | --- | --- |
+| first | 19,200 from 0 | 13472 waits for a lost shard, although the oracle finds no need. Open. |
+| first | 40,000 from 102,000,000 (D) | 102026126 waits for an emptied store at step 0. Not read. |
+| first | 30,000 from 102,100,000 (E) | 102117476 is like 73373711, and has a script beside that one's. |
+| second | 19,200 from 0, and 40,000 everyday seeds from 102,300,000 | none |
+| second | 60,000 from 102,200,000 (E) | **102217788** is a second history, which `ab523cf3` has since fixed. 102221668 waits for a lost shard. Open. |
+| third | 19,200 from 0 | none |
+| third | 60,000 from 102,400,000 (F) | **102427794 and 102440236** give up steps that can be rebuilt. In both, a rival's later term has overtaken the loss, as in the seeds that `110b190` and `880d496` answer. They pass after those, perhaps only by chance. In 102436591 a leader that wakes reports two real histories, and the oracle finds no excuse for the wait. Open. |
+
 ### Failures of the system
 [shared-store.md](shared-store.md) has the reasons. Each has a script in `shared_store.rs` or `takeovers.rs` that fails without its fix.
 
