@@ -346,3 +346,20 @@ fn two_members_that_differ_in_the_last_snapshot_both_load_the_state_again() {
         assert_eq!(job.snapshot(), Some(20));
     });
 }
+
+#[test]
+fn a_snapshot_that_the_loop_has_spoilt_is_soon_taken_again_whatever_failed_before() {
+    Setup { hosts: 1, late_hosts: 1, borrows: true, ..Setup::default() }.play(|job| {
+        // A new leader has not seen the loop borrow the state.
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_steps(2);
+        let ledger = job.stop_ledger();
+        job.kill_worker(0, 0);
+        job.start_host(1);
+        job.run_until("snapshots keep failing", |job| job.status().failed_snapshots >= 10);
+        job.end(ledger);
+        job.run_until("one is spoilt", |job| job.status().snapshot_failure.is_some_and(|it| it.contains("its bytes")));
+        job.expect_within(secs(1), "the next is saved", |job| job.snapshot() > Some(0));
+    });
+}

@@ -247,7 +247,8 @@ impl Snapshots {
         let why = match outcome {
             Ok(()) => return,
             Err(Failure::Refuted) if !self.holds_loop => {
-                self.holds_loop = true;
+                // The remedy is known, so earlier failures of other kinds don't lengthen the pause before the next try.
+                (self.holds_loop, self.failures) = (true, 0);
                 "its bytes are not that step's result. From now on the loop waits while the state is copied".into()
             }
             Err(Failure::Refuted) => {
