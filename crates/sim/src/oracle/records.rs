@@ -398,7 +398,15 @@ impl Records {
                 |record: &CommitRecord| self.descends(record.ballot(), missed.ballot) && record.state() >= missed.state;
             let is_shared =
                 |record: &CommitRecord| self.descends(missed.ballot, record.ballot()) && record.state() >= missed.state;
-            terms().find_map(|ours| self.why_unknown(ours.ballot, missed, |record| tells(record) || is_shared(record)))
+            terms().find_map(|ours| {
+                // A host that restarts brings the term's own record, whose later steps are not the missed ones.
+                let is_evidence = |record: &CommitRecord| {
+                    self.descends(missed.ballot, record.ballot()) || record.ballot() != ours.ballot
+                };
+                self.why_unknown(ours.ballot, missed, |record| {
+                    is_evidence(record) && (tells(record) || is_shared(record))
+                })
+            })
         })
     }
 

@@ -2,6 +2,7 @@
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::message::{DecisionKind, ToLeader};
+use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
@@ -389,5 +390,32 @@ fn a_record_that_lands_late_begins_the_takeover_wait_again() {
         job.restore_ledger(LedgerBackup::EMPTY);
         job.land_late(record, secs(11));
         job.settle();
+    });
+}
+
+#[test]
+fn two_histories_need_an_operator_also_after_a_host_has_shown_the_rival_its_own_steps() {
+    Setup { etcd: true, ..with_a_store() }.play(|job| {
+        let step = job.committed() + 2;
+        let record = job.intercept("the step's record", move |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.step.0 == step)
+        });
+        job.release(record);
+        let entry = job.intercept("its entry", |request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Commit(_)))
+        });
+        job.black_out();
+        job.lose_newest_record();
+        job.allow_excused_fork();
+        let rival = job.start_rival(job.back_up_ledger());
+        (0..3).for_each(|host| job.start_host(host));
+        job.run_until_committed(step + 1);
+        job.kill_host(0);
+        job.start_host(0);
+        job.run_steps(5);
+        job.kill_coordinator(rival);
+        job.release(entry);
+        job.settle_with_operator();
+        assert_eq!(job.count("waits: two histories"), 1);
     });
 }
