@@ -12,7 +12,6 @@ use rustc_hash::FxHashSet;
 use super::{Fault, Sequel, Victim, pause};
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
-use crate::oracle::Authority;
 use crate::storage::{Disk, DiskContents, FOREIGN_JOB, StoreContents, StoreId};
 use crate::world::{Event, ms};
 
@@ -147,17 +146,7 @@ impl Cluster {
         let left: FxHashSet<PieceKey> = rest.pieces().collect();
         let lost: Vec<PieceKey> = storage.store(id).contents.pieces().filter(|key| !left.contains(key)).collect();
         self.may_lose(lost.iter().filter(|key| storage.copies(key) == 0)).then_some(())?;
-
-        let store = self.world.storage.store_mut(id);
-        let newest = rest.newest().map(|slot| slot.record.id);
-        self.world.oracle.records.loses(Authority::Store(id), |record| Some(record) > newest);
-        store.was_emptied |= rest.records.is_empty();
-        store.destroyed.extend(lost);
-        let copies: FxHashSet<_> = rest.copies().collect();
-        store.destroyed_copies.extend(store.contents.copies().filter(|copy| !copies.contains(copy)));
-        let had: FxHashSet<PieceKey> = store.contents.pieces().collect();
-        store.restored.extend(left.difference(&had).map(|key| (*key, self.world.now)));
-        store.contents = rest;
+        self.world.change_store(id, rest);
         Some(())
     }
 

@@ -356,7 +356,7 @@ impl World {
             let store = self.storage.store_mut(id);
             store.backup = Default::default();
             if Some(id) != new_store && store.contents.newest().is_some() {
-                store.contents = Default::default();
+                self.change_store(id, Default::default());
             }
         }
     }

@@ -191,6 +191,20 @@ enum Handling {
 }
 
 impl World {
+    /// Something other than the job changes what a store holds. The oracle learns what is destroyed.
+    pub fn change_store(&mut self, id: StoreId, rest: StoreContents) {
+        let store = self.storage.store_mut(id);
+        let newest = rest.newest().map(|slot| slot.record.id);
+        self.oracle.records.loses(Authority::Store(id), |record| Some(record) > newest);
+        store.was_emptied |= rest.records.is_empty();
+        let [had, left] = [&store.contents, &rest].map(|contents| contents.pieces().collect::<FxHashSet<_>>());
+        store.destroyed.extend(had.difference(&left));
+        let copies: FxHashSet<_> = rest.copies().collect();
+        store.destroyed_copies.extend(store.contents.copies().filter(|copy| !copies.contains(copy)));
+        store.restored.extend(left.difference(&had).map(|key| (*key, self.now)));
+        store.contents = rest;
+    }
+
     fn handling(&mut self, store: StoreId) -> Handling {
         let Store { down_until, flaky_until, slow_down_until, .. } = *self.storage.store(store);
         if self.now < down_until {

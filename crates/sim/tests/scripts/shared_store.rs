@@ -419,3 +419,27 @@ fn two_histories_need_an_operator_also_after_a_host_has_shown_the_rival_its_own_
         assert_eq!(job.count("waits: two histories"), 1);
     });
 }
+
+#[test]
+fn a_stray_run_is_not_blamed_for_what_the_creation_of_another_job_takes_from_its_store() {
+    with_a_store().play(|job| {
+        job.black_out();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.allow_excused_fork();
+        job.start_stray_run();
+        job.run_steps(2);
+        let (stray, step) = (job.stray_coordinator(), job.committed() + 1);
+        let entry = job.intercept("the entry of its next step's record", move |request| {
+            matches!(request, Request::Append { coordinator, item: Item::Entry(entry) }
+                if coordinator == stray && matches!(&entry.body, Body::Commit(update) if !update.segments.is_empty()))
+        });
+        let store = job.new_store();
+        job.set_store_flag(Some(store));
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        job.run_until("another job is created", |job| job.count("jobs created") == 2);
+        job.release(entry);
+        job.run_until_committed(step);
+    });
+}
