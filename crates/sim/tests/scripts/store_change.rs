@@ -284,3 +284,15 @@ fn a_job_returns_to_a_full_store_while_only_its_disks_have_the_snapshot() {
         job.settle();
     });
 }
+
+#[test]
+fn an_object_that_no_host_can_copy_is_replaced_long_before_the_scrub_would_have_come_to_it() {
+    Setup { store: true, state_bytes: 512 << 20, timings: 2, ..Setup::default() }.play(|job| {
+        let last = job.ledger().commit.needed().filter(|it| it.key.step.0 == 0).last().unwrap();
+        job.make_unreadable(last.object);
+        (0..3).for_each(|host| job.damage_disk(host, |disk| drop(disk.pieces.remove(&last.key))));
+        job.begin_decision(change_to(None), false);
+        job.expect_within(secs(20), "the job has left its store", |job| job.ledger().commit.store.is_none());
+        job.settle();
+    });
+}

@@ -133,6 +133,13 @@ impl ScrubReads {
     }
 }
 
+/// A host could not read this object. The scrub reads it next, since its turn may be an hour away in a large snapshot.
+pub fn suspect(cx: &mut Context, object: ObjectName, error: String) {
+    if cx.store_health.suspect.is_none() && cx.committed.needed().any(|location| location.object == object) {
+        count_error(cx, object, error);
+    }
+}
+
 fn count_error(cx: &mut Context, object: ObjectName, error: String) {
     let first = Suspect { object, error: String::new(), errors: 0, since: cx.now, has_store_answered: false };
     let suspect = cx.store_health.suspect.get_or_insert(first);

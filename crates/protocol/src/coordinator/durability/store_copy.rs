@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::copies;
 use super::disk_copies::DiskCopies;
 use super::scrub::report_damage;
+use super::{copies, scrub_reads};
 use crate::clock::ms;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
@@ -133,8 +133,13 @@ impl DiskCopier {
     }
 
     pub fn handle_copied(&mut self, cx: &mut Context, host: HostId, id: CopyId, error: Option<CopyError>) {
-        if id.of == self.id {
-            self.copies.handle_answer(cx, host, id.part, error.as_ref());
+        if id.of != self.id {
+            return;
+        }
+        self.copies.handle_answer(cx, host, id.part, error.as_ref());
+        if let (Some(error @ CopyError::Fetch(_)), Some(locations)) = (error, self.objects.get(id.part as usize)) {
+            let error = format!("{}: {error}", cx.fleet.name(host));
+            scrub_reads::suspect(cx, locations[0].object, error);
         }
     }
 
