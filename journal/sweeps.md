@@ -87,6 +87,7 @@ Each has a script in `crates/sim/tests/scripts` that fails without its fix, unle
 | 73373711 | A loss was accepted, the ledger was rolled back and took further steps, and the one disk with the loss returned. The job stopped, although the loss had no step of its own. That is right: the leader would see the same if those steps had come first, and the operator had given them up as absent hosts'. | The oracle allows that wait, if the ledger's term could not know of the loss. |
 | 75174696 | The other members left between a drift's injection and the step that it struck, and a lone member's drift is a documented limit. | The drift waits until the worker has taken a step with another member. |
 | 76004073 | A snapshot found a tie between two members, and both rightly loaded the state again. The oracle knew only of ties that a step finds. | It knows of both. |
+| 103525741, with `--faults Drift,Dawdle,Aside,Mistake` | After an epoch that no worker saw, the oracle allowed that any one host's members had stayed, but not that only some of them had. The rule of seniority had applied. | It allows that too. |
 | 75241166 | An empty set of witnesses counted as a quorum of a job that no disk held. | A disk must hold it. |
 | 73053509, 73509529, 73531798, 73813582, 73813518, 73022456 | Errors of the oracle that the full sweep had found too. These seeds pass on 89cf597, and were not studied one by one. | |
 

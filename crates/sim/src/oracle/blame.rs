@@ -103,11 +103,13 @@ impl Oracle {
             [&|it| has_stayed(&it.id), &|it| before.members.contains(&it.id), &|it| it.epochs.is_none()];
         let mut successors = choices.into_iter().map(|is_one| Vec::from_iter(entrants().filter(is_one)));
         let successors = successors.find(|all| !all.is_empty()).unwrap_or_default();
-        // If nobody has surely stayed, the workers of any one host may be the only ones who have.
+        // If nobody has surely stayed, any workers of one host may be the only ones who have.
         let is_lone_predecessor = |host| {
-            let came_before =
-                |it: &&Entrant| successors.iter().all(|later| later.id.host != host || it.came_before(later));
-            entrants().filter(came_before).map(|it| it.id).eq([culprit])
+            let is_later =
+                |it: &&&Entrant| it.id.host == host && entrants().any(|one| one.id == culprit && one.came_before(it));
+            let later = Vec::from_iter(successors.iter().filter(is_later));
+            let came_before = |it: &&Entrant| later.iter().all(|later| it.came_before(later));
+            !later.is_empty() && entrants().filter(came_before).map(|it| it.id).eq([culprit])
         };
         let is_unsure = successors.iter().all(|it| before.members.contains(&it.id) && !has_stayed(&it.id));
         let other_hosts = BTreeSet::from_iter(seen.members.iter().filter(|it| **it != culprit).map(|it| it.host));

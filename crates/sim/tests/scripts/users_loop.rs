@@ -276,3 +276,24 @@ fn a_drift_strikes_only_once_the_member_has_another_to_be_compared_with() {
         job.run_until("the drift is found", |job| job.count("drifts healed") == 1);
     });
 }
+
+#[test]
+fn a_worker_that_came_before_outranks_a_lone_veteran_after_an_epoch_that_no_worker_saw() {
+    Setup { hosts: 1, workers_per_host: 3, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.make_step_aside(0, 0, secs(20));
+        job.run_until_members(2);
+        // Its replacement takes its first step after worker 0 has taken its last.
+        job.kill_worker(0, 2);
+        job.run_until_members(1);
+        job.run_until_members(2);
+        job.command(Command::Resize { min_workers: Some(2), max_workers: None });
+        job.run_steps(3);
+        job.make_step_aside(0, 1, secs(1));
+        job.run_until("too few are left for a step", |job| job.ledger().membership.len() == 1);
+        job.command(Command::Resize { min_workers: Some(3), max_workers: None });
+        job.make_stale(0, 0);
+        job.expect_within(secs(25), "there is a mismatch", |job| job.status().mismatches > 0);
+        job.run_for(ms(50));
+    });
+}
