@@ -7,6 +7,7 @@ export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 
 # A test is a cluster of several processes, and a starved one loses members.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+OWN_CORES_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 8 )))
 
 .PHONY: build demo wheel test lint format test-rust test-python tools clean
 .NOTPARALLEL:
@@ -44,7 +45,8 @@ test-rust: tools
 	cargo test --workspace --exclude instep-python
 
 test-python: build tools s3-server .venv/test.installed
-	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone'
+	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone and not own_cores'
+	$(BIN)/pytest -n $(OWN_CORES_JOBS) --dist worksteal -m own_cores --share-out-cores
 	$(BIN)/pytest -m alone
 
 .PHONY: bench

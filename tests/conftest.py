@@ -1,8 +1,22 @@
 """Fixtures for every test, and the logs of a cluster whose test failed."""
 
+import os
+
 import pytest
 
 from harness.cluster import Cluster
+
+
+def pytest_addoption(parser):
+    parser.addoption("--share-out-cores", action="store_true", help="give each of the -n workers cores of its own")
+
+
+def pytest_configure(config):
+    worker = getattr(config, "workerinput", None)
+    if worker and config.getoption("--share-out-cores"):
+        cores, count = sorted(os.sched_getaffinity(0)), worker["workercount"]
+        index = int(worker["workerid"].removeprefix("gw")) % count
+        os.sched_setaffinity(0, cores[index * len(cores) // count : (index + 1) * len(cores) // count])
 
 
 @pytest.fixture

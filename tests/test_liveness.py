@@ -10,7 +10,7 @@ import exact_sums
 import instep
 from harness import log
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.own_cores
 
 
 def start(cluster, hosts=3, workers=2, **options):

@@ -8,7 +8,7 @@ from verification import campaign, check, disasters, impatience, record, rewind,
 from verification.fleet import Kind
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 @pytest.mark.parametrize("seed", [0, 3], ids=["one coordinator and no store", "etcd and a store"])
 def test_bursts_of_faults_break_no_promise(tmp_path, seed):
     result = campaign.run_job(tmp_path, seed, faults=25)
@@ -16,12 +16,12 @@ def test_bursts_of_faults_break_no_promise(tmp_path, seed):
     assert result["counts"]["receipt"] and result["counts"]["replayed"]
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_blinks_and_laggards_break_no_promise(tmp_path):
     assert impatience.run_job(tmp_path, seed=2, faults=12)["problems"] == []
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 @pytest.mark.parametrize(
     ("seed", "disaster"),
     [(0, disasters.Job.any_disaster), (2, lambda job: job.lose_the_last_steps("is lost"))],
@@ -33,14 +33,14 @@ def test_after_a_disaster_the_job_waits_and_goes_back_only_as_far_as_it_said(tmp
     assert result["counts"]["waits"]
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 @pytest.mark.parametrize("ledger", ["runs on", "is lost"])
 def test_with_a_slow_store_that_was_down_the_loss_of_every_host_costs_no_step(tmp_path, ledger):
     result = disasters.run_job(tmp_path, 2, faults=1, disaster=lambda job: job.lose_every_host("a long outage", ledger))
     assert result["problems"] == []
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 @pytest.mark.parametrize("ledger", ["restarts", "is lost"])
 def test_a_job_that_goes_back_unasked_is_caught(tmp_path, ledger):
     def without_telling_the_checker(job):
@@ -52,14 +52,14 @@ def test_a_job_that_goes_back_unasked_is_caught(tmp_path, ledger):
     assert any(problem.startswith("promise 2") and "more than once" in problem for problem in result["problems"])
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_a_leader_that_has_accepted_one_loss_waits_again_at_the_next(tmp_path):
     result = disasters.run_job(tmp_path, seed=2, faults=2, disaster=lambda job: job.lose_the_last_steps("runs on"))
     assert result["problems"] == []
     assert result["counts"]["waits"] == 2 and result["counts"]["steps given up"] >= 2
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_a_worker_that_wakes_up_with_steps_that_were_given_up_reloads(tmp_path):
     result = rollbacks.run_job(tmp_path, seed=10, faults=1, attack=rollbacks.Job.outlive_unsaved_steps)
     assert result["problems"] == []
@@ -81,7 +81,7 @@ def honest(tmp_path_factory):
     return events, notes
 
 
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_the_checker_finds_a_job_that_really_lost_its_steps(tmp_path):
     """With no store, the loss of every disk is beyond the promises: a second `init` starts again from nothing."""
     fleet = campaign.Fleet(tmp_path, Kind())
@@ -228,7 +228,7 @@ def a_worker_applies_a_step_that_it_was_not_in(events, notes):
         (5, an_epoch_has_other_members),
     ],
 )
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_the_checker_finds_what_is_forged_into_a_real_record(honest, promise, forge):
     events, notes = copy.deepcopy(honest)
     forge(events, notes)
@@ -253,7 +253,7 @@ def test_a_verdict_may_be_forgotten_only_with_a_ledger_that_was_lost_during_the_
     ],
     ids=["once", "twice", "without loading", "after it skipped a step"],
 )
-@pytest.mark.alone
+@pytest.mark.own_cores
 def test_after_an_accepted_loss_a_learner_may_go_back(honest, replays, broken):
     """Each replay is a step, and the step whose starting state it lands on."""
     events, notes = honest
