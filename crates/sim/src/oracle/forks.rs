@@ -71,6 +71,15 @@ impl Oracle {
             || (self.fork.is_some() && !self.is_in_log(self.last_reported(Position::of(record))))
     }
 
+    /// An earlier job is adopted again at this fence, after a later one has had steps. If it has finished, no further
+    /// step will show that it is the one in use.
+    pub(super) fn return_to_job(&mut self, fence: &CommitRecord) {
+        if let Some(why) = self.records.excuse_for_any_fork().filter(|_| self.is_on_another_history(fence)) {
+            self.excuse(why);
+            self.switch_to(self.last_reported(Position::of(fence)));
+        }
+    }
+
     /// Makes the log this job's, after another job has had steps.
     pub fn turn_to_job(&mut self, job: JobId) {
         let is_ours = |tip: &Position| self.records.origin(tip.attempt).job == job;

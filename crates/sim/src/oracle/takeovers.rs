@@ -202,8 +202,9 @@ impl World {
         let takeover = Takeover { lineage, evidence, had_quorum: had_quorum || accepted.is_some(), fence };
         self.oracle.records.begins(record.ballot(), takeover);
         // An empty ledger may adopt an earlier job from a host's disk. That is the operator's job again.
-        if !is_new_job && self.knowledge[control].ledger == LedgerId::FLEET {
+        if !is_new_job && self.knowledge[control].ledger == LedgerId::FLEET && self.job != Some(record.job) {
             self.job = Some(record.job);
+            self.oracle.return_to_job(record);
         }
         if is_new_job && is_overtaken && stored_nothing && self.job != Some(record.job) {
             self.excuse_other_job(record.job, "excused: two jobs met in an emptied store");

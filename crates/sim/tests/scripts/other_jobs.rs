@@ -106,3 +106,23 @@ fn a_ledger_that_has_gone_on_with_steps_that_a_loss_gave_up_needs_the_operator_a
         job.settle_with_operator();
     });
 }
+
+#[test]
+fn a_finished_job_that_is_adopted_again_after_another_has_had_steps_is_over() {
+    Setup { hosts: 1, last_step: Some(5), ..Setup::default() }.play(|job| {
+        job.run_until("the job has finished", |job| job.ledger().finished);
+        job.black_out();
+        let disk = job.back_up_disk(0);
+        job.lose_disk(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_all();
+        job.decide(DecisionKind::Init, false);
+        job.run_until("the second job has a step", |job| job.committed() == 2);
+
+        job.black_out();
+        job.restore_disk(0, &disk);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.allow_excused_fork();
+        job.settle();
+    });
+}
