@@ -21,7 +21,8 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
   Waiting for it would let one firewall stop the job ([copies.md](copies.md#a-snapshot-and-a-host-that-is-out-of-reach)).
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
 - The [sweeps aimed at copies](copies.md#the-simulator) had four failures of other kinds, on a build from before `a5cc7d2`. They were read only briefly:
-  - A removed worker reloads although its own step is kept, after the next step was given up while its host was paused.
+  - A removed worker reloads although its own step is kept, after the next step was given up while its host was paused. It was in a
+    `flush`, and had been sent that step without applying it. Its host can't tell that from a worker that has applied it.
   - A worker that missed the end of a job stops during `instep recover`, after an excused fork, although its loop has steps left.
   - A foreign job's fence lands just after its coordinator was killed and corrected, as in seed 91076915.
   - Two jobs are created in turn, and the oracle follows the wrong one, as in seed 75836816.
