@@ -12,6 +12,8 @@ use crate::record::Record;
 use crate::transfer::Activity;
 use crate::{Epoch, HostId, Time};
 
+/// A host that has been silent for this long is no longer described as being here.
+pub const GONE: Duration = ms(3_000);
 /// A host that is no member and has been silent for this long has vanished, and its link is closed.
 pub const VANISHED: Duration = ms(10_000);
 
@@ -142,10 +144,14 @@ impl Fleet {
         Some(now.saturating_sub(std::mem::replace(&mut peer.heard, now)))
     }
 
-    /// Hosts only ping a standby now and then, so silences are counted from here.
+    /// Hosts only ping a standby now and then, so silences are counted from here. A host that has missed several pings
+    /// stays silent, or each new term would wait for it again.
     pub fn begin_term(&mut self, now: Time) {
         for peer in self.peers.values_mut() {
-            (peer.heard, peer.roster, peer.applied, peer.changed) = (now, None, None, Epoch(0));
+            if now.saturating_sub(peer.heard) < GONE {
+                peer.heard = now;
+            }
+            (peer.roster, peer.applied, peer.changed) = (None, None, Epoch(0));
             (peer.beat, peer.bare_pings, peer.goodbye) = (Heartbeat::default(), 0, None);
             peer.store = StoreAccess::Unchecked;
         }

@@ -1,21 +1,15 @@
 //! The checks that no other leader is committing steps, and that none has committed any beyond the chosen record.
 
-use std::time::Duration;
-
 use super::Recovery;
 use super::agreed::ALIVE;
 use super::plan::{IF_GONE, wait};
 use super::quorum::{self, Heard};
-use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
-use crate::coordinator::fleet::VANISHED;
+use crate::coordinator::fleet::{GONE, VANISHED};
 use crate::coordinator::store_scan::Listing;
 use crate::message::{Holdup, Inventory, Promise};
 use crate::{HostId, JobId, Term};
-
-/// A host that has been silent for this long is no longer described as being here.
-const GONE: Duration = ms(3_000);
 
 impl Recovery {
     /// A leader that our ledger knows is deposed already. Any other may be alive, and a stray run must not end its job.
