@@ -1,5 +1,6 @@
 //! Whom the job waits for when a host is silent.
 
+use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
@@ -67,6 +68,10 @@ fn a_starting_leader_does_not_wait_for_ever_on_the_link_of_a_member_that_has_van
             job.run_until_waiting_for("to say which steps it holds");
             job.start_host(1);
             job.expect_within(secs(15), "the term begins", |job| !job.status().recovering);
+            assert!(
+                job.status().hosts.iter().any(|host| host.silent_ms > 9_000),
+                "the next term would wait as long again"
+            );
             job.settle();
         });
 }
@@ -90,6 +95,33 @@ fn unsaved_steps_are_kept_for_a_holder_whose_link_closes_late_in_a_recovery() {
         job.release(puts);
         job.run_until_committed(step.0);
         assert_eq!(job.count("reloads after steps were given up"), 0);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_removed_worker_that_still_flushes_keeps_its_state_when_later_steps_are_given_up() {
+    Setup { hosts: 2, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let records = job.hold(|it| matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+        job.make_step_aside(1, 0, ms(1));
+        job.run_until("it is removed as late", |job| job.ledger().membership.len() == 1);
+        let own = job.ledger().agreed;
+        let later = job.hold(move |request| matches!(request, Request::Put { name, .. } if name.step > own));
+        job.run_until("the other goes on", |job| job.ledger().agreed.0 > own.0 + 4);
+        let news = job.hold(|request| matches!(request, Request::ToHost { host: 1, .. }));
+        let away = job.pause_host(1);
+        job.release(records);
+        job.run_until("its own step is committed", |job| job.ledger().commit.step == own);
+        job.kill_host(0);
+        job.discard(later);
+        job.start_host(2);
+        job.run_until("the later steps are given up", |job| job.ledger().agreed == own);
+        // It hears of the commit and of the new term at once.
+        job.discard(news);
+        job.reset_links(1);
+        job.end(away);
+        job.run_until_members(2);
         job.settle();
     });
 }

@@ -84,7 +84,9 @@ impl Host {
             let has_room =
                 worker.sent.is_none_or(|sent| sent.0.saturating_sub(worker.reached.0) < supply::depth(&cx.record));
             let may_skip = worker.catch_up.is_losing_ground(cx, worker.reached);
-            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away) {
+            // A worker in a flush applies nothing. If a step that it was sent is given up, it must reload all the same.
+            let is_flushing = worker.sent.is_some() && worker.waits_for_commit();
+            match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_flushing) {
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
