@@ -20,12 +20,9 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - A spare that is cut off from the members stops counting for steps after 2 s, and for snapshots after 30 s. It then deletes its older copies.
   Waiting for it would let one firewall stop the job ([copies.md](copies.md#a-snapshot-and-a-host-that-is-out-of-reach)).
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
-- The [sweeps aimed at copies](copies.md#the-simulator) had four failures of other kinds, on a build from before `a5cc7d2`. They were read only briefly:
-  - A removed worker reloads although its own step is kept, after the next step was given up while its host was paused. It was in a
-    `flush`, and had been sent that step without applying it. Its host can't tell that from a worker that has applied it.
+- The [sweeps aimed at copies](copies.md#the-simulator) had four failures of other kinds, on a build from before `a5cc7d2`. These two were read only briefly:
   - A worker that missed the end of a job stops during `instep recover`, after an excused fork, although its loop has steps left.
   - A foreign job's fence lands just after its coordinator was killed and corrected, as in seed 91076915.
-  - Two jobs are created in turn, and the oracle follows the wrong one, as in seed 75836816.
 - A lost copy is replaced only by a new snapshot from members. A job that has finished, or has no members, replaces none.
 - A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
   `survives` says so, and a snapshot follows when it returns.

@@ -99,7 +99,10 @@ These sweeps followed the two runs whose ranges were fixed beforehand.
 | d5c2965 | 400,000 from 94,000,000 | 0 |
 | d5c2965 | 600,000 from 104,000,000 | 5 |
 | before 923718a | 725,000 from 105,000,000 | 5 |
-| e825fc5 | 180,000 from 109,000,000, aimed: each 3,000 had five of the eighteen harshest everyday faults | 2 |
+| e825fc5 | 100,000 from 106,100,000 | 0 |
+| e825fc5 | 249,000 from 109,000,000, aimed: each 3,000 had five of eighteen harsh everyday faults | 2 |
+| before be35089 | 120,000 from 109,300,000, aimed: each 3,000 had four of 28 everyday faults | 1 |
+| be35089 | 125,000 from 106,200,000, and 150,000 from 106,500,000 | 3 |
 
 Each cause has a script that fails without its fix.
 
@@ -114,6 +117,11 @@ Each cause has a script that fails without its fix.
 | 105160138 | As in 71027365, but it was the steps after the lost snapshot that were downloaded again and again. | They are kept too. This has a unit test and no script. |
 | 105164097 | The link of the only holder of a step closed after a starting leader's second of patience, and the step was given up at once. | The second begins again. |
 | 109115663 | An error of the oracle. A stale quorum, which is a listed limit, first showed as the refusal of a committed step. | A refusal may be the first sign of such a fork. |
+| 106545867 | A removed worker was still in a flush, and its host sent it later steps. Those were given up, and it had to reload although it had applied none. | A worker in a flush is sent no steps. |
+| 106525057 | Each new term counted the silence of every link from zero. So two recoveries in a row each waited 10 s for the same dead host. | A host that has been silent for 3 s stays silent. |
+| 106579085 | Rare slow steps had a worker barred again and again. | Fixed by 2bfbb6b. |
+| 105129261 | An error of the oracle. The store lost the newest records, and the ledger and the host were lost too, which is a listed limit. | By reading, 33268d3 corrects it. The seed was not run with that. |
+| 109311428 | An error of the oracle. A finished job was adopted again after a second job had had steps, and the oracle waited for the second to finish. | It goes back to the first job's steps. |
 | 104078654, 104325046 | An error of the oracle. It took the last fence before an initial state was loaded for the term that had saved it. | It notes that term. |
 
 ### Not fixed
