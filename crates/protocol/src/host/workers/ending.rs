@@ -28,7 +28,7 @@ impl Worker {
 
     /// Whether a worker whose loop has ended may be released. If it has a result, this has it compared first.
     fn poll_last_check(&mut self, cx: &mut Context, serial: Serial) -> bool {
-        let has_result = self.rest == Some(Rest::Ended) && self.sent.is_some();
+        let has_result = self.has_result && self.sent.is_some();
         match LastCheck::of(&cx.record, self.reached) {
             _ if self.stays_for_snapshot(cx) => false,
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
@@ -92,18 +92,36 @@ impl Host {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
     use crate::Time;
+    use crate::commit::CommitRecord;
     use crate::host::DiskContents;
     use crate::local::{Introduction, ToAgent};
     use crate::membership::HostInfo;
+    use crate::saved::Manifest;
 
     #[test]
     fn a_loop_has_ended_at_the_step_that_the_worker_names_and_not_at_one_that_has_crossed_a_load() {
         let mut host = Host::new(HostInfo::default(), DiskContents::default());
         host.handle_attached(Time::ZERO, 1, Introduction::default());
+        host.for_workers(&[1], |worker| worker.sent = Some(Step(34)));
         host.handle_worker(Time::ZERO, 1, ToAgent::Reached(Step(6)));
         host.handle_worker(Time::ZERO, 1, ToAgent::Rest(Rest::Ended, Step(34)));
         assert!(!host.workers[&1].stops_before(Step(34)));
+    }
+
+    #[test]
+    fn a_state_that_is_being_replaced_is_not_checked_at_the_end_of_the_loop() {
+        for (sent, is_checked) in [(39, true), (25, false)] {
+            let mut host = Host::new(HostInfo::default(), DiskContents::default());
+            let snapshot = Some(Arc::new(Manifest { step: Step(39), ..Manifest::default() }));
+            host.cx.record.commit = Arc::new(CommitRecord { snapshot, ..CommitRecord::default() });
+            host.handle_attached(Time::ZERO, 1, Introduction::default());
+            host.for_workers(&[1], |worker| worker.sent = Some(Step(sent)));
+            host.handle_worker(Time::ZERO, 1, ToAgent::Rest(Rest::Ended, Step(39)));
+            assert_eq!(host.workers[&1].checks.is_verifying(), is_checked);
+        }
     }
 }

@@ -62,6 +62,8 @@ pub struct Worker {
     rest: Option<Rest>,
     /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
     finished_by: Option<AttemptId>,
+    /// Its loop has ended with a state that was not being replaced already. Otherwise it is about to go on.
+    has_result: bool,
     released: bool,
     /// It is to leave at the next boundary; and has been told to end its loop.
     pub going: bool,
@@ -259,7 +261,8 @@ impl Host {
                 }
             }
             ToAgent::Rest(rest, applied) => {
-                if rest == Rest::Ended {
+                worker.has_result = rest == Rest::Ended && worker.sent >= Some(applied);
+                if worker.has_result {
                     worker.reached = applied;
                 }
                 if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
