@@ -104,6 +104,12 @@ RECOVERY = [
         [never(HISTORY, "is_beside")],
         "a_leader_takes_the_ledgers_snapshot_when_a_newer_record_names_one_that_it_replaced",
     ),
+    # The script has no assertion of its own, so it is the oracle that objects.
+    scripted(
+        "released-snapshot-waited-for",
+        [never(HISTORY, "is_beside")],
+        "a_job_may_not_wait_for_released_pieces_if_its_ledger_named_the_snapshot_that_released_them",
+    ),
     scripted(
         "forecast-ignored",
         [Edit(ACCEPT, "!loss.is_within(&printed.loss)", "false && !loss.is_within(&printed.loss)")],

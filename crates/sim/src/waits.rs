@@ -202,12 +202,15 @@ impl Cluster {
             world.storage.destroyed.contains(&key) || stores.any(is_lost)
         };
         // The job has let a piece go for a later snapshot, and a fault or an operator has since taken that one's records.
+        // If a leader had one of them, it is that leader's own records that have replaced it.
         let was_released = |key: PieceKey| {
             let counting = || in_sight.iter().filter(|it| it.id.generation >= newest.last_loss);
-            world
-                .oracle
-                .releases(newest, key.step)
-                .any(|later| counting().all(|it| it.snapshot.as_ref() != Some(later)))
+            let is_known = |snapshot: u64| {
+                counting().any(|it| it.snapshot_id() == Some(snapshot))
+                    || world.oracle.records.has_known_snapshot(newest, snapshot)
+            };
+            let mut releases = world.oracle.releases(newest, key.step).peekable();
+            releases.peek().is_some() && !releases.any(|later| is_known(later.id))
         };
         let mut missing = newest.needed().filter(|it| !pieces.contains(&it.key));
         let has_cause =

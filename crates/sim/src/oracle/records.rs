@@ -280,6 +280,13 @@ impl Records {
         self.takeovers.get(&ballot).is_some_and(|takeover| takeover.lineage.contains(&ancestor))
     }
 
+    /// Whether `record` builds on a takeover whose leader had a record with this snapshot, which no operator has given up.
+    pub fn has_known_snapshot(&self, record: &CommitRecord, snapshot: u64) -> bool {
+        let takeovers = record.lineage.fences().filter_map(|fence| self.takeovers.get(&fence.ballot));
+        let mut evidence = takeovers.flat_map(|takeover| &takeover.evidence);
+        evidence.any(|it| it.snapshot_id() == Some(snapshot) && it.id.generation >= record.last_loss)
+    }
+
     pub fn began_before(&self, ballot: Ballot, other: Ballot) -> bool {
         let fence = |ballot| self.takeovers.get(&ballot).map(|takeover| takeover.fence);
         fence(ballot) < fence(other)

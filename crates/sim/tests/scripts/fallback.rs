@@ -3,7 +3,7 @@
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::piece::PieceKind;
-use instep_sim::script::{LedgerBackup, Ongoing, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, LedgerBackup, Ongoing, Request, Script, Setup, ms, secs};
 
 /// The log outgrows the state, so there is a snapshot every 4 s.
 fn small_state() -> Setup {
@@ -50,6 +50,46 @@ fn expect_to_go_on_from_the_fallback(job: &mut Script, Unsynced { ledger, record
     job.run_until("the job goes on", |job| job.ledger().commit.step.0 > record.step.0 + 3);
     assert_eq!(job.ledger().commit.logged(record.step), record.logged(record.step));
     assert_eq!(job.ledger().commit.id.generation, record.id.generation);
+}
+
+/// The store loses only the records of a loop's last snapshot, and a stray run fences the record before them. The ledger
+/// still names that snapshot, so the next leader needs no operator. Returns the deletions, which are held.
+fn fence_a_released_snapshot(job: &mut Script, is_deleted: bool) -> Hold {
+    let record = job.intercept("the record of the loop's last snapshot", |request| {
+        let Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } = request else { return false };
+        record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.0 == 6)
+    });
+    let records = job.store().records.clone();
+    let next = records.keys().last().unwrap() + 1;
+    job.hang_worker(0, 0);
+    let deletions = job.hold(
+        |it| matches!(it, Request::Store { request: StoreRequest::Delete { objects, .. }, .. } if objects.len() > 2),
+    );
+    job.release(record);
+    job.run_until("the log is to be deleted", |job| job.is_holding(deletions));
+    if is_deleted {
+        job.release(deletions);
+    }
+    job.black_out();
+    job.run_for(ms(500));
+    job.lose_disk(0);
+    job.damage_store(|store| store.records = records);
+    let stray = job.start_stray_run();
+    job.run_until("a stray run has fenced the store", |job| job.store().records.contains_key(&next));
+    job.kill_host(stray);
+    deletions
+}
+
+fn with_a_short_first_loop() -> Setup {
+    Setup { hosts: 1, store: true, first_loop: Some(6), ..Setup::default() }
+}
+
+#[test]
+fn a_job_may_not_wait_for_released_pieces_if_its_ledger_named_the_snapshot_that_released_them() {
+    with_a_short_first_loop().play(|job| {
+        fence_a_released_snapshot(job, true);
+        job.settle_with_operator();
+    });
 }
 
 #[test]
