@@ -111,6 +111,11 @@ RECOVERY = [
         "a_job_may_not_wait_for_released_pieces_if_its_ledger_named_the_snapshot_that_released_them",
     ),
     scripted(
+        "released-snapshot-deleted-late",
+        [never(HISTORY, "is_beside")],
+        "a_late_deletion_does_no_harm_if_the_ledger_named_the_snapshot_that_released_its_objects",
+    ),
+    scripted(
         "forecast-ignored",
         [Edit(ACCEPT, "!loss.is_within(&printed.loss)", "false && !loss.is_within(&printed.loss)")],
         "no_more_is_given_up_than_the_dry_run_printed_even_by_another_coordinator",

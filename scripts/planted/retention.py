@@ -122,6 +122,20 @@ RETENTION = [
         [Edit(OBJECTS, "Class::Foreign | Class::Needed => false,", "Class::Foreign => false, Class::Needed => true,")],
         "a_deletion_that_lands_after_everything_has_gone_back_is_a_known_limit",
     ),
+    # Nor this, whose first wrong deletion is the one that crosses the rollback.
+    scripted(
+        "new-snapshot-deleted-with-the-old",
+        [
+            Edit(
+                DELETER,
+                "self.let_go(cx, &record, &snapshots);",
+                "let new = cx.committed.snapshot.iter().filter(|it| it.step.0 > 0);"
+                "self.queued.extend(new.flat_map(|it| it.locations()).map(|it| it.object));"
+                "self.let_go(cx, &record, &snapshots);",
+            )
+        ],
+        "a_deletion_that_lands_after_a_rollback_takes_nothing_that_its_own_record_needs",
+    ),
     scripted(
         "remains-kept",
         [Edit(OBJECTS, "Class::Abandoned => true,", "Class::Abandoned => false,")],

@@ -437,11 +437,15 @@ impl World {
     }
 
     /// A deletion was on its way while the store lost the record that had released its objects. No later leader can know
-    /// of it, so the rollback counts as having destroyed them.
+    /// of it, so the rollback counts as having destroyed them. But a leader that had that record's snapshot must use it.
     fn excuse_deletion_across_rollback(&mut self, call: &StoreCall, objects: &[ObjectName]) {
         let is_lost =
             |record: &&Arc<CommitRecord>| self.oracle.records.is_lost(Authority::Store(call.store), record.id);
         let Some(basis) = call.basis.as_ref().filter(is_lost) else { return };
+        let newest = self.storage.store(call.store).contents.sound_records().last();
+        if newest.zip(basis.snapshot_id()).is_some_and(|(it, id)| self.oracle.records.has_known_snapshot(it, id)) {
+            return;
+        }
         let needed: BTreeSet<ObjectName> = basis.needed().map(|location| location.object).collect();
         let store = self.storage.store_mut(call.store);
         for (object, key) in store.contents.copies().filter(|(it, _)| objects.contains(it) && !needed.contains(it)) {

@@ -183,3 +183,30 @@ fn a_deletion_that_lands_after_everything_has_gone_back_is_a_known_limit() {
         assert!(job.has_logged("lost in the store"));
     });
 }
+
+#[test]
+fn a_late_deletion_does_no_harm_if_the_ledger_named_the_snapshot_that_released_its_objects() {
+    with_a_short_first_loop().play(|job| {
+        let deletions = fence_a_released_snapshot(job, false);
+        let term = job.ledger().commit.id.term;
+        job.start_coordinator(0);
+        job.run_until("a term has begun", |job| job.ledger().commit.id.term > term);
+        job.release(deletions);
+        job.settle_with_operator();
+    });
+}
+
+#[test]
+fn a_deletion_that_lands_after_a_rollback_takes_nothing_that_its_own_record_needs() {
+    large_state().play(|job| {
+        let deletion = job.intercept("the deletion of the log", |it| {
+            matches!(it, Request::Store { request: StoreRequest::Delete { objects, .. }, .. } if objects.len() > 20)
+        });
+        let newest = job.ledger().commit.id.sequence;
+        job.kill_coordinator(0);
+        job.run_for(ms(100));
+        job.damage_store(|store| drop(store.records.split_off(&newest)));
+        job.release(deletion);
+        job.settle();
+    });
+}
