@@ -143,7 +143,11 @@ impl Cluster {
             waits.push(Wait::OtherStore(store));
         }
         // The newest record may be the fence of a leader that missed some steps. A record that has them then counts.
-        let counts = |it: &CommitRecord| it.id.generation >= newest.last_loss || it.id.term > newest.id.term;
+        let counts = |it: &CommitRecord| {
+            let mut witnesses = newest.quorums.witnesses.iter();
+            it.id.generation >= newest.last_loss
+                || witnesses.any(|disk| world.oracle.has_overtaken_loss(*disk, it, newest))
+        };
         let ahead = in_sight.iter().filter(|it| counts(it) && it.state() > newest.state());
         for record in [newest].into_iter().chain(ahead) {
             if self.fleet_controls().any(|control| control.may_use_other_store(StoreId::of(record))) {

@@ -349,7 +349,7 @@ impl Oracle {
 
     /// Whether a disk was a witness of the last loss that `fence` builds on, and took this record of a later term in
     /// its place. The operator has not given that record up.
-    pub(super) fn has_overtaken_loss(&self, disk: DiskId, record: &CommitRecord, fence: &CommitRecord) -> bool {
+    pub fn has_overtaken_loss(&self, disk: DiskId, record: &CommitRecord, fence: &CommitRecord) -> bool {
         self.losses.iter().rfind(|loss| self.records.descends(fence.ballot(), loss.ballot)).is_some_and(|loss| {
             !loss.is_final && record.id.term > loss.ballot.term && self.records.is_first_witness(loss.ballot, disk)
         })

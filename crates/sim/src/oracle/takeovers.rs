@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::records::{Answers, Takeover};
 use super::{Authority, Position, Violation, demand};
 use crate::ledger::LedgerId;
-use crate::storage::{DiskContents, FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
+use crate::storage::{Disk, FOREIGN_JOB, FOREIGN_STORE, StoreId, foreign_record, is_fence};
 use crate::world::{Pid, World, ms, trace};
 
 /// How long a machine must have been left alone to count as reachable. A link may take 2.6 s to come back.
@@ -254,7 +254,7 @@ impl World {
     }
 
     /// The disks of the machines that no fault has touched since a while before the operator's decision.
-    fn reachable_disks(&self, control: Pid, since: Time) -> impl Iterator<Item = &DiskContents> {
+    fn reachable_disks(&self, control: Pid, since: Time) -> impl Iterator<Item = &Disk> {
         let is_reachable = move |machine: &usize| {
             let node = self.machines[*machine];
             let has_answered = self.knowledge[control].heard_at_fence.contains_key(&self.storage.disks[*machine].id);
@@ -263,7 +263,7 @@ impl World {
                 && is_settled(node.troubled_until)
                 && (has_answered || is_settled(self.unsettled_until))
         };
-        self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine].contents)
+        self.fleet().filter(is_reachable).map(|machine| &self.storage.disks[machine])
     }
 
     /// The newest receipt that could be rebuilt from the store and those disks.
@@ -274,9 +274,12 @@ impl World {
         known: Arc<CommitRecord>,
         fence: &CommitRecord,
     ) -> Option<Step> {
-        let on_disks = self.reachable_disks(control, since).filter_map(|disk| disk.record.as_ref());
-        // A later term may have begun since the hosts answered. They then refuse this fence, and the next is judged.
-        let on_disks = on_disks.filter(|record| record.job == known.job && record.id.term <= fence.id.term);
+        let on_disks = self.reachable_disks(control, since).filter_map(|disk| {
+            let record = disk.contents.record.as_ref().filter(|record| record.job == known.job)?;
+            // A later term may have begun since the host answered. It then refuses this fence, and the next is judged.
+            let has_answered = self.knowledge[control].heard_at_fence.contains_key(&disk.id);
+            (!has_answered || record.id.term <= fence.id.term).then_some(record)
+        });
         // Of two histories, the operator keeps one. If nothing is left of the ledger's, the fence may have the initial
         // state of the other.
         let in_ledger = self.ledgers[self.knowledge[control].ledger.0].newest_record().filter(|record| {
@@ -299,7 +302,7 @@ impl World {
         let stored = store.map(|store| self.storage.store(store)).into_iter().flat_map(|store| {
             store.contents.named_pieces(newest).filter(|key| store.restored.get(key).is_none_or(|at| *at < since))
         });
-        let pieces = disks().flat_map(|disk| disk.pieces.keys().copied()).chain(stored).collect();
+        let pieces = disks().flat_map(|disk| disk.contents.pieces.keys().copied()).chain(stored).collect();
         let applied = (self.oracle.applied() > Step(0)).then(|| self.oracle.applied());
         let reported = || self.oracle.last_reported(Position::of(newest)).map(|last| last.step);
         let whole = rebuildable(newest, &pieces).min(if self.oracle.fork.is_some() { reported() } else { applied });
