@@ -95,6 +95,14 @@ RECOVERY = [
         "a_coordinator_does_not_leave_its_ledgers_job_for_that_of_its_store",
     ),
     scripted(
+        "ledgers-job-left-for-a-disks",
+        [
+            Edit(JOB, "cx.record.job.or(stored)", "stored"),
+            Edit("protocol/src/coordinator/recovery/mod.rs", "job: record.job, deposed", "job: None, deposed"),
+        ],
+        "a_coordinator_does_not_leave_its_ledgers_job_for_an_earlier_one_on_a_disk",
+    ),
+    scripted(
         "old-listing-kept",
         [Edit(STORE_SCAN, "self.result.take_if(|old| ", "self.result.take_if(|old| false && ")],
         "no_fence_is_made_from_an_old_listing_while_the_next_reads_another_jobs_records",

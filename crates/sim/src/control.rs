@@ -90,6 +90,7 @@ impl Control {
             listed: None,
             listed_at_fence: None,
             stored_job_at_fence: None,
+            ledgers_job_at_claim: None,
             ledgers_job_at_fence: None,
             newest_attempt: 0,
             remembered: None,
@@ -266,6 +267,8 @@ impl Control {
                     world.knowledge[control].heard.clear();
                     world.knowledge[control].read.clear();
                     world.knowledge[control].claimed = world.now;
+                    let ledger = world.knowledge[control].ledger;
+                    world.knowledge[control].ledgers_job_at_claim = world.ledgers[ledger.0].state.job;
                 }
                 if matches!(&item, Item::Checkpoint(state) if is_fence(&state.commit)) {
                     world.note_fence(control);

@@ -41,6 +41,8 @@ pub struct LeaderKnowledge {
     /// When its process started, and when it last claimed that ledger.
     pub started: Time,
     pub claimed: Time,
+    /// The job that its ledger had then.
+    pub ledgers_job_at_claim: Option<JobId>,
     /// The hosts whose answers it has had since.
     pub heard: BTreeMap<DiskId, HostKnowledge>,
     /// Those answers as they were when it made its last fence, which may land much later.
@@ -203,6 +205,14 @@ impl World {
         self.oracle.records.begins(record.ballot(), takeover);
         // An empty ledger may adopt an earlier job from a host's disk. That is the operator's job again.
         if !is_new_job && self.knowledge[control].ledger == LedgerId::FLEET && self.job != Some(record.job) {
+            let LeaderKnowledge { ledgers_job_at_claim, ledgers_job_at_fence, .. } = self.knowledge[control];
+            let jobs = [ledgers_job_at_claim, ledgers_job_at_fence];
+            let had_another = jobs.iter().all(|job| job.is_some_and(|job| job != record.job));
+            demand!(
+                !had_another,
+                Saved as SecondHistory,
+                "a coordinator leaves the job in its ledger for an earlier one"
+            );
             self.job = Some(record.job);
             self.oracle.return_to_job(record);
         }

@@ -34,6 +34,19 @@ fn a_coordinator_does_not_leave_its_ledgers_job_for_that_of_its_store() {
 }
 
 #[test]
+fn a_coordinator_does_not_leave_its_ledgers_job_for_an_earlier_one_on_a_disk() {
+    Setup { hosts: 1, ..Setup::default() }.play(|job| {
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_for(secs(5));
+    });
+}
+
+#[test]
 fn a_job_that_is_adopted_again_after_another_was_created_may_wait_for_its_operator() {
     Setup { hosts: 1, cold: true, ..Setup::default() }.play(|job| {
         job.start_all();
