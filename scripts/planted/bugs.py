@@ -291,7 +291,7 @@ BUGS = [
     scripted(
         "silent-hasher-kept",
         [Edit("protocol/src/coordinator/leader.rs", "awaits_snapshot && Self::has_state(cx)", "false")],
-        "a_repair_below_the_minimum_does_not_wait_for_the_hash_of_a_member_that_died_in_silence",
+        "a_repair_does_not_wait_for_the_hashes_of_silent_members_while_the_others_flush",
     ),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),
     Bug("first-abort-fails", FIRST_ABORT_FAILS, "churn", ("simulator",)),

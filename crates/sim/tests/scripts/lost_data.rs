@@ -47,8 +47,8 @@ fn a_worker_at_a_lost_step_does_not_slow_down_the_replay_of_another_on_its_host(
 
 #[test]
 fn a_repair_does_not_wait_for_the_hashes_of_silent_members_while_the_others_flush() {
-    // With four members, each hashes only a share of the state.
-    Setup { hosts: 4, store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+    // With four members, each hashes only a share of the state. A share this large is not hashed inside `advance`.
+    Setup { hosts: 4, store: true, finish: Finish::Advance, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
         job.run_steps(5);
         let puts = job.hold(|request| matches!(request, Request::Put { .. }));
         job.make_all_flush();
