@@ -149,7 +149,8 @@ These come from reading, and no failure is known to follow from them.
 ## Tests
 - `make test` takes 22 minutes from a fresh clone on 32 cores, where ten are wanted. The tests that run alone are 8.5 of those.
 - `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on 059feb4: the last hosts of the trace were not yet members at its end. It was not diagnosed.
-- `make planted` has never been run whole since it grew to 140 bugs, and none of its drills has been run again. Bugs were judged in groups as they were added.
+- No script needs the rule that removes silent members while a snapshot is taken and no step can run (`awaits_snapshot` in `Leader::take_census`). It may no longer be needed.
+- None of the drills of `make planted` has been run since commit records.
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
 - After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.

@@ -90,3 +90,14 @@ The rest of `scripts/planted/scripted.py` switches off the fixes of bugs that sw
 
 One bug was dropped. With the ledger's hash chain removed as well as fencing, the simulator gave no verdict and took 50 GB
 in two minutes. It has no bound on a run's events, so the script limits its memory.
+
+## The first run of all bugs
+On `d5c2965`, without the drills, the control passed and 143 of 145 bugs were caught by what should catch them. That took 50 minutes on a busy machine.
+In both other cases a later fix had taken the sting out of a script, which nobody had noticed:
+
+| bug | why its script passed | now |
+| --- | --- | --- |
+| `unchecked-replay-kept` | A host now also checks a state before it offers a step, so the bug only costs a reload. | It is `unchecked-replay-reloaded`, and the script that counts loads catches it. |
+| `silent-hasher-kept` | A snapshot stops waiting for a member that has been silent for 3 s. | A script with four members and a large state catches it. |
+
+So the whole run is needed after changes to the rules, and running each bug once when it is added is not enough.
