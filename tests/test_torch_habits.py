@@ -262,10 +262,11 @@ def test_a_scaler_that_the_loop_never_uses_is_an_error():
     assert job.applied == 0
 
 
-def test_statistics_that_are_recomputed_between_two_loops_are_an_error():
+def test_a_buffer_that_is_changed_between_two_loops_is_an_error():
     model = torch.nn.BatchNorm1d(3)
+    model.register_buffer("temperature", torch.ones(()))
     with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
         assert all(step.advance() for step in job.steps(until=1))
-        torch.optim.swa_utils.update_bn([torch.rand(2, 3)], model)
-        with pytest.raises(instep.UsageError, match="buffer running_mean was changed outside"):
+        model.temperature /= 2
+        with pytest.raises(instep.UsageError, match="buffer temperature was changed outside"):
             assert all(step.advance() for step in job.steps(until=2))

@@ -11,19 +11,21 @@ from test_torch_surprises import backward, join, network
 
 BEFORE_ADVANCE = {
     "GradScaler that join": lambda model, _: GradScaler("cpu").scale(model(torch.ones(2, 3)).sum()).backward(),
-    "pass clip_grad_norm=": lambda model, _: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e9),
+    "pass clip_grad_norm=": lambda model, _: torch.nn.utils.clip_grad_norm_(model.parameters(), 1e-3),
     "'lr' of group 0": lambda _, optimizer: optimizer.param_groups[0].update(lr=np.float32(0.5)),
     "custom optimizer/attributes/count": lambda _, optimizer: setattr(optimizer, "count", 0),
     "shape or type": lambda model, _: setattr(model[2], "running_mean", torch.zeros(4)),
 }
 AFTER_ADVANCE = {
     "requires_grad of 0.bias": lambda model: model[0].requires_grad_(False),
-    "buffer 2.running_mean": lambda model: model(torch.rand(2, 3)),
+    "buffer temperature": lambda model: model.temperature.mul_(0.5),
 }
 
 
 def with_statistics():
-    return network().append(torch.nn.BatchNorm1d(1))
+    model = network().append(torch.nn.BatchNorm1d(1))
+    model.register_buffer("temperature", torch.ones(()))
+    return model
 
 
 @pytest.mark.parametrize("message", BEFORE_ADVANCE)
@@ -50,9 +52,9 @@ def test_a_change_between_two_steps_is_an_error(message):
     assert job.applied == 1
 
 
-def test_on_commit_can_not_move_statistics_unnoticed():
+def test_on_commit_can_not_change_a_buffer_unnoticed():
     model = with_statistics()
-    job = join(model, on_commit=lambda _: model(torch.rand(2, 3)))
+    job = join(model, on_commit=lambda _: model.temperature.mul_(0.5))
     with pytest.raises(instep.UsageError, match="buffer"), job:
         for step in job.steps(until=1):
             step.commit()
