@@ -132,3 +132,8 @@ than holds, such as that a dry run binds the next command even if the ledger is 
 ## The last two tightenings
 `5849aec` and `47e7a94` were read by a third person. The first only raises the step that an accepted loss must keep, and the second only
 adds a condition to an excuse, so both are stricter.
+
+## The PyTorch adapter's tests
+| commit | change | verdict |
+| --- | --- | --- |
+| `92375af` | Four warnings become errors, three tests use new options, and a joiner gets the members' frozen layers | The errors are stricter, and the options leave the assertions alone. Two changes were **weaker.** The joiner's test only asked whether a thawed layer moves, which it does on the member's gradient alone; it now asks each worker for its own. And wrapping the evaluation in `job.evaluation()` dropped the demand that a plain one works; `test_torch_sound_loops.py` makes it again, bit for bit |

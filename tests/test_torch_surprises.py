@@ -262,6 +262,7 @@ def change_a_flag_in_step_two(is_thawing, in_every_step):
             if step.number > 4:
                 await_flag("both have joined")
                 time.sleep(0.1)
+            assert step.number == 1 or (model[0].weight.grad is not None) == is_thawing
             before = weights(model[0])
             if step.commit():
                 log("receipt", step=step.number, has_moved=weights(model[0]) != before)
