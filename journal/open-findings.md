@@ -95,10 +95,14 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
 - A GAN that doesn't freeze and trains its halves in alternate steps is found out only in the second kind of step. If the generator goes first, one wrong step
   is committed. It is not found out if the flags differ between those steps, or if both losses reach both optimizers and nothing is cleared.
-- An edit of a gradient through `.data` is an error only in a step in which it changes something, and is not seen with `overlap=False` or once that
-  gradient waits for `advance`. It then applies to the worker's own gradient.
+- Clipping in the loop is an error only from the first step in which it changes something, which may be late in a job. No wrong step is agreed.
+- Dividing gradients in the loop by a number other than that of the step's backward passes or samples, such as its tokens, needs `local_edits=True`. So does a mask.
+- An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
+- Statistics that a forward pass has moved between two steps are lost if the job restarts just there. With spectral normalisation that changes later weights slightly.
 - An error about something that the loop did only once, after `advance`, ends that worker. A restart goes on from the next step, without that change.
-- A wrapper's own `state_dict` is not used, so an object in it that is neither an optimizer nor made of plain values is not saved. Only the hashes show that.
+- A wrapper's own `state_dict` is not used, so an object in it that is neither made of plain values nor has a `state_dict`, such as a `torch.Generator`, is not saved.
+  Only the hashes show that, so a lone worker that resumes from a final snapshot does not notice.
+- An optimizer's attribute that differs between workers, such as a time, or that begins as `None` and later holds such an object, gives a joiner `StateMismatch`.
 - An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 

@@ -91,3 +91,43 @@ hand-written ones. Raising only with several members would let a program pass on
 
 **Wrappers.** Finding state that `state_dict` omits by a trial step would need a copy of the optimizer, and finding it in `apply` would cost the step. Saving the
 attributes needs neither. A wrapper's own `state_dict` is not used, since some omit the slow weights and some key them by `id()`.
+
+## A third review: correct loops that were refused
+A reader who wrote none of it tried the second review's errors on correct loops. Each was run on real processes beside plain PyTorch, with two refused steps.
+The same loop without the habit was the control (`tests/test_torch_sound_loops.py`). Several of the errors came only in the middle of a job, and again after each restart.
+
+| habit | what happened | now |
+| --- | --- | --- |
+| Freezing or thawing once after `backward`, and that step is refused | The second attempt began with the new flag, and had other gradients. **A wrong model, in silence** | The change is put off until the end of the second attempt |
+| Clipping through `.data`, when the gradient waits for `advance` | Each worker's own was clipped. **A wrong model, in silence** | `UsageError` |
+| A wrapper with a scheduler of its own, or a dict keyed by `id(parameter)` | The job failed. By reading, the scheduler was not saved | Works |
+| Sampling in training mode between steps, as in the DCGAN tutorial; `update_bn` between loops | `UsageError` | The next step begins with those statistics |
+| `clip_grad_norm_(parameters, inf)`, to log the norm | `UsageError` | Works |
+| Dividing accumulated gradients by the number of micro-batches | `UsageError` | Works |
+| `except: continue` after a `backward` | `UsageError` | The step is tried again |
+| An evaluation that needs gradients, such as an adversarial one | `UsageError` | Works after `model.eval()` |
+| A head with its own optimizer that only some steps train | It was taken for a GAN | Works |
+
+With these fixes, one job gave the bits of plain PyTorch on two workers, also after a restart. It had a Llama with dynamic rotary caches, checkpointing, autocast,
+a `GradScaler`, a GAN that trains its generator first, evaluation in inference mode, and other weights loaded after the loop.
+The host's requests to compare a state, and the rule for borrowed states, were only read. No hole was found.
+
+**Statistics between steps.** The second review feared that a joiner would dilute a change. That matters for a codebook or a temperature, which stay errors.
+The statistics of normalisation are estimates that depend on the membership anyway. Dropping the change was the other option, but it differs from plain PyTorch even for one worker.
+
+**Edits are judged by their values.** If clipping changes no worker's gradient, it would not have changed their average either, since a norm is convex. So the
+step is exact. The price is that clipping which bites late is refused late. Wrapping PyTorch's private clipping function would have been early, but would miss hand-written ones.
+
+**Thawing after `advance` stays an error.** A worker that begins just after the first such step can't know whether the line exists. Refusing that step once, to watch
+what the loop does next, fails for `if step.advance():`. The error comes in the first such step.
+
+**The cost.** The loop's thread took this many milliseconds of CPU for a step of 400 tiny tensors, with `on_commit`. They are medians of 40 steps on a busy machine, so differences of a tenth are noise.
+
+| model | before the second review | after it | now |
+| --- | --- | --- | --- |
+| one optimizer | 41 | 38 | 42 |
+| two optimizers, and 300 buffers | 59 | 74 | 68 |
+| two optimizers, four micro-batches | 62 | 71 | 61 |
+| four micro-batches, `overlap=False` | 51 | 55 | 58 |
+
+Looking each buffer up with `get_buffer` was a quarter of the adapter's time in the second row's profile, so the adapter now walks the path itself. The last row now pays for checksums.

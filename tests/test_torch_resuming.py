@@ -164,6 +164,15 @@ class AccumulatingWithCheckpointsAndTiedWeights(Habit):
             checkpoint(self.loss, step, use_reentrant=False).backward()
 
 
+class DividingGradientsAndLoggingTheirNorm(Habit):
+    def in_step(self, step):
+        for _ in range(2):
+            super().in_step(step)
+        for parameter in self.model.parameters():
+            parameter.grad /= 2
+        nn.utils.clip_grad_norm_(self.model.parameters(), torch.inf)
+
+
 class Compiling(Habit):
     def __init__(self):
         super().__init__()
@@ -181,6 +190,7 @@ HABITS = [
     ClampingTheAverageInAHook,
     ReducingOnAPlateauAndAveragingWeights,
     AccumulatingWithCheckpointsAndTiedWeights,
+    DividingGradientsAndLoggingTheirNorm,
     Compiling,
 ]
 

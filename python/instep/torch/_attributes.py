@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.amp.grad_scaler import GradScaler
 
 from ._optimizers import inner_optimizers, parameters_of, replace_items
 
@@ -15,22 +16,35 @@ _PYTORCHS_OWN = ("defaults", "_optimizer_", "_opt_called", "_zero_grad_profile_n
 
 
 class Attributes:
-    """The attributes that are made of numbers, strings and tensors. A dict of them may have parameters for keys."""
+    """The attributes that are made of numbers, strings and tensors, and those with a `state_dict`, such as a scheduler.
+
+    A dict may have parameters, or their `id`, for keys.
+    """
 
     def __init__(self, optimizer: torch.optim.Optimizer) -> None:
         self._optimizer = optimizer
-        self._parameters = {f"parameter {index}": each for index, each in enumerate(parameters_of(optimizer))}
-        self._names: dict[object, str] = {parameter: name for name, parameter in self._parameters.items()}
+        self._indices = {id(parameter): index for index, parameter in enumerate(parameters_of(optimizer))}
+        self._keys = {self._name(key): key for each in parameters_of(optimizer) for key in (each, id(each))}
         self._inner = inner_optimizers(optimizer)
+        self._parts = {name: value for name, value in sorted(vars(optimizer).items()) if _is_part(value)}
+
+    def _name(self, key: object) -> object:
+        """A key that is the same in every process."""
+        if isinstance(key, int) and key in self._indices:
+            return f"id of parameter {self._indices[key]}"
+        return f"parameter {self._indices[id(key)]}" if id(key) in self._indices else key
 
     def state_dict(self) -> dict[str, Any]:
         groups = self._optimizer.param_groups if self._inner else []
         settings = [{key: value for key, value in group.items() if _is_plain(value)} for group in groups]
-        return {"attributes": self._read(), "param_groups": settings}
+        parts = {name: part.state_dict() for name, part in self._parts.items()}
+        return {"attributes": self._read(), "param_groups": settings, "parts": parts}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         for group, settings in zip(self._optimizer.param_groups, state["param_groups"], strict=False):
             group.update(settings)
+        for name, part in self._parts.items():
+            part.load_state_dict(state["parts"][name])
         attributes = vars(self._optimizer)
         for name in self._read().keys() - state["attributes"].keys():
             del attributes[name]
@@ -39,7 +53,7 @@ class Attributes:
                 # It is refilled, since it may be a `defaultdict`.
                 if not isinstance(attributes.get(name), dict):
                     attributes[name] = {}
-                replace_items(attributes[name], {self._parameters.get(key, key): item for key, item in value.items()})
+                replace_items(attributes[name], {self._keys.get(key, key): item for key, item in value.items()})
             else:
                 attributes[name] = value
 
@@ -55,7 +69,7 @@ class Attributes:
                     continue
                 # Merely reading a `defaultdict` adds an empty entry.
                 items = [(key, item) for key, item in value.items() if not isinstance(item, dict) or item]
-                value = dict(sorted(((self._names.get(key, key), item) for key, item in items), key=_by_key))
+                value = dict(sorted(((self._name(key), item) for key, item in items), key=_by_key))
             if _is_plain(value):
                 found[name] = value
         return found
@@ -63,6 +77,11 @@ class Attributes:
 
 def _by_key(item: tuple[object, object]) -> str:
     return str(item[0])
+
+
+def _is_part(value: object) -> bool:
+    is_saved_elsewhere = isinstance(value, torch.optim.Optimizer | torch.nn.Module | GradScaler | type)
+    return hasattr(value, "state_dict") and hasattr(value, "load_state_dict") and not is_saved_elsewhere
 
 
 def _is_plain(value: object) -> bool:

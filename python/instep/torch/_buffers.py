@@ -2,7 +2,8 @@
 
 The state holds a shadow of each. The model's own are scratch: submitted at the step's end, then reset from the shadows.
 
-A change between two steps would be undone, so it is an error.
+A forward pass between two steps moves the statistics of normalisation, and the next step begins with those, as in plain
+PyTorch. They are estimates, so a worker that missed that pass does no harm. Any other such change is an error.
 """
 
 import contextlib
@@ -19,6 +20,8 @@ from .._tensors import Layout
 from ._wire import BUFFER, CHANGED, tensor_like
 
 _LEAST = torch.iinfo(torch.int64).min
+# Those of layers such as BatchNorm, and of both forms of `spectral_norm`.
+_STATISTICS = ("running_mean", "running_var", "num_batches_tracked", "_u", "_v", "weight_u", "weight_v")
 _FINAL_SHAPE = "hint: give it a tensor of its final shape and type before join(), or register it with persistent=False"
 
 
@@ -36,10 +39,19 @@ class Buffers:
         self._saved_count = _count_saved(model)
         self._own = {name: self._live(name) for name in self._shadows}
         """The tensors that may be written to. One that a module has put in their place may be part of the data."""
+        self._statistics = {name for name in self._shadows if name.rpartition(".")[2] in _STATISTICS}
+        self._carried: dict[str, torch.Tensor] = {}
+        """Statistics that have moved since the last step. They hold until the state changes."""
 
     def _live(self, name: str) -> torch.Tensor:
         # Looked up each time, since a module may replace a buffer instead of writing to it.
-        return self._model.get_buffer(name)
+        # `get_buffer` would cost a step of a deep model tens of milliseconds.
+        *path, attribute = name.split(".")
+        module: Any = self._model
+        for child in path:
+            module = module._modules[child]
+        buffer: torch.Tensor = module._buffers[attribute]
+        return buffer
 
     def model_state(self) -> dict[str, Any]:
         """The model's `state_dict`, with shadows in place of buffers."""
@@ -52,11 +64,15 @@ class Buffers:
 
     def adopt(self) -> None:
         """Makes the model's buffers the state."""
+        self._carried.clear()
         for name, shadow in self._shadows.items():
             shadow.copy_(self._live(name).detach())
 
     def reset(self) -> None:
         self._write(self._shadows)
+
+    def begin_step(self) -> None:
+        self._write(self._shadows | self._carried)
 
     def _write(self, values: dict[str, torch.Tensor]) -> None:
         for name, value in values.items():
@@ -77,18 +93,24 @@ class Buffers:
         finally:
             self._write(values)
 
-    def check_between_steps(self) -> None:
-        """Raises `UsageError` for a change that `reset` would drop."""
-        self.check_unchanged(self._shadows)
+    def carry_over(self) -> None:
+        """Called between steps. Keeps the statistics for the next one, and raises `UsageError` for any other change."""
+        self._carried |= {name: self._live(name).detach().clone() for name in self._moved_statistics(self._shadows)}
 
-    def check_unchanged(self, values: dict[str, torch.Tensor]) -> None:
-        for name, value in values.items():
-            if _differ(self._live(name), value):
+    def put_back(self, values: dict[str, torch.Tensor]) -> None:
+        """Gives the statistics these values again, and raises `UsageError` if any other buffer differs."""
+        self._write({name: values[name] for name in self._moved_statistics(values)})
+
+    def _moved_statistics(self, values: dict[str, torch.Tensor]) -> list[str]:
+        changed = [name for name, value in values.items() if _differ(self._live(name), value)]
+        for name in changed:
+            if name not in self._statistics:
                 raise UsageError(
                     f"the buffer {name} was changed outside a step, where the next step would undo it\n"
                     "hint: change it before join(), inside a step or in on_apply=. To evaluate, call model.eval(), "
                     "or use `with job.evaluation():`, which puts the buffers back"
                 )
+        return changed
 
     def check_step(self) -> None:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
@@ -121,6 +143,7 @@ class Buffers:
         for (name, shadow), changed in zip(self._shadows.items(), update[CHANGED], strict=True):
             if changed:
                 shadow.copy_(tensor_like(shadow, update[BUFFER + name]))
+        self._carried.clear()
         self.reset()
 
 

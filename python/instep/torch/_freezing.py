@@ -38,6 +38,8 @@ class Freezing:
         self._outside: dict[str, _Change] = {}
         """This worker's changes outside the loops, each with the step at which the loop before it had ended."""
         self._expected = self._live()
+        self._late: dict[str, _Change] = {}
+        """The changes that the last attempt made after it had computed the gradients."""
 
     def state_dict(self) -> dict[str, Any]:
         return {name: tuple(change) for name, change in sorted(self._changes.items())}
@@ -52,13 +54,25 @@ class Freezing:
         self._outside |= {name: _Change(flag, after_step) for name, flag in changed.items()}
         self._follow(changed)
 
-    def to_submit(self) -> Array:
-        """Two rows with an entry for each parameter: whether this step freezes it, and whether it thaws it."""
+    def begin_step(self, step: int) -> None:
+        """A step that is done again must compute the same gradients, so late changes are put off until its end."""
+        self._late = {name: change for name, change in self._late.items() if change.step == step}
+        self._follow(self._late)
+
+    def to_submit(self, step: int, used: Array) -> Array:
+        """Two rows with an entry for each parameter: whether this step freezes it, and whether it thaws it.
+
+        Args:
+            used: For each parameter, whether this worker has a gradient for it.
+        """
+        self._set({name: change.requires_grad for name, change in self._late.items()})
         self._expected = self._live()
         rows = np.zeros((2, len(self._parameters)), np.int32)
         for index, (name, flag) in enumerate(self._expected.items()):
             if flag != self._wanted(name):
                 rows[int(flag), index] = _MADE_IN_STEP
+                if flag != used[index] and used.any():
+                    self._late[name] = _Change(flag, step)
             elif flag != self._jobs(name):
                 rows[int(flag), index] = _MADE_OUTSIDE
         return rows

@@ -7,6 +7,7 @@ user edits, is sent last. If a gradient does change after it has gone, the attem
 A gradient that exists is applied, as in plain PyTorch, even if the loop has frozen its parameter since.
 """
 
+import math
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -35,7 +36,7 @@ class _Gradient:
     sent: bool = False
     last_seen: tuple[torch.Tensor, int] | None = None
     checksum: torch.Tensor | None = None
-    """Taken at the last hook that sent the gradient or might have. A write through `.data` changes no version."""
+    """Taken at each hook that may be the last. A write through `.data` changes no version."""
 
     def edited(self) -> bool:
         """Whether anything but backward has written to the gradient since the last hook."""
@@ -45,6 +46,18 @@ class _Gradient:
         if self.parameter.grad is not tensor or tensor._version != version:
             return True
         return self.checksum is not None and not torch.equal(_checksum(tensor), self.checksum)
+
+    def is_only_divided(self, divisors: set[int]) -> bool:
+        """Whether an edit has left the values as they were, or has divided them by one of these numbers."""
+        tensor = self.parameter.grad
+        assert tensor is not None and self.checksum is not None
+        checksum, dtype = _checksum(tensor), torch.promote_types(tensor.dtype, torch.float32)
+        now, before = float(checksum.view(dtype)[0]), float(self.checksum.view(dtype)[0])
+        # If it is not finite, every worker skips the step.
+        if torch.equal(checksum, self.checksum) or not math.isfinite(now):
+            return True
+        tolerance = max(1e-4, torch.finfo(tensor.dtype).eps)
+        return any(math.isclose(now * each, before, rel_tol=tolerance) for each in divisors if each > 1)
 
     def is_cleared(self) -> bool:
         tensor = self.parameter.grad
@@ -66,6 +79,10 @@ class Gradients:
         owners = {identity: index for index, stepped in enumerate(training.stepped) for identity in stepped}
         self._passes = Passes([owners[id(each)] for _, each in parameters])
         self._checks_passes = len(training.stepped) > 1 and not shared_losses
+        self._model = training.model
+        self._was_training = False
+        self._late_modes: set[bool] = set()
+        """The model's `training` in each backward pass since `finish`."""
         self._usage = training.usage
         self._freezing = training.freezing
         self._scaling = Scaling(training.scaler)
@@ -96,6 +113,7 @@ class Gradients:
     def discard(self) -> None:
         """Forgets the step, so that nothing of it is counted in another."""
         self._step = None
+        self._late_modes.clear()
         self._passes.end_step()
         for gradient in self._all:
             gradient.parameter.grad = None
@@ -106,6 +124,11 @@ class Gradients:
         """Whether the loop has left a gradient other than zeros in any parameter."""
         return any(each.parameter.grad is not None and each.parameter.grad.to_dense().any() for each in self._all)
 
+    def has_late_ones(self) -> bool:
+        """Whether it has left any since `finish`, other than those of an evaluation after `model.eval()`."""
+        is_evaluation = self._was_training and self._late_modes == {False}
+        return not is_evaluation and self.has_any()
+
     def close(self) -> None:
         self.discard()
         self._scaling.close()
@@ -115,7 +138,7 @@ class Gradients:
     def finish(self, step: Step) -> None:
         """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
         edited = {gradient.index for gradient in self._all if gradient.edited()}
-        self._check(edited)
+        self._check(edited, len(step.samples))
         self._redoing = self._learn(len(step.samples), edited)
         if self._redoing:
             step.abort()
@@ -126,20 +149,23 @@ class Gradients:
             if not gradient.sent and (parameter.requires_grad or parameter.grad is not None or recent[index]):
                 self._send(step, gradient)
             used[index] = _counts(step, parameter.grad)
-        step.submit(USED, np.vstack([used, self._freezing.to_submit()]), "max")
+        step.submit(USED, np.vstack([used, self._freezing.to_submit(step.number, used)]), "max")
+        self._was_training = self._model.training
         self.discard()
 
-    def _check(self, edited: set[int]) -> None:
+    def _check(self, edited: set[int], samples: int) -> None:
         """Raises `UsageError` if the average of such gradients is not what the same loop would apply under DDP."""
         if any(gradient.parameter.grad is not None for gradient in self._all):
             self._scaling.check()
         self._check_not_cleared()
-        for index in sorted(edited):
-            if self._all[index].is_cleared():
-                self._passes.note_cleared(index)
-            elif not self._local_edits:
+        # Dividing by either makes a mean of a sum, which is this worker's to do.
+        divisors = {samples, max(gradient.firings for gradient in self._all)}
+        for gradient in (self._all[index] for index in sorted(edited)):
+            if gradient.is_cleared():
+                self._passes.note_cleared(gradient.index)
+            elif not (self._local_edits or gradient.checksum is None or gradient.is_only_divided(divisors)):
                 raise UsageError(
-                    f"the gradient of {self._all[index].name.removeprefix(GRADIENT)} was changed after backward(), "
+                    f"the gradient of {gradient.name.removeprefix(GRADIENT)} was changed after backward(), "
                     "when it is still this worker's own and not the average\n"
                     "hint: to clip the average, pass clip_grad_norm= to join(). Change it in other ways in a hook of "
                     "optimizer.register_step_pre_hook(). To change each worker's own, pass local_edits=True"
@@ -166,6 +192,7 @@ class Gradients:
     def _on_gradient(self, gradient: _Gradient, parameter: torch.Tensor) -> None:
         step = self._step
         if step is None or parameter.grad is None:
+            self._late_modes.add(self._model.training)
             return
         gradient.firings += 1
         self._passes.note_gradient(gradient.index)
@@ -173,19 +200,23 @@ class Gradients:
         # A redo takes no risk, since every member pays for an abort.
         may_go_early = self._overlap and not gradient.unpredictable and not self._redoing
         usual = gradient.usual.get(len(step.samples))
-        gradient.checksum = _checksum(parameter.grad) if may_go_early and usual in (None, gradient.firings) else None
+        may_be_last = gradient.unpredictable or gradient.firings >= (usual or 0)
+        gradient.checksum = _checksum(parameter.grad) if may_be_last else None
         if may_go_early and gradient.firings == usual:
             gradient.sent = True
             self._send(step, gradient)
 
     def _learn(self, samples: int, edited: set[int]) -> bool:
-        """Notes how each hook fired, and says whether any gradient changed after it was sent."""
+        """Notes how each hook fired, and says whether any gradient changed after it was sent, or can't be checked."""
         any_stale = False
         for gradient in self._all:
             usual = gradient.usual.setdefault(samples, gradient.firings)
             unusual = gradient.index in edited or gradient.firings != usual
             gradient.unpredictable |= unusual
             any_stale |= unusual and gradient.sent
+            # The next attempt will have a checksum to judge the edit by.
+            is_unjudged = gradient.index in edited and gradient.checksum is None and not self._local_edits
+            any_stale |= is_unjudged and not gradient.is_cleared()
         return any_stale
 
     def _send(self, step: Step, gradient: _Gradient) -> None:

@@ -22,7 +22,7 @@ _DROPPED = (
 _TOO_LATE = (
     "backward() was called after advance() or commit(), so its gradients would be dropped\n"
     "hint: compute every gradient of a step, for all optimizers, before that call. If these are not meant for "
-    "training, call zero_grad() after them"
+    "training, compute them after model.eval(), or call zero_grad() after them"
 )
 
 
@@ -112,6 +112,8 @@ class Job:
         self._offered: Step | None = None
         self._loop_end: int | None = 0
         """The `until` of the last loop, if it ran to that end. A worker that joined late is far past that step."""
+        self._last_dropped = 1
+        """The last step whose gradients the loop has dropped. At first it is 1, so that steps 1 and 2 can't be."""
         self.worker = job.worker
         self.upcoming = job.upcoming
 
@@ -145,13 +147,14 @@ class Job:
         self._training.guard.check()
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
-            self._training.buffers.check_between_steps()
+            self._training.buffers.carry_over()
         self._training.freezing.begin_loop(self.applied if self._loop_end is None else self._loop_end)
         self._loop_end = None
         self._in_loop = True
         with _with_advice():
             for step in self._job.steps(until):
-                self._training.buffers.reset()
+                self._training.buffers.begin_step()
+                self._training.freezing.begin_step(step.number)
                 self._gradients.begin(step)
                 offered = self._offered = Step(step, self._training, self._gradients)
                 yield offered
@@ -168,12 +171,15 @@ class Job:
             return
         self._training.guard.check()
         if step._submitted:
-            if self._gradients.has_any():
+            if self._gradients.has_late_ones():
                 raise UsageError(_TOO_LATE)
-            self._training.buffers.check_between_steps()
+            self._training.buffers.carry_over()
             self._training.freezing.check_between_steps()
         elif step.refusal is None and self._gradients.has_any():
-            raise UsageError(_DROPPED)
+            # Once is a second try, as after an exception. A loop that accumulates over its turns does so in every step.
+            if step.number <= self._last_dropped + 1:
+                raise UsageError(_DROPPED)
+            self._last_dropped = step.number
         # The loop may have walked away from the step, and `on_commit` must not see what it left.
         self._gradients.discard()
         self._training.buffers.reset()
@@ -238,7 +244,7 @@ def _guarded(on_commit: Callable[[Receipt], object], training: Training) -> Call
         buffers = training.buffers.copies()
         on_commit(receipt)
         training.guard.check()
-        training.buffers.check_unchanged(buffers)
+        training.buffers.put_back(buffers)
 
     return call
 

@@ -2,10 +2,14 @@
 
 Here all optimizers are stepped at the end of the step. A generator's loss would then train the discriminator too, and a
 `zero_grad` between the two losses would drop a gradient that the plain loop had used by then.
+
+A generator's loss runs through the discriminator, so backward reaches the discriminator first or the generator last. A
+pass that begins in a head and ends in a trunk is different: it is meant to train the trunk, which has other losses too.
 """
 
 from collections import defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import torch
 
@@ -18,16 +22,28 @@ _HINT = (
 )
 
 
+class _Pass(NamedTuple):
+    """The optimizers that a backward pass has reached, and those of its first and its last gradient."""
+
+    reached: frozenset[int]
+    first: int
+    last: int
+
+    def leaks_into(self, own: "_Pass") -> bool:
+        """Whether it runs through the optimizers of the other pass, on its way to further ones."""
+        return own.reached < self.reached and (self.first in own.reached or self.last not in own.reached)
+
+
 class Passes:
     """Which backward passes have reached which optimizers. Parameters and optimizers are known by their indices."""
 
     def __init__(self, owners: Sequence[int]) -> None:
         self._owners = owners
-        self._reached: dict[int, set[int]] = defaultdict(set)
-        """For each pass of this step, in their order, the optimizers that it has reached."""
+        self._reached: dict[int, list[int]] = defaultdict(list)
+        """For each pass of this step, the optimizer of each gradient, in their order."""
         self._added: dict[int, set[int]] = defaultdict(set)
         """For each parameter, the passes that its gradient is the sum of."""
-        self._kinds: dict[int, set[frozenset[int]]] = defaultdict(set)
+        self._kinds: dict[int, set[_Pass]] = defaultdict(set)
         """For each parameter, what those passes reached, in this step and in earlier ones."""
         self._thawed: list[bool] = []
 
@@ -38,7 +54,7 @@ class Passes:
     def note_gradient(self, parameter: int) -> None:
         """Called from a hook."""
         number = torch._C._current_graph_task_id()
-        self._reached[number].add(self._owners[parameter])
+        self._reached[number].append(self._owners[parameter])
         self._added[parameter].add(number)
 
     def note_cleared(self, parameter: int) -> None:
@@ -52,10 +68,11 @@ class Passes:
         if thawed != self._thawed:
             self._thawed = thawed
             self._kinds.clear()
-        for parameter, passes in self._added.items():
+        passes = {number: _Pass(frozenset(order), order[0], order[-1]) for number, order in self._reached.items()}
+        for parameter, numbers in self._added.items():
             kinds = self._kinds[parameter]
-            kinds.update(frozenset(self._reached[number]) for number in passes)
-            if others := [wide - narrow for wide in kinds for narrow in kinds if narrow < wide]:
+            kinds.update(passes[number] for number in numbers)
+            if others := [wide.reached - own.reached for wide in kinds for own in kinds if wide.leaks_into(own)]:
                 raise UsageError(
                     f"optimizer {self._owners[parameter]} has a loss of its own, and the backward() for optimizer "
                     f"{min(others[0])} has also added to its gradients\n{_HINT}"

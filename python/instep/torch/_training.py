@@ -50,7 +50,7 @@ class Training:
         self.usage = Usage(len(self.parameters))
         self.grad_norm: float | None = None
         self.skipped = False
-        self._model = model
+        self.model = model
         self._instep_owners = [model, *optimizers]
         self._instep_has_guard = True
         self._optimizers = optimizers
@@ -86,7 +86,7 @@ class Training:
             raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
         for name, part in self._parts.items():
             part.load_state_dict(state[name])
-        self._model.load_state_dict(state["model"])
+        self.model.load_state_dict(state["model"])
         self.buffers.adopt()
         for name, optimizer in self._innermost.items():
             load_optimizer(optimizer, state[name])
