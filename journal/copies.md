@@ -66,7 +66,8 @@ in its heartbeats when it has not heard the leader for 0.7 s, and nobody counts 
 
 So a cut of less than 30 s, or a silence of less than 3 s, deletes nothing that is not replaced. After a longer cut the job has been committing steps
 without the spare, and survives no more lost disks with the older snapshot than with the new one. If no such step was committed, the wait has no end
-of its own, and `status` names the host. That stops no step. At the end of a job the workers leave with a warning after their `timeout`, and the log has every step.
+of its own, and `status` names the host. I thought that this stopped no step, but [after a restart of all hosts it did](review-saved-data.md#a-second-review), so that
+wait now ends after 30 s too. At the end of a job the workers leave with a warning after their `timeout`, and the log has every step.
 My first version forgot that all hosts then say goodbye, and let the last snapshot through with one copy just as they left. Its script showed that.
 
 At the real size, a member that logs 5.26 GB every 3.4 s adds 46 GB to its log in those 30 s. A job with `--copies` reachable hosts never waits.

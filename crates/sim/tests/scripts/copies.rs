@@ -215,6 +215,24 @@ fn a_last_snapshot_with_one_copy_never_replaces_steps_that_all_have_two() {
 }
 
 #[test]
+fn steps_that_wait_for_a_snapshot_do_not_wait_for_ever_for_a_spare_that_is_cut_off() {
+    for (hosts, finish) in [(1, Finish::Commit), (2, Finish::Advance)] {
+        Setup { hosts, spares: 1, finish, timings: 1, ..Setup::default() }.play(|job| {
+            job.run_for(secs(3));
+            // No copy counts after a restart, so the next commit needs a new snapshot.
+            job.black_out();
+            job.run_for(ms(500));
+            job.cut(&Vec::from_iter((0..hosts).map(Node::Host)), &[Node::Host(hosts)]);
+            job.start_all();
+            let (old, before) = (job.snapshot(), job.committed());
+            job.expect_throughout(secs(29), "the older snapshot is kept", |job| job.snapshot() == old);
+            job.expect_within(secs(15), "the job goes on", |job| job.committed() > before + 20);
+            job.settle();
+        });
+    }
+}
+
+#[test]
 fn a_snapshot_waits_for_a_spare_that_is_silent_for_a_moment() {
     Setup { hosts: 1, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));

@@ -13,8 +13,8 @@
 //! | is leaving a job that goes on | no |
 //! | has only just connected, and has no worker yet | no, so that a host in a crash loop holds nothing up |
 //!
-//! A snapshot also deletes what it replaces, and no step waits for it. So with fewer than `--copies` copies it waits
-//! longer than a step does for a host that has some of the older data: see [`awaited_holder`].
+//! A snapshot also deletes what it replaces, and as a rule no step waits for it. So with fewer than `--copies` copies it
+//! waits longer than a step does for a host that has some of the older data: see [`awaited_holder`].
 //!
 //! A copy that is lost later is replaced at once, by a new snapshot. New steps don't wait for that.
 
@@ -86,6 +86,7 @@ pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
 ///
 /// Such a host has some of what the snapshot would release, and is cut off, briefly silent or only just restarted. Once
 /// the snapshot has `waited` for [`LONGEST_WAIT`], it only has to survive as many lost disks as the job does without it.
+/// If no step can be committed without it, as after a restart of all hosts, the wait ends then in any case.
 pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Option<HostId> {
     if synced.len() >= cx.config.copies as usize {
         return None;
@@ -99,7 +100,10 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     let holder = hosts.filter(|host| !is_among(synced, *host)).find(|host| older().any(|it| is_among(it, *host)))?;
     let is_connected = |host: &&HostId| cx.fleet.on_disk_of(**host).next().is_some();
     let is_as_safe = || older().any(|replicas| replicas.iter().filter(is_connected).count() <= synced.len());
-    (waited < LONGEST_WAIT || !is_as_safe()).then_some(holder)
+    // The copies of a holder that has said goodbye don't count either, but its leaving ends the wait.
+    let is_staying = cx.fleet.get(holder).is_some_and(|peer| peer.goodbye.is_none());
+    let do_steps_wait = || is_staying && cx.record.can_step() && Protection::of(cx).copies == 0;
+    (waited < LONGEST_WAIT || !(is_as_safe() || do_steps_wait())).then_some(holder)
 }
 
 /// The hosts of each part of the snapshot and of the log after it.
