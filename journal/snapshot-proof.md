@@ -114,7 +114,7 @@ can't stand in for the step's hash (`durability/proof.rs`). That hash has to com
 | Every member hashes its share before `advance` returns | By arithmetic, 23 ms of a 333 ms step among 256 members at 15.8 GB, and 2 s for a lone worker. |
 | The same, only where it is nearly free | Chosen. A share of up to 8 MiB takes about 1 ms. A loop with `borrows_state`, and so every PyTorch loop, already waited for these hashes before its next step, and now waits for them a moment earlier. |
 | After a `break`, load the last snapshot and replay the log | It would overwrite weights that the program loaded on purpose, and call `apply` again during `close`. |
-| Otherwise take no snapshot after a `break` | Chosen. The log has every step, and the members leave after three tries, which is under a second. |
+| Otherwise take no snapshot after a `break` | Chosen. The log has every step, and the members leave after one try. At first they made three, and [each wrote the state](review-saved-data.md#a-second-review). |
 | Otherwise let a repair wait, too | The loops wait in `flush` for that repair, so no better hash can come. At their `timeout` a program that borrowed nothing would lose committed steps. |
 
 So a repair that nothing else can make still takes the state on trust, with a warning. Only a hash of the whole state by every member in every step would close that

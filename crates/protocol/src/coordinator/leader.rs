@@ -427,12 +427,17 @@ impl Leader {
         }
         let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
         if !saved {
-            self.snapshots.order_final(cx);
-            // The log has every step, so workers whose machines are about to go don't stay for a snapshot that fails.
-            // Nor do those that have left their loops stay for one that they can't prove.
-            let has_notice = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.going.is_empty());
-            if !((has_notice || self.snapshots.was_unprovable) && self.snapshots.is_failing(cx)) {
-                return None;
+            // Members that have all left their loops can prove no later try either, and each would write the whole state.
+            let is_hopeless = self.snapshots.was_unprovable
+                && cx.record.hash_after(cx.record.agreed).or(self.newest_result_hash(cx)).is_none()
+                && rests.iter().all(|(_, rest)| *rest == Rest::Left);
+            if !is_hopeless {
+                self.snapshots.order_final(cx);
+                // The log has every step, so workers whose machines are about to go don't stay for a snapshot that fails.
+                let has_notice = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.going.is_empty());
+                if !(has_notice && self.snapshots.is_failing(cx)) {
+                    return None;
+                }
             }
         }
         if !cx.record.finished && finish::is_finished_by(&cx.record, rests.iter().map(|(_, rest)| *rest)) {

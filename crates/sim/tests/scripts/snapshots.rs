@@ -1,5 +1,9 @@
 //! Snapshots: their proof, their writers' failures, and the one of a job's last step.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{DecisionKind, ToHost, ToLeader};
@@ -310,6 +314,22 @@ fn a_state_that_all_have_borrowed_alike_at_a_break_is_in_no_snapshot() {
             assert!(job.snapshot() == Some(0) && has_given_up(job));
         });
     }
+}
+
+#[test]
+fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
+    Setup { state_bytes: LARGE, ..Setup::default() }.play(|job| {
+        let ordered = Rc::new(RefCell::new(BTreeSet::new()));
+        let seen = ordered.clone();
+        job.hold(move |request| {
+            if let Request::ToHost { message: ToHost::Order(order), .. } = request {
+                seen.borrow_mut().insert(order.snapshot);
+            }
+            false
+        });
+        leave_together(job, 3, Script::make_leave);
+        assert_eq!((job.snapshot(), ordered.borrow().len()), (Some(0), 1));
+    });
 }
 
 #[test]

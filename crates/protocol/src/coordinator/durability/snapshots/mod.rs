@@ -58,7 +58,7 @@ pub struct Snapshots {
     /// A snapshot of this term has failed its proof. The user's loop may borrow the state between any two steps, so
     /// from then on it waits until the slices are copied.
     holds_loop: bool,
-    /// The last one was given up because the state may have been borrowed.
+    /// The last one that was begun has been given up because the state may have been borrowed.
     pub was_unprovable: bool,
     /// Since when the last snapshot has waited for more workers to replay its step.
     gathering: Option<Time>,
@@ -202,6 +202,7 @@ impl Snapshots {
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
         self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
+        self.was_unprovable = false;
     }
 
     /// Messages on the host's old link may have been lost, in either direction.
@@ -241,9 +242,7 @@ impl Snapshots {
         let patience = (STALL + ms(cx.record.typical_ms.into()) * 2) * (1 << self.unanswered.min(6));
         let newest = NewestResult { hash: newest_hash, comparison: Comparison::of(cx), is_held_back };
         let outcome = taking.advance(cx, newest, patience);
-        if let Err(failure) = &outcome {
-            self.was_unprovable = *failure == Failure::MayBeBorrowed;
-        }
+        self.was_unprovable = outcome == Err(Failure::MayBeBorrowed);
         let why = match outcome {
             Ok(()) => return,
             Err(Failure::Refuted) if !self.holds_loop => {

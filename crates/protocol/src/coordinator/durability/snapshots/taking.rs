@@ -28,6 +28,8 @@ const MOST_SLICES: u64 = 4096;
 const RETRY_AFTER: Duration = ms(200);
 /// Once every slice is saved, further copies are waited for only until none has come for this long.
 const LATE: Duration = ms(2_000);
+/// A hash that the members took before their loops got the state may arrive this much later than the copy's.
+const EARLIER_HASH_ARRIVES: Duration = ms(600);
 
 /// Why a snapshot is given up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,6 +71,8 @@ pub struct Taking {
     do_sizes_differ: bool,
     /// Its state may have been borrowed, but the job has no other copy of it.
     is_taken_on_trust: bool,
+    /// Since when only a hash that is still on its way could prove it.
+    unprovable_since: Option<Time>,
     began: Time,
     /// How long it took until half of its slices had reached the store, once they have.
     half_took: Option<Duration>,
@@ -123,6 +127,7 @@ impl Taking {
             proof: Proof::new(comparison, hashers.into_keys()),
             do_sizes_differ: false,
             is_taken_on_trust: false,
+            unprovable_since: None,
             began: cx.now,
             half_took: None,
             moved: cx.now,
@@ -282,7 +287,7 @@ impl Taking {
     /// | case | the snapshot |
     /// | --- | --- |
     /// | a further step is coming | waits for that step's hash |
-    /// | none is, and the saved data can rebuild the state | is given up |
+    /// | none is, and the saved data can rebuild the state | is given up, unless an earlier hash arrives |
     /// | none is, and only the workers have the state | counts, with a warning. Waiting would lose committed steps |
     fn judge_borrowed(&mut self, cx: &mut Context, newest: NewestResult, hash: u64) -> Result<Option<u64>, Failure> {
         if self.is_taken_on_trust {
@@ -292,7 +297,8 @@ impl Taking {
             return Ok(None);
         }
         if !newest.is_held_back && Protection::of(cx).allows_commit(cx) {
-            return Err(Failure::MayBeBorrowed);
+            let waited = cx.since(*self.unprovable_since.get_or_insert(cx.now));
+            return if waited < EARLIER_HASH_ARRIVES { Ok(None) } else { Err(Failure::MayBeBorrowed) };
         }
         self.is_taken_on_trust = true;
         cx.note(format!(
