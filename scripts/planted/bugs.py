@@ -204,7 +204,7 @@ SLICE_UNSEEN = [Edit(TAKING, "let is_found = found.get(object)", "let is_found =
 LOST_WRITER_AWAITED = [Edit(TAKING, "self.slices.assign(lost,", "self.slices.assign(&Lost::new(),")]
 ORDER_NOT_REPEATED = [Edit(TAKING, "self.unsent.insert(host);", "self.unsent.remove(&host);")]
 SNAPSHOT_DEADLINE = [Edit(TAKING, "_ if is_writing ||", "_ if false ||")]
-FINISH_UNSAVED = [Edit("protocol/src/coordinator/leader.rs", "!((has_notice ||", "!((true || has_notice ||")]
+FINISH_UNSAVED = [Edit("protocol/src/coordinator/leader.rs", "!(has_notice &&", "!((true || has_notice) &&")]
 RERUN_SAVES_NOTHING = [Edit(ENDING, "has_ended && is_unsaved &&", "false && has_ended && is_unsaved &&")]
 LAST_STEP_IN_SHARES = [
     Edit(SNAPSHOTS, "Sources::choose(cx, Comparison::Whole)", "Sources::choose(cx, Comparison::Shares)")
