@@ -1,10 +1,12 @@
 """`instep recover` says what would be lost, and gives it up only with `--accept-data-loss`, once."""
 
+import subprocess
+
 import pytest
 
 import instep
 from chronicle import kill, restart
-from harness import log, wait_until
+from harness import INSTEP, log, wait_until
 from scenario import (
     advance,
     assert_goes_on,
@@ -110,6 +112,20 @@ def test_a_dry_run_binds_the_command_although_the_ledger_is_lost(cluster):
             path.unlink()
     refused = recover(cluster.dir / "another", "--accept-data-loss")
     assert refused.returncode == 1 and "more would be lost" in refused.stderr
+
+
+def test_a_dry_run_that_the_operators_disk_has_no_room_for_does_not_block_the_command(cluster):
+    cluster.coordinator()
+    hosts = start_hosts(cluster, 1, args=RARE_SNAPSHOTS)
+    kept, _ = lose_the_last_steps(cluster, hosts, [hosts[0].dir])
+    restart(*hosts)
+    assert_waits_for(cluster, "run `instep recover`")
+    without_room = ["sh", "-c", 'trap "" XFSZ; ulimit -f 0; exec "$@"', "sh"]
+    dry_run = [INSTEP, "recover", "--join", cluster.addresses(), *cluster.connection_flags]
+    result = subprocess.run([*without_room, *dry_run], env=cluster.env, capture_output=True, text=True, timeout=60)
+    assert "only the ledger will remember" in result.stderr
+    give_up_after(cluster, kept)
+    assert "are given up" in cluster.operate("recover", "--accept-data-loss")
 
 
 def test_a_directory_without_a_job_is_refused_and_given_none(cluster):

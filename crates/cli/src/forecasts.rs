@@ -16,7 +16,8 @@ fn path(job: JobId) -> Option<PathBuf> {
     Some(folder()?.join(format!("{job}.json")))
 }
 
-/// Keeps it in place of the job's last one.
+/// Keeps it in place of the job's last one. If that fails, as on a full disk, nothing is left: half a file would refuse
+/// every later command, and no repeated dry run could mend it.
 pub fn save(forecast: &Forecast) -> anyhow::Result<()> {
     let (folder, path) = folder().zip(path(forecast.job)).context("there is no home directory")?;
     let write = || {
@@ -26,7 +27,7 @@ pub fn save(forecast: &Forecast) -> anyhow::Result<()> {
         file.sync_all()?;
         std::fs::File::open(&folder)?.sync_all()
     };
-    write().with_context(|| format!("can't write {}", path.display()))
+    write().inspect_err(|_| forget(forecast.job)).with_context(|| format!("can't write {}", path.display()))
 }
 
 /// The job's last one. A file that can't be read is an error, since it may be all that binds the command.
@@ -36,7 +37,7 @@ pub fn load(job: JobId) -> anyhow::Result<Option<Forecast>> {
     read().map(Some).with_context(|| format!("can't read the last dry run in {}; repeat it", path.display()))
 }
 
-/// The loss has been accepted. A file that stays can only make a later command ask for another dry run.
+/// Removes the job's last one. A file that stays can only make a later command ask for another dry run.
 pub fn forget(job: JobId) {
     if let Some(path) = path(job) {
         std::fs::remove_file(path).ok();
