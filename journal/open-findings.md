@@ -67,6 +67,16 @@ The first was reproduced in the simulator, and the rest were found by reading ([
 - An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
 - With small steps, a learner that needs more than six snapshot intervals (6 minutes) for its download begins again for ever.
 
+The [second review](review-saved-data.md#a-second-review) left these:
+- A spare that is cut off in the last 30 s of a job delays its end, or a member's leaving after a notice, by up to 30 s. If no step was committed
+  without that spare, the workers wait for their whole `timeout`, or until it is stopped.
+- If all hosts restart, a spare is then cut off, and the members leave within 30 s, their agreed steps wait for that spare until the workers' `timeout`.
+  This was found by reading.
+- A `break` whose state can't be proved still writes that state once, and the slices stay on the disks until a later snapshot.
+- A job on one machine may exit before the store has deleted what its last snapshot replaced: 339 MiB were left for a state of 200 MiB.
+- A new leader makes room for its fence in a full store only if some host's disk names the newest snapshot. A fleet with empty disks can't sync one
+  before that fence, so it waits for room. This was found by reading.
+
 ## Transfers
 - Through an HTTP proxy (`HTTPS_PROXY`, `aws_proxy_url`), or with certificate checks off, an upload's progress can't be seen.
   It gets 10 s, doubling to 160 s, and the leader may give it to a second host meanwhile.

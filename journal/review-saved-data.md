@@ -49,3 +49,36 @@ A wrong guess: the first try at a slow host, with 50 kB/s and parts of 2 MB, did
 Only a line that is fast enough to be seen moving held the job up.
 
 What is left is in [open-findings.md](open-findings.md#the-review-of-the-saved-data).
+
+## A second review
+Another independent review read what had changed since `d5c2965`: the fallback in the store, the disks' labels, the wait for a holder, the check of a
+restarted host's slices, damaged fences, the operator's copy of a dry run, lost fences, the limit of 512 segments, and borrowed states.
+It found no lost step and no wrong answer. It found three ways in which a new rule stopped a job or filled a disk.
+
+| the assumption | where | what broke it | what happened | control |
+| --- | --- | --- | --- | --- |
+| No step waits for a snapshot that waits for a holder | `copies.rs`, `awaited_holder` | all hosts restart, and a spare then can't reach the members (script) | no copy counts after a restart, so commits waited for the snapshot, and the snapshot for the spare. No step in 90 s, and the wait had no end | without the restart, steps go on |
+| Three tries at a last snapshot take under a second | `coordinator/leader.rs`, `wind_down` | no fault: a `break` in the plain API, with a state of 200 MiB (real processes) | each try copied and wrote the state, and the slices stayed: 637 MiB on the disk, of which 200 are of use. At 15.8 GB that is up to 47 GB for nothing | `until=` leaves two sound snapshots, 401 MiB |
+| A dry run that can't be saved leaves no file | `cli`'s `forecasts.rs` | the operator's disk is full (real processes) | an empty file stayed, and `--accept-data-loss` failed with "repeat it". Repeating it left the same file | with room, the loss is accepted |
+
+### The fixes
+- **A snapshot that steps wait for waits 30 s for a holder, and no longer.** A running job would have committed steps without that holder by then, with
+  the same result. The other option was to count a restarted host's copies, but its disk may have come back old. A job that has no step to take still
+  waits, since it gains nothing by deleting the spare's copies.
+- **Members that have all left make one try.** The further tries only gave the earlier hash time to arrive, so the one try now waits 0.6 s for it, which is
+  as long as the pauses between the three were. Making no try would need the leader to know beforehand that no such hash is on its way.
+- **A dry run that can't be written removes the file.** The ledger still binds the command, as the warning says.
+
+### What was judged, and left
+- **A spare that is cut off for over 30 s, or was silent for over 3 s, deletes its older copies.** No committed step is lost by that: the hosts that count have
+  all of them, and `survives` says how many copies there are. It takes a further lost disk, and once one step is committed without the spare, that disk
+  would cost committed steps whatever the spare had kept. What is given up is an older state to recover to.
+- **After a permanent cut that follows the last commit, workers wait for their `timeout`.** The choice is between a last snapshot with one copy, which deletes
+  a log that has two, and no last snapshot. The wait keeps both possible, `status` names the host to stop, and the log has every step. It costs time only.
+- **With a store, a refusal waits for the host's disk.** When the leader died and all three disks had stalled, the job took up to 5.7 s to commit six more steps, in 3 of 40
+  timings. With one stalled disk or none it took 2.9 s at most. The wait guards against a lost fence, so it stays, and docs/promises.md now lists it.
+
+### What held
+In scripts: a damaged fence with two of three hosts gone; a spare that is killed, loses power, has its notice or hangs its disk at the last step; a member or the leader
+that dies within 100 ms of the last step, with a large state, with and without a store (120 runs); and a new fleet on a store that is nearly full. On real
+processes: `instep stop` with a large state, and a second run that saves the snapshot which a `break` had not. Labels, lost fences and the limit of 512 segments were only read.
