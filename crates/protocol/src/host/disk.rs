@@ -30,7 +30,9 @@ pub struct DiskHealth {
     /// When any write last moved or ended, and when one of a snapshot did.
     last_moved: Time,
     snapshot_last_moved: Time,
+    /// Since when a commit record, and a promise to a starting leader, have been being written.
     record_since: Option<Time>,
+    promise_since: Option<Time>,
 }
 
 impl DiskHealth {
@@ -40,13 +42,13 @@ impl DiskHealth {
 
     pub fn is_hung(&self, now: Time) -> bool {
         let stands_still = |since: Time, moved: Time| now.saturating_sub(since.max(moved)) > HUNG;
+        let is_stuck = |since: Time| stands_still(since, self.last_moved) || now.saturating_sub(since) > RECORD_STUCK;
         let oldest = |is_log: bool| self.writes.iter().find(|write| write.id.is_log() == is_log);
         // The log and the snapshots are written by different threads, and one may hang alone.
         oldest(true).is_some_and(|write| stands_still(write.since, self.last_moved))
             || oldest(false).is_some_and(|write| stands_still(write.since, self.snapshot_last_moved))
-            || self
-                .record_since
-                .is_some_and(|since| stands_still(since, self.last_moved) || now.saturating_sub(since) > RECORD_STUCK)
+            || self.record_since.is_some_and(is_stuck)
+            || self.promise_since.is_some_and(is_stuck)
     }
 
     pub fn handle_activity(&mut self, activity: &Activity) {
@@ -90,6 +92,18 @@ impl DiskHealth {
     pub fn record_ended(&mut self, saved: bool) {
         self.record_since = None;
         self.has_failed |= !saved;
+    }
+
+    pub fn promise_started(&mut self, now: Time) {
+        self.promise_since = Some(now);
+    }
+
+    pub fn promise_ended(&mut self) {
+        self.promise_since = None;
+    }
+
+    pub fn promise_since(&self) -> Option<Time> {
+        self.promise_since
     }
 
     /// Returns whether this ends a failure.

@@ -8,7 +8,7 @@ use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::lineage::Ballot;
 use crate::message::{Inquiry, Inventory, Promise, ToLeader};
-use crate::{JobId, Step, Time};
+use crate::{JobId, Step};
 
 /// A disk that has not taken a promise by then doesn't hold up a starting leader. It then counts as an old disk would.
 const PROMISE_WAIT: Duration = ms(3_000);
@@ -19,10 +19,9 @@ pub struct Witness {
     /// The newest step of that record's history that is known to be committed.
     committed: Option<Step>,
     promised: Ballot,
-    /// The promises that the disk has, and that it last failed to take; and since when one is being written.
+    /// The promises that the disk has, and that it last failed to take.
     synced_promise: Ballot,
     failed_promise: Ballot,
-    promising_since: Option<Time>,
     /// The record that is on the disk.
     synced: Option<Arc<CommitRecord>>,
     /// The one that is being written.
@@ -157,15 +156,15 @@ impl Witness {
     }
 
     fn save_promise(&mut self, cx: &mut Context) {
-        if self.synced_promise != self.promised && self.promising_since.is_none() {
-            self.promising_since = Some(cx.now);
+        if self.synced_promise != self.promised && cx.disk.promise_since().is_none() {
+            cx.disk.promise_started(cx.now);
             cx.out.push_back(Action::SavePromise(self.promised));
         }
     }
 
     /// A promise that failed is written again at the next inquiry.
     pub fn handle_promise_saved(&mut self, cx: &mut Context, ballot: Ballot, saved: bool) {
-        self.promising_since = None;
+        cx.disk.promise_ended();
         *(if saved { &mut self.synced_promise } else { &mut self.failed_promise }) = ballot;
         if ballot != self.promised {
             self.save_promise(cx);
@@ -173,7 +172,7 @@ impl Witness {
     }
 
     fn promise_state(&self, cx: &Context) -> Promise {
-        let is_hung = self.promising_since.is_some_and(|since| cx.since(since) >= PROMISE_WAIT);
+        let is_hung = cx.disk.promise_since().is_some_and(|since| cx.since(since) >= PROMISE_WAIT);
         if self.synced_promise == self.promised {
             Promise::Synced
         } else if self.failed_promise == self.promised || is_hung {

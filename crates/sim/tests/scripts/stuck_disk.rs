@@ -1,5 +1,6 @@
 //! One stuck disk must not hold up the snapshot that the job waits for.
 
+use instep_protocol::record::Item;
 use instep_sim::script::{Request, Setup, ms, secs};
 
 #[test]
@@ -21,6 +22,22 @@ fn earlier_failures_of_a_snapshot_do_not_lengthen_the_wait_for_a_stuck_disk() {
         job.release(writes);
         let last = job.committed();
         job.expect_within(secs(20), "the job goes on", |job| job.committed() > last + 1);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_disk_that_hung_on_its_promise_to_a_starting_leader_is_not_waited_for_a_second_time() {
+    Setup::default().play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        let checkpoint = job.hold(|request| matches!(request, Request::Append { item: Item::Checkpoint(_), .. }));
+        job.stall_disk(1);
+        job.start_all();
+        job.run_for(secs(6));
+        let last = job.committed();
+        job.release(checkpoint);
+        job.expect_within(secs(3), "the job goes on", |job| job.committed() > last + 1);
         job.settle();
     });
 }
