@@ -177,7 +177,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-check-before-an-offer",
-        [Edit(FEEDING, ".filter(|_| !worker.checks.is_checked_at(step))", ".filter(|_| false)")],
+        [Edit(FEEDING, "if !worker.checks.is_checked_at(step) {", "if false {")],
         "a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes",
     ),
     scripted(

@@ -24,6 +24,8 @@ const MOST_TIES: u32 = 2 * MOST_DRIFTS;
 const CHECKED_BYTES_PER_MS: u64 = 1 << 20;
 /// How long a result's hashes wait for the next commit, which would save them anyway.
 const REPORT_DELAY: Duration = ms(500);
+/// How long an admitted learner waits for that hash to be saved. It never is if the other members disagree about it.
+const HASH_WAIT: Duration = ms(10_000);
 
 /// What the host knows about one worker's state.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +36,8 @@ pub struct StateChecks {
     verification: Option<Verification>,
     /// How many such requests it has had.
     requests: u32,
+    /// Since when it has been a member whose replay no saved hash can check.
+    awaits_hash_since: Option<Time>,
     /// The last step that was replayed has not been compared, since a newer one was to follow.
     is_deferred: bool,
     /// It has replayed steps since it last loaded a snapshot or took part in a step.
@@ -98,6 +102,7 @@ impl StateChecks {
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
         (self.is_deferred, self.has_replayed, self.verification) = (step < newest && !is_due, true, None);
         self.has_skipped |= !is_due;
+        self.awaits_hash_since = None;
         if is_due {
             self.compared = Some(step);
         }
@@ -129,6 +134,12 @@ impl StateChecks {
         let has_veterans = record.membership.len() > record.newcomers.len();
         let is_unchecked = !self.is_checked_at(record.agreed) && !self.is_verifying();
         is_unchecked && !has_veterans && record.hash_after(record.agreed).is_none()
+    }
+
+    /// The worker is due a step, and lacks only a saved hash to be compared with. Returns whether it must load the state
+    /// again instead.
+    pub fn has_awaited_hash_in_vain(&mut self, now: Time) -> bool {
+        now.saturating_sub(*self.awaits_hash_since.get_or_insert(now)) >= HASH_WAIT
     }
 
     /// Has the worker compare its state after `step` with a saved `hash`, unless it has been asked already. Returns

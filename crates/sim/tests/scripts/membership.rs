@@ -113,6 +113,38 @@ fn a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes() 
     });
 }
 
+/// The workers of these hosts drift in a step. A spare that has not hashed that step's result then takes a dead
+/// member's place, before anybody has reported the hash.
+fn admit_an_unchecked_spare(drifting: &[usize], check: impl Fn(&mut Script)) {
+    let setup = Setup { hosts: 3, spares: 1, min_workers: 3, state_bytes: 15 << 30, ..Setup::default() };
+    Setup { compute: secs(1), store: true, ..setup }.play(|job| {
+        let is_current = |job: &Script| job.applied_on(3) == [job.ledger().agreed];
+        job.run_until("the spare follows", |job| job.committed() >= 7 && is_current(job));
+        job.run_for(ms(100));
+        drifting.iter().for_each(|host| job.make_drift(*host, 0));
+        job.run_steps(1);
+        job.run_until("the spare has that step", is_current);
+        job.kill_host(2);
+        check(job);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_that_is_admitted_before_the_newest_hash_is_saved_waits_for_it() {
+    admit_an_unchecked_spare(&[3], |job| {
+        job.expect_within(ms(900), "its drift is found", |job| job.count("drifts healed") == 1);
+    });
+}
+
+#[test]
+fn a_learner_loads_the_state_again_if_the_members_disagree_about_the_hash_that_it_waits_for() {
+    admit_an_unchecked_spare(&[0, 3], |job| {
+        let last = job.committed();
+        job.expect_within(secs(18), "the job goes on", |job| job.committed() > last);
+    });
+}
+
 #[test]
 fn a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it() {
     Setup { copies: 1, ..Setup::default() }.play(|job| {

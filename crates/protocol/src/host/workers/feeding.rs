@@ -120,12 +120,15 @@ impl Host {
         let Some(seat) = attempt.seat_of(serial) else { return };
         // A learner that followed the members without hashing may be admitted before it is given another step.
         let step = cx.record.agreed;
-        if let Some(hash) = cx.record.hash_after(step).filter(|_| !worker.checks.is_checked_at(step)) {
-            // One whose loop has ended may have stopped at an earlier step.
-            if worker.is_done() {
-                return;
+        if !worker.checks.is_checked_at(step) {
+            match cx.record.hash_after(step) {
+                // One whose loop has ended may have stopped at an earlier step.
+                _ if worker.is_done() => {}
+                Some(hash) => _ = worker.checks.verify(cx, serial, step, hash),
+                None if worker.checks.has_awaited_hash_in_vain(cx.now) => worker.forget_state(),
+                None => {}
             }
-            worker.checks.verify(cx, serial, step, hash);
+            return;
         }
         if worker.checks.is_verifying() {
             return;
