@@ -2,6 +2,7 @@
 
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
+use instep_protocol::message::{DecisionKind, ToLeader};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// Takes the pieces of one step out of the store and off these hosts' disks.
@@ -74,6 +75,30 @@ fn members_that_have_begun_a_second_loop_say_that_they_need_a_worker_and_save_th
         job.expect_within(secs(5), "it says what it waits for", |job| job.waiting_for().starts_with("workers"));
         job.start_host(1);
         job.expect_within(secs(8), "the job goes on", |job| job.committed() > 4);
+        job.settle();
+    });
+}
+
+#[test]
+fn recover_searches_a_host_that_connects_late_and_is_there_when_it_decides() {
+    Setup { hosts: 2, copies: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.black_out();
+        let last = job.ledger().commit.step;
+        job.start_coordinator(0);
+        job.start_host(0);
+        let answer = job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Pieces(_), .. }));
+        job.begin_decision(DecisionKind::Recover, true);
+        job.run_until("the first host has searched its disk", |job| job.is_holding(answer));
+        job.run_for(secs(2));
+        // The leader waits for this host's promise until after the time for arrivals is up.
+        let stall = job.stall_disk(1);
+        job.start_host(1);
+        job.release(answer);
+        job.run_for(secs(2));
+        job.end(stall);
+        job.await_decision();
+        assert_eq!(job.ledger().commit.step, last);
         job.settle();
     });
 }

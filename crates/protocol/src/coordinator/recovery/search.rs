@@ -19,7 +19,7 @@ use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::{PieceList, ToHost};
 use crate::piece::ObjectName;
-use crate::{HostId, Time};
+use crate::{DiskId, HostId, Time};
 
 /// Hosts that are still starting get this long to connect before anything is given up.
 const ARRIVAL: Duration = ms(3_000);
@@ -55,6 +55,7 @@ pub struct Search {
     deadline: Time,
     asked: BTreeSet<HostId>,
     unanswered: BTreeSet<HostId>,
+    searched: BTreeSet<DiskId>,
     disk_errors: BTreeMap<HostId, String>,
     sought: BTreeSet<ObjectName>,
     seeks_older: bool,
@@ -78,6 +79,7 @@ impl Search {
             deadline: cx.now + READING.0 + ms(bytes / READING.1),
             asked: BTreeSet::new(),
             unanswered: BTreeSet::new(),
+            searched: BTreeSet::new(),
             disk_errors: BTreeMap::new(),
             sought: BTreeSet::new(),
             seeks_older: false,
@@ -111,6 +113,7 @@ impl Search {
 
     pub fn handle_host(&mut self, host: HostId, pieces: PieceList) {
         self.unanswered.remove(&host);
+        self.searched.insert(host.disk);
         self.found.on_disks.extend(pieces.sound);
         self.disk_errors.extend(pieces.error.map(|error| (host, error)));
     }
@@ -162,13 +165,12 @@ impl Search {
             cx.call_store_once(url, read.request.clone());
             self.reading.insert(cx.store_calls.last_id(), read);
         }
-        // Later arrivals are not asked, so that hosts in a crash loop can't prolong this.
+        // After that time no disk is searched twice, so that hosts in a crash loop can't prolong this.
         let arriving = cx.since(self.began) < ARRIVAL;
-        if arriving {
-            for host in cx.fleet.ids().filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
-                self.unanswered.insert(host);
-                cx.send(host, ToHost::ListPieces);
-            }
+        let due = cx.fleet.ids().filter(|host| arriving || !self.searched.contains(&host.disk));
+        for host in due.filter(|host| self.asked.insert(*host)).collect::<Vec<_>>() {
+            self.unanswered.insert(host);
+            cx.send(host, ToHost::ListPieces);
         }
         // A member that died without closing its link stays in the fleet.
         self.unanswered.retain(|host| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL));
