@@ -3,6 +3,7 @@
 from .edits import Edit, never, scripted
 
 RECOVERY = "protocol/src/coordinator/recovery/mod.rs"
+CHECKS = "protocol/src/coordinator/recovery/checks.rs"
 FENCE = "protocol/src/coordinator/recovery/fence.rs"
 JOB = "protocol/src/coordinator/recovery/job.rs"
 PLAN = "protocol/src/coordinator/recovery/plan.rs"
@@ -120,6 +121,11 @@ SCRIPTED = [
         "unchecked-replay-reloaded",
         [Edit(VERDICTS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
         "a_learner_keeps_its_replay_when_the_unsaved_steps_after_it_are_given_up",
+    ),
+    scripted(
+        "takeover-wait-never-ends",
+        [Edit(CHECKS, "unchanged_for >= cx.config.takeover_wait", "unchanged_for.is_zero() && false")],
+        "a_claim_that_lands_long_after_the_ledgers_fault_begins_the_takeover_wait_again",
     ),
     scripted(
         "fence-repeated-for-ever",

@@ -80,6 +80,10 @@ impl Ledger {
         self.items.len() - self.first
     }
 
+    pub fn last_append(&self) -> Option<Call> {
+        self.recent.iter().find(|call| matches!(call.request, Request::Append(..))).cloned()
+    }
+
     pub fn was_restored(&self) -> bool {
         self.restored > Time::ZERO
     }
@@ -186,6 +190,9 @@ impl World {
                     self.count("appends that were meant for another history");
                 } else if at_end {
                     self.tally.add("appends that landed late", u64::from(orphan || call.stray));
+                    if call.stray && matches!(&**item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
+                        self.late_claim_at = self.now;
+                    }
                     self.land(id, item, &call);
                 }
                 let ledger = &self.ledgers[id.0];

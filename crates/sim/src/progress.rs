@@ -68,7 +68,8 @@ impl Cluster {
     pub fn inspect(&mut self) {
         self.progress.inspections += 1;
         self.world.repeat_decision();
-        self.nemesis.note_trouble_until(self.world.aside_until.max(self.world.late_record_at));
+        let World { aside_until, late_record_at, late_claim_at, .. } = self.world;
+        self.nemesis.note_trouble_until(aside_until.max(late_record_at).max(late_claim_at));
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_new_copies());
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());

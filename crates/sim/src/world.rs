@@ -119,6 +119,8 @@ pub struct World {
     pub aside_until: Time,
     /// When a put that a store had failed last became its newest record. The store's fault lasts until then.
     pub late_record_at: Time,
+    /// When a stray copy of a claim last landed in a ledger, and so deposed a leader. The ledger's fault lasts until then.
+    pub late_claim_at: Time,
     /// When a host last fetched something, or a worker last started, replayed a step, or may be taken to be loading.
     pub learning_until: Time,
     /// When the last fault ends that may keep sound machines from reaching the leader.
@@ -168,6 +170,7 @@ impl World {
             storage,
             aside_until: Time::ZERO,
             late_record_at: Time::ZERO,
+            late_claim_at: Time::ZERO,
             learning_until: Time::ZERO,
             unsettled_until: Time::ZERO,
             job: None,

@@ -6,10 +6,11 @@ use instep_protocol::DiskId;
 use instep_protocol::piece::{ExportHold, ObjectName};
 
 use super::{DiskContents, Ongoing, Script, StoreContents, StoreId};
-use crate::ledger::LedgerId;
+use crate::ledger::{Call, LedgerId};
 use crate::lines::{Line, Route};
 use crate::nemesis::Reach;
 use crate::storage::{Disk, Quota};
+use crate::world::Event;
 
 /// What a host's disk held at one moment.
 #[derive(Clone)]
@@ -221,6 +222,13 @@ impl Script {
     /// Copies the ledger.
     pub fn back_up_ledger(&self) -> LedgerBackup {
         LedgerBackup(self.cluster.world.ledgers[LedgerId::FLEET.0].end())
+    }
+
+    /// A copy of the last append reaches etcd after this long, as from a client that had timed out and called again.
+    pub fn repeat_last_append(&mut self, delay: Duration) {
+        let world = &mut self.cluster.world;
+        let call = world.ledgers[LedgerId::FLEET.0].last_append().expect("there has been one");
+        world.after(delay, Event::Ledger(Call { stray: true, ..call }));
     }
 
     /// The ledger goes back to the copy. Only etcd can do so under a running coordinator.

@@ -255,3 +255,21 @@ fn a_job_waits_for_a_damaged_record_with_the_highest_number_although_it_is_of_an
         assert_eq!(job.count("waits: the newest record is lost"), 1);
     });
 }
+
+#[test]
+fn a_claim_that_lands_long_after_the_ledgers_fault_begins_the_takeover_wait_again() {
+    Setup { store: true, coordinators: 2, takeover_wait: secs(12), ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        (0..2).for_each(|coordinator| job.kill_coordinator(coordinator));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        job.run_until("it has claimed the office", |job| job.leader() == Some(0));
+        let (ledger, pause) = (job.back_up_ledger(), job.pause_coordinator(0));
+        job.start_coordinator(1);
+        job.run_until("the standby has claimed it", |job| job.status_of(1).is_some_and(|status| status.leading));
+        job.repeat_last_append(secs(9));
+        job.restore_ledger(ledger);
+        job.end(pause);
+        job.settle();
+    });
+}
