@@ -144,7 +144,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.
-- `--everyday --trace 1004729` hangs on `ea5f750`, waiting for a snapshot after the store has lost committed data. It has not been read, and it passes on `bf49ea7`, perhaps only by chance.
 - Three of 12,000 seeds fail on `b722fd3` with
   `--faults LedgerBack,StoreBack,StoreDamage,SecondLedger,StrayRun,NewFleet,Isolate,KillMachine,DiskLoss,PausedRestore,SwapDisk,AcceptLoss`:
   - 4660 is the oracle's error. It compared a finished job with the steps of a stray run's job, since `World::job` stays the first. `32725b2` corrects that.
@@ -179,6 +178,11 @@ These come from reading, and no failure is known to follow from them.
   `make planted` miss them.
 
 ## The everyday sweep
+- The oracle allows 20 s to resume at any size of the state, and honest work on 13 to 16 GB can take longer: `recover` and then copying a first
+  snapshot (111104414), or a takeover wait and then `recover` reading the store (111105013). The deadline was not lengthened. These two came from 10,000 runs
+  with a huge state, which would be about 0.4 in a million plain seeds ([sweeps.md](sweeps.md#waits-for-repairs-and-lost-data)).
+- Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
+- With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
 - A member that calls `flush` between two steps counts as computing, so it is removed as late if the commit takes over a second and three steps.
   With a slow store and frequent flushes it is then barred again and again (`--faults Aside,Abandon,AcceptLoss,NoticeMachine,DiskLoss --trace 109073229`
   on e825fc5). Leaving it out of the heartbeat's busy members was tried, and is not enough: the others' wait still counts once its flush returns.

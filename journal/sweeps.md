@@ -128,15 +128,56 @@ Each cause has a script that fails without its fix.
 None is left of the seeds that failed up to `a796196`.
 
 ### Waits for repairs and lost data
-Each cause has a script in `lost_data.rs` that fails without its fix.
+These sweeps ran beside those of the last round.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| d5c2965 | 70,000 each from 110,000,000, 110,100,000 and 110,200,000 | 0 |
+| before 45728ef, a first build | 70,000 from 110,300,000; aimed at damaged stores and disks, 60,000 each from 110,400,000 and 110,500,000 | 0 |
+| before 45728ef | 500,000 from 110,600,000 | 3 |
+| 90697d0 | 300,000 from 112,000,000 | 1 |
+| e839f11, with the fixes below | 100,000 from 112,500,000; aimed at `recover`, 40,000 from 112,700,000 | 0 |
+
+Two of the first three seeds that were traced here came from rare kinds of run. So further sweeps used a build in which such a kind is common,
+by changing its odds in `Scenario::draw`. Their seeds, marked with a star below, need that change too. Runs with a huge state failed at
+least ten times as often as others, and showed a wrong answer that no plain sweep had.
+
+| commit | every run has | seeds | failures |
+| --- | --- | --- | --- |
+| 45728ef | a state of 3 to 16 GB (usually 1 in 500), and half lose disks recklessly (1 in 4) | 10,000 from 111,100,000 | 3 |
+| 45728ef | faults of minutes (1 in 40), half reckless | 20,000 from 111,200,000, and 70,000 from 111,500,000 | 1 |
+| 45728ef | steps of 1 ms (1 in 100), half reckless | 1,500 from 111,400,000, and 15,000 from 111,410,000 | 1 |
+| 45728ef | reckless losses, and 13 s to resume in place of 20 | 30,000 from 111,300,000 | 28 near misses, mostly a takeover wait and then `recover` |
+| 6abd1de | 16 s to resume, half reckless | 100,000 from 111,600,000 | 5, of which 1 fails at 20 s too |
+| 6abd1de | a huge state | 30,000 from 111,700,000 | 8 |
+| before 90697d0 | reckless losses | 100,000 from 111,800,000 | 0 |
+| 90697d0 | a huge state | 40,000 from 111,900,000 | 2 |
+| 90697d0 | faults of minutes | 30,000 from 112,300,000 | 0 |
+
+Each cause has a script that fails without its fix.
 
 | seeds | cause | fix |
 | --- | --- | --- |
 | 76856302 on 5ca7879; 90281580 on aa33e57; 92103024 on fe7a2dc | One worker had reached a lost step, and its host then paused all downloads for up to 0.5 s after each try. Another worker there could replay only one window of steps in each pause, about 12 steps a second. Bytes kept moving, so `status` did not name the loss for 20 s. | Only a step that has failed waits for the pause. |
 | 92072842 on fe7a2dc | Commits waited for a snapshot, and the only member's disk hung. A learner on the other host waited in `flush` with a state that it could have saved. But its host had sent it later steps, and so counted that state as unchecked. | A waiting worker may save a snapshot whenever its step has a saved hash, since the snapshot is compared with that hash anyway. |
 | 76889506 on a796196 | The message suggested lost data, but a member had the state. Its snapshot could not be proved without the hashes of members that had vanished. Those were never removed, since the live member waited in `flush` and so nobody waited for them in a step. | Silent members are removed while commits are held back. |
+| 111064579 | **A second history.** A leader was paused before its first witnesses had answered, so it had no committed set to check when it woke. The ledger was restored and every host replaced, and it committed step 1 again. | It checks the witnesses that the ledger names, as a new leader would. |
+| 112061715 | **`recover` gave up steps that connected hosts had.** It asked hosts for their pieces only in its first 3 s, and not while it waited for a promise. | Every disk that is there when it decides is searched, each only once after those 3 s. |
+| 111727790 *, 111908430 * | **A learner computed a step from a wrong state,** although that step could not have been agreed. It had followed without hashing, and was admitted before the newest result's hash was saved. | It waits for that hash, which the members report within half a second of hashing. If they disagree there is none, and it reloads after 10 s. |
+| 111032371 | Members had begun a second loop and needed a worker that could get no state. The ledger still called the job finished, so nothing was repaired and `status` named nothing. | 6a448d3 repairs it, and `status` now names the wait. |
+| 111513717 * | A disk had hung on its promise for 18 s of a recovery, and was then waited for once more as a witness. | A promise counts as a write in the disk's health. |
+| 111659138 * | An error of the oracle. A stray copy of a claim landed 9 s after the ledger's fault had ended, and the takeover wait began again. | The fault lasts until such a claim has landed. |
+| 111103118 * | By its trace, the cause of 76841290. | a0c147d. The seed was not run with that. |
+| 1004729 on ea5f750 | By its trace, the cause of 75228429: a member drifted, and every repair was refuted. | The seed was not run with that fix. |
 
-For the last, giving the unproved snapshot up at once was tried too. It made the script fail, probably because the silent members
+For the unchecked learner, reloading at once would have been simpler. But a spare usually takes a dead member's place in just this way, and
+the job would then wait for 15.8 GB to be loaded at many of its losses.
+
+These are [not fixed](open-findings.md#the-everyday-sweep), or not known to be: 111104414 *, 111105013 *, 111913086 * and 111411831 *. Seven hangs with a huge state on 6abd1de (111700903,
+111708811, 111709166, 111715078, 111719765, 111722104, 111722712) were not traced. 111075616, a snapshot with too few copies, was found
+before 8d763c0 and was not traced either.
+
+For 76889506, giving the unproved snapshot up at once was tried too. It made the script fail, probably because the silent members
 were then wanted gone only for the moments in which a snapshot was being taken. It was dropped, and their removal no longer depends on that.
 
 ## The full sweep
