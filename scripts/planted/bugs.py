@@ -263,6 +263,11 @@ BUGS = [
     scripted(
         "every-pair-ties", EVERY_PAIR_TIES, "a_veteran_keeps_its_state_when_its_only_partner_joins_with_a_wrong_one"
     ),
+    scripted(
+        "majority-ties-in-a-snapshot",
+        [Edit(AUDIT, "if believed.is_none() && groups", "if saved.is_none() && groups")],
+        "of_three_members_only_the_one_that_differs_in_the_last_snapshot_loads_the_state_again",
+    ),
     scripted("tie-charges-both", TIE_CHARGES_BOTH, "of_two_members_only_the_one_that_drifts_is_given_up"),
     Bug("unproved-snapshot", UNPROVED_SNAPSHOT, "churn", ("simulator",)),
     scripted(

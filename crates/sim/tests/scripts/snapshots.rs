@@ -368,6 +368,16 @@ fn two_members_that_differ_in_the_last_snapshot_both_load_the_state_again() {
 }
 
 #[test]
+fn of_three_members_only_the_one_that_differs_in_the_last_snapshot_loads_the_state_again() {
+    Setup { last_step: Some(20), ..Setup::default() }.play(|job| {
+        job.run_until("step 19 is applied", |job| job.applied_on(0).iter().all(|step| step.0 == 19));
+        job.make_drift(0, 0);
+        job.run_until("every host has gone", |job| (0..3).all(|host| !job.is_running(host)));
+        assert_eq!((job.count("drifts healed"), job.snapshot()), (1, Some(20)));
+    });
+}
+
+#[test]
 fn a_snapshot_that_the_loop_has_spoilt_is_soon_taken_again_whatever_failed_before() {
     Setup { hosts: 1, late_hosts: 1, borrows: true, ..Setup::default() }.play(|job| {
         // A new leader has not seen the loop borrow the state.
