@@ -1,6 +1,7 @@
 """The bugs, each as a few replacements of text. Nothing in the runtime knows of them."""
 
 from .edits import Bug, Edit, never, scripted
+from .excuses import EXCUSES
 from .learners import LEARNERS
 from .leaving import LEAVING
 from .recovery import RECOVERY
@@ -244,6 +245,7 @@ BUGS = [
     *RECOVERY,
     *LEARNERS,
     *LEAVING,
+    *EXCUSES,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("one-copy-of-the-log", ONE_COPY_OF_LOG, "blackouts", ("simulator",)),
     Bug("lost-copies-not-replaced", COPIES_NOT_REPLACED, "blackouts", ("simulator",)),

@@ -2,6 +2,7 @@
 
 mod copies;
 mod decisions;
+mod excuses;
 mod failover;
 mod fallback;
 mod learners;

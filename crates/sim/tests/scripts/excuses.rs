@@ -1,0 +1,57 @@
+//! Cases just outside the oracle's excuses. They assert nothing themselves, so a planted bug that one of them finds is
+//! found by the oracle.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::message::DecisionKind;
+use instep_sim::script::{Request, Setup, ms, secs};
+
+fn with_a_store() -> Setup {
+    Setup { store: true, ..Setup::default() }
+}
+
+#[test]
+fn a_job_may_not_wait_for_a_damaged_record_that_the_ledger_has() {
+    with_a_store().play(|job| {
+        job.black_out();
+        job.run_for(ms(500));
+        let newest = job.ledger().commit.id.sequence;
+        job.damage_store(|store| drop(store.records.split_off(&(newest + 1))));
+        job.damage_record(newest);
+        job.settle_with_operator();
+    });
+}
+
+#[test]
+fn a_job_may_not_stop_for_a_loss_that_has_all_the_steps_of_its_ledger() {
+    with_a_store().play(|job| {
+        job.black_out();
+        job.run_for(ms(500));
+        let (ledger, damaged) = (job.back_up_ledger(), job.store().records.keys().last().unwrap() + 1);
+        job.damage_store(|store| drop(store.records.insert(damaged, store.records[&1].clone())));
+        job.damage_record(damaged);
+        job.start_all();
+        job.decide(DecisionKind::Recover, true);
+        job.run_steps(2);
+        job.black_out();
+        job.restore_ledger(ledger);
+        job.settle_with_operator();
+    });
+}
+
+#[test]
+fn no_job_may_be_created_in_an_emptied_store_whose_listing_shows_another() {
+    Setup { cold: true, ..with_a_store() }.play(|job| {
+        job.allow_excused_fork();
+        job.start_stray_run();
+        job.run_steps(2);
+        let record = job.intercept("a commit record", |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. })
+        });
+        job.pause_coordinator(job.stray_coordinator());
+        job.damage_store(|store| store.records.clear());
+        job.release(record);
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        job.run_for(secs(3));
+    });
+}
