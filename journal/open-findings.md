@@ -140,6 +140,8 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Second readings
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
+- No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)).
+- No sweep makes a lone member drift, takes a disk's label away, or gives a dry run before `--accept-data-loss`. Scripts do the last two.
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no

@@ -137,3 +137,64 @@ adds a condition to an excuse, so both are stricter.
 | commit | change | verdict |
 | --- | --- | --- |
 | `92375af` | Four warnings become errors, three tests use new options, and a joiner gets the members' frozen layers | The errors are stricter, and the options leave the assertions alone. Two changes were **weaker.** The joiner's test only asked whether a thawed layer moves, which it does on the member's gradient alone; it now asks each worker for its own. And wrapping the evaluation in `job.evaluation()` dropped the demand that a plain one works; `test_torch_sound_loops.py` makes it again, bit for bit |
+
+## The changes after `d5c2965`
+A further independent review, which wrote none of them, read every change to the simulator, the model, the tests, the planted bugs and
+the promises from `d5c2965` to `a014f94`. It found them from the diffs, the unit tests included, and not from their authors' list. It ran the planted
+bugs that the authors had named, and read which check failed. **Two excuses let a planted bug through,** and three others were wider than their reasons.
+The sweeps with the tighter forms found no defect of the system behind any of them.
+
+### Excuses that were added or widened
+| commit | change | verdict |
+| --- | --- | --- |
+| `33268d3` | A job may wait for pieces that a snapshot released, if that snapshot's records are lost | The old check was wrong, but the excuse was **too wide.** It asked only that no such record was in sight, which a leader's own fence brings about. `released-snapshot-waited-for` passed. **Tightened** in `fdc9f35`: no leader of that history may have had such a record |
+| `c383c79` | A deletion across a rollback | The limit is a real pair, but the excuse was **too wide.** It held although the ledger still named the new snapshot, so `released-snapshot-deleted-late` passed. **Tightened** in `5567db4`. The oracle catches `new-snapshot-deleted-with-the-old` at its other edge |
+| `880d496` | A later term may overtake a loss | Right, and it adds a demand that catches `loss-covers-a-later-term`. But it also covered hosts that had not answered, and losses that were long committed. **Tightened** in `8a19bf4`. No planted bug tells the two forms apart |
+| `a3046aa` | The oracle follows an earlier job again | It followed any fence, also one that left the ledger's job. **Tightened** in `a5c74dc`. `ledgers-job-left-for-a-disks` is now caught at the fence, and was before only by a worker's state |
+| `1a1432a` | And it then turns to that job's steps | Right. Any excused fork will do, and not only one between those two jobs, but the fence is judged first |
+| `5907ad1` | A flush is judged by the term that saved the initial state | Right. The oracle catches `flush-fails-without-cause` by this check |
+| `b156afb` | An operator may keep a step that a lost fence dropped | Right. The oracle catches `refusal-overlooked` and `refused-before-the-fence` by this check. In an excused second job every takeover counts as an operator's |
+| `a3994b7` | A refusal may be the first sign of a fork | Right: it is the same excuse, noted earlier. No planted bug reaches this check, but its author reached it with an edit by hand |
+| `42bb320` | A foreign fence is judged by the ledger as it was | Right. The oracle catches `ledgers-job-left` by this check |
+| `21586b2` | A job may stop for a loss that its ledger missed | Right. It had no planted bug, and now catches `every-missed-loss-is-a-fork` |
+| `e4229bf` | A damaged record with the highest number | Right, since a leader sees only the number. It had no planted bug, and now catches `known-record-waited-for` |
+| `51c372f` | A record that lands in an emptied store after the listing | Right. The bug that was named for it never reaches the oracle. `init-ignores-the-listing` does, by the check of the store's owner |
+| `f2542d5`, `fe4e35f` | A fault lasts until its late record or claim has landed | These **move a deadline,** and rightly: the late request is the fault, and the 20 s after it are the same. They also count one that delays nobody. The bug that was named for the first fails only its script; the oracle catches `takeover-wait-doubled` |
+| `9c94b6c` | A finished job is not judged by the other side of a fork | Right. The oracle catches `leaving-finishes` by this check. While its log is on the other side, the finish is not judged at all |
+| `fc0f3d0` | A leader may wait for a job that it only remembers | Right, although it covers all four waits for a former job and its subject names one. A leader can't know that such a job is a former one. No planted bug reaches it |
+| `12c1227` | `recover` may need a coordinator with another store | Right: it needs an excused fork and a running command. No planted bug reaches it |
+| `cf6b3e4` | A term's own records are no evidence against it | Right, and the same as for epochs. The oracle catches `highest-step-hides-fork`, by another check |
+| `729b08c` | A store that the simulator empties counts as emptied | Right. The oracle catches `other-job-superseded` |
+| `9229fb8` | A tie in a snapshot excuses one load | Right. It counts the workers that have hashed so far, and not those that were asked. `every-pair-ties` reaches only the tie in a step, so `majority-ties-in-a-snapshot` is new, and the oracle catches it |
+| `75e9361` | Seniority after an epoch that no worker saw | It is the listed limit of one host against one worker, wherever the workers' view can't rule that out. So it is wider than the limit by what only the ledger shows |
+
+### Faults and the operator
+| commit | change | verdict |
+| --- | --- | --- |
+| `3bcbe93` | A drift waits while its worker is the only veteran | Right: the fault was always kept from a lone member, and is only put off. That happened to none of 595 drifts in 9,000 seeds, 5,000 of them aimed at it. It also covers a veteran beside newcomers, which the promises now say. No sweep tries a lone member's drift |
+| `f683106` | A damaged disk keeps its label | The label is new, so no fault is milder, and a real directory gets it before its first piece. No sweep loses a label, and one script does |
+| `bd963dd` | The operator keeps the dry run's forecast | It does what the real client does. In sweeps it still gives no dry run |
+
+### Changes that only add demands, or follow the code
+| commit | verdict |
+| --- | --- |
+| `c06af6f`, `f22fe09`, `58d3ff4`, `00586d1`, `38fc19d` | Stricter: each removes or narrows an excuse. The oracle catches `neighbours-evicted` and `recordless-disk-joins-any-job` by those checks. `hosts-not-counted` and `loss-on-old-answers` fail only their scripts' own assertions |
+| `e67a423`, `b1b35af`, `2005621` | Each test had demanded a defect, and its replacement demands the opposite in the same setting |
+| `6de3b1c`, `47c70ae`, `2582faf`, `62770ac`, `160b298` | Each shortens a limit or adds an assertion |
+| `8694dab` | Stricter, since the script had passed with its planted bug |
+| `6abd1de` | It removes a unit test without saying so. That test was minutes old, and went with the rule that it tested. The host's new rule has its own |
+| `871b3c3` | A unit test's worker has now been sent the step that it names. The assertion is the same |
+| `f614e9c`, `ba08367`, `25bbad0`, `5220654`, `6a448d3`, `b202c25` | Planted bugs follow the code. `unchecked-replay-kept` became a milder bug, since a second check now stands behind the first |
+| `b7838c2` | The old inputs are now allowed on purpose, and other tests demand their results. The assertions are the same |
+| `5d92cfd` | Tests that ran alone now run side by side on eight cores each. No limit changed, and they have less of the machine than before |
+
+### What the promises gained
+| text | verdict |
+| --- | --- |
+| A deletion that outlives a rollback | A real pair. It holds too after `instep recover` has gone back to the older snapshot, which it now says |
+| All hosts vote, and some follow a leader whose fence is lost | A real pair, and narrower than the one that it replaces |
+| A worker comes back against two hosts that agree | A real pair |
+| A lone replay of the very last step is believed after 3 s | A real pair at any bound |
+| A state that is borrowed while it is the only copy | **Partly a choice.** A hash before every step's end would tell the two apart, and `borrows_state=True` takes one. It is an open finding |
+| The job waits for a host that followed a lost fence and had no part in the step | **A choice,** since a host could record what it has refused. It errs towards waiting |
+| A snapshot stops waiting for a holder after 30 s; the fallback ends with a further snapshot; a learner reloads after 10 s | Choices, and not listed as limits. The first two give up some redundancy for progress, and their consequences are open findings |
