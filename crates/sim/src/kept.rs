@@ -10,6 +10,7 @@ use instep_protocol::{Epoch, Step, Term, Time};
 use crate::Violation;
 use crate::cluster::Cluster;
 use crate::oracle::demand;
+use crate::progress::INSPECT_EVERY;
 use crate::storage::{StoreId, size_of_object};
 use crate::world::ms;
 
@@ -37,7 +38,18 @@ struct Unheld {
 }
 
 impl Cluster {
+    /// A paused host's clock stands still, and with it the time that it allows a hung worker for its load.
+    fn extend_paused_loads(&mut self) {
+        let world = &mut self.world;
+        let mut hung = self.workers.iter().flatten().filter(|worker| worker.user.hangs_until > world.now);
+        let is_paused = hung.any(|worker| world.machines[world.homes[worker.agent()]].paused_until > world.now);
+        if is_paused && world.learning_until > world.now {
+            world.learning_until += INSPECT_EVERY;
+        }
+    }
+
     pub fn check_stored_bytes(&mut self) -> Result<(), Violation> {
+        self.extend_paused_loads();
         let Some(record) = self.leader().map(|leader| leader.machine.record()) else { return Ok(()) };
         let (commit, term, epoch, typical_ms) = (record.commit.clone(), record.term, record.epoch(), record.typical_ms);
         let (world, kept) = (&mut self.world, &mut self.progress.kept);

@@ -19,6 +19,8 @@ use crate::window::OldestPending;
 use crate::worker::name;
 use crate::world::{Event, World, ms, trace};
 
+/// How often the cluster is inspected.
+pub const INSPECT_EVERY: Duration = ms(100);
 /// From the last fault, or from having enough workers, to the next commit.
 const RESUME_WITHIN: Duration = ms(20_000);
 /// A host that kept flapping is barred for up to 64 s, and may be the one that the job needs.
@@ -75,7 +77,7 @@ impl Cluster {
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());
         let judged = judged.and_then(|()| self.check_recovery()).and_then(|()| self.check_advice());
         self.world.check(judged);
-        self.world.after(ms(100), Event::Inspect);
+        self.world.after(INSPECT_EVERY, Event::Inspect);
     }
 
     /// Whether the leader is in a recovery that may rightly be long: its ledger may not know the store's last leader,

@@ -71,6 +71,20 @@ fn a_hung_worker_holds_nothing_and_comes_back() {
 }
 
 #[test]
+fn the_time_for_a_load_does_not_run_while_its_host_is_paused() {
+    Setup { late_hosts: 1, store: false, timings: 1, ..small_state() }.play(|job| {
+        let load = start_slow_learner(job, 3);
+        job.run_for(ms(200));
+        let pauses = [0, 1, 2, 3].map(|host| job.pause_host(host));
+        job.run_for(secs(40));
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.run_for(secs(60));
+        job.end(load);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_hung_worker_holds_nothing_on_the_disks() {
     Setup { store: false, ..small_state() }.play(|job| {
         let pieces = |job: &Script| job.disk(1).pieces.len() as u64;
