@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
-use instep_protocol::message::DecisionKind;
+use instep_protocol::message::{Command, DecisionKind};
 use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
@@ -123,5 +123,25 @@ fn a_removed_worker_that_still_flushes_keeps_its_state_when_later_steps_are_give
         job.end(away);
         job.run_until_members(2);
         job.settle();
+    });
+}
+
+#[test]
+fn a_host_that_is_admitted_at_once_still_fetches_a_step_that_only_it_can_save() {
+    Setup { hosts: 1, late_hosts: 2, store: true, ..Setup::default() }.play(|job| {
+        job.start_host(1);
+        job.run_until_members(2);
+        job.command(Command::Resize { min_workers: None, max_workers: Some(1) });
+        job.run_until_members(1);
+        let member = usize::from(job.ledger().membership.crews[0].host.id.disk == job.disk_id(1));
+        job.remount_store(0);
+        job.remount_store(1);
+        job.run_for(secs(4));
+        job.kill_host(member);
+        job.command(Command::Resize { min_workers: None, max_workers: Some(3) });
+        job.run_for(secs(8));
+        let step = job.ledger().agreed.0;
+        job.start_host(2);
+        job.expect_within(secs(5), "the step is saved", |job| job.committed() >= step);
     });
 }

@@ -100,7 +100,7 @@ impl Host {
                 None => break,
             }
         }
-        if worker.sent == Some(released) && !member {
+        if worker.sent == Some(released) {
             // It may not be given the later steps yet, but its host may be the only one that can save them.
             supply.fetch_unsaved(cx, released);
         }
