@@ -190,4 +190,5 @@ These come from reading, and no failure is known to follow from them.
   on e825fc5). Leaving it out of the heartbeat's busy members was tried, and is not enough: the others' wait still counts once its flush returns.
 - A witness whose disk has kept its id and lost its commit record counts towards a quorum, as one with an old disk does. A leader could tell the
   two apart, unless the newest record is the first to name that witness. In 109115663 that would have prevented a fork which the oracle excuses.
-- About one seed in 170,000 still fails, and one of them may lose committed steps. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
+- Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.
+  The last 350,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.

@@ -103,8 +103,13 @@ These sweeps followed the two runs whose ranges were fixed beforehand.
 | e825fc5 | 249,000 from 109,000,000, aimed: each 3,000 had five of eighteen harsh everyday faults | 2 |
 | before be35089 | 120,000 from 109,300,000, aimed: each 3,000 had four of 28 everyday faults | 1 |
 | be35089 | 125,000 from 106,200,000, and 150,000 from 106,500,000 | 3 |
+| b94b2a07, with the correction for 109311428 | 118,000 from 109,600,000, aimed in the same way | 0 |
+| before 62770acd | 200,000 from 107,000,000, and 250,000 from 107,400,000 | 5 |
+| e839f118 | 250,000 from 108,000,000 | 0 |
+| a5c74dc3, with the correction for 107536574 | 25,000 from 108,600,000 | 0 |
+| the same, with the fix for 107172973 | 25,000 from 108,800,000, and 50,000 from 108,900,000 | 0 |
 
-Each cause has a script that fails without its fix.
+Each fix has a script that fails without it, unless the row says otherwise.
 
 | seeds | cause | fix |
 | --- | --- | --- |
@@ -122,10 +127,18 @@ Each cause has a script that fails without its fix.
 | 106579085 | Rare slow steps had a worker barred again and again. | Fixed by 2bfbb6b. |
 | 105129261 | An error of the oracle. The store lost the newest records, and the ledger and the host were lost too, which is a listed limit. | By reading, 33268d3 corrects it. The seed was not run with that. |
 | 109311428 | An error of the oracle. A finished job was adopted again after a second job had had steps, and the oracle waited for the second to finish. | It goes back to the first job's steps. |
+| 107172973 | Only a host that could not write to the store had an unsaved step. A host that could was admitted before it had fetched that step, and only learners' hosts fetched it. | Members' hosts fetch it too. |
+| 107632883 | A drifted worker was checked at the end of its loop while it was already loading the state again, and so loaded it twice. | By reading, 871b3c38 fixes it. The seed was not run with that. |
+| 107536574 | An error of the oracle. A host was paused for 91 s while its worker hung in a load, and the oracle counted that pause against the time allowed for the load. | That time stands still in a pause, as the host's clock does. |
 | 104078654, 104325046 | An error of the oracle. It took the last fence before an initial state was loaded for the term that had saved it. | It notes that term. |
 
 ### Not fixed
-None is left of the seeds that failed up to `a796196`.
+None is left of the seeds that failed up to `a796196`. These two failed on a build from just before 62770acd. They pass on e839f118, but probably only by chance.
+
+| seed | what happens |
+| --- | --- |
+| 107136045 | A deposed leader writes two records to a restored ledger, and a loss is then accepted on its successor's history. The ledger is restored again, to those records. They are numbered above that successor's fence, so the loss looks as if it was decided on another ledger, and the job stops with two histories. The oracle finds no need for that wait. |
+| 107149041 | One member is wrong and two on another host are right, and the error doesn't name that member alone. One of the two was killed 2 ms before. It was not traced. |
 
 ### Waits for repairs and lost data
 These sweeps ran beside those of the last round.
