@@ -191,4 +191,4 @@ These come from reading, and no failure is known to follow from them.
 - A witness whose disk has kept its id and lost its commit record counts towards a quorum, as one with an old disk does. A leader could tell the
   two apart, unless the newest record is the first to name that witness. In 109115663 that would have prevented a fork which the oracle excuses.
 - Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.
-  The last 350,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
+  The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.

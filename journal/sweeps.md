@@ -105,9 +105,9 @@ These sweeps followed the two runs whose ranges were fixed beforehand.
 | be35089 | 125,000 from 106,200,000, and 150,000 from 106,500,000 | 3 |
 | b94b2a07, with the correction for 109311428 | 118,000 from 109,600,000, aimed in the same way | 0 |
 | before 62770acd | 200,000 from 107,000,000, and 250,000 from 107,400,000 | 5 |
-| e839f118 | 250,000 from 108,000,000 | 0 |
+| e839f118 | 275,000 from 108,000,000 | 0 |
 | a5c74dc3, with the correction for 107536574 | 25,000 from 108,600,000 | 0 |
-| the same, with the fix for 107172973 | 25,000 from 108,800,000, and 50,000 from 108,900,000 | 0 |
+| the same, with the fix for 107172973 | 75,000 from 108,800,000, and 100,000 from 108,900,000 | 0 |
 
 Each fix has a script that fails without it, unless the row says otherwise.
 
