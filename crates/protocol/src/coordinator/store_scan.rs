@@ -148,6 +148,10 @@ impl StoreScan {
     }
 
     fn finish(&mut self, cx: &Context, record: Option<Arc<CommitRecord>>, previous: Option<Arc<CommitRecord>>) {
+        // A store that has shown another job than the ledger's doesn't become ours when its records are damaged.
+        let is_foreign = |old: &Arc<CommitRecord>| cx.record.job.is_some_and(|job| job != old.job);
+        let earlier = self.result.take().and_then(|old| old.record).filter(is_foreign);
+        let record = record.or(earlier.filter(|_| self.highest.is_some()));
         let unchanged_for = self.asked.saturating_sub(self.highest_since.unwrap_or(cx.now));
         self.result =
             Some(Listing { is_prepared: self.is_prepared, highest: self.highest, record, previous, unchanged_for });

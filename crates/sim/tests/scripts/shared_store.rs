@@ -443,3 +443,15 @@ fn a_stray_run_is_not_blamed_for_what_the_creation_of_another_job_takes_from_its
         job.run_until_committed(step);
     });
 }
+
+#[test]
+fn a_leader_does_not_take_another_jobs_store_for_its_own_once_the_record_that_it_has_read_is_damaged() {
+    with_a_store().play(|job| {
+        job.kill_coordinator(0);
+        create_another_job(job, 1);
+        job.start_coordinator(0);
+        job.run_until_waiting_for("the right store or ledger");
+        job.damage_record(1);
+        job.expect_throughout(secs(5), "it puts nothing there", |job| job.store().records.len() == 1);
+    });
+}
