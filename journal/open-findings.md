@@ -192,3 +192,13 @@ These come from reading, and no failure is known to follow from them.
   two apart, unless the newest record is the first to name that witness. In 109115663 that would have prevented a fork which the oracle excuses.
 - Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.
   The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
+
+## The full sweep
+- **An epoch number can be used twice after two accepted losses.** An operator moves a job from a lost store to a new one, and its members begin a step. A blackout and
+  the loss of the ledger follow before any disk has that fence. If the operator then names yet another store, nothing in sight tells of the first move, and both skip to the
+  same epoch. No step had been committed in the first. The hosts' promises do show that a term was used, so the skip could grow with the terms since the newest record.
+  But a damaged fence would then hide a skip of unknown size, which needs a rule of its own.
+- **A leader can fence a store that another job has taken over,** if every record in its last listing is damaged. It takes an emptied store, a stray run and that damage
+  (seed 120818298). That leader could not have known, but the oracle doesn't excuse it. A leader also forgets another job's record when it begins its scan of the store anew.
+- [sweeps.md](sweeps.md#what-the-last-round-left-open) lists the other seeds that still fail. In two of them the job waits without naming a command after two ledgers were in use.
+- A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.

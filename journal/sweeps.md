@@ -19,13 +19,11 @@ once, and had not been used before. The second run followed a fix for the first 
 | 92072842 (everyday) | `fe7a2dc` | One host holds up a job that waits for a repair. | [Fixed](#waits-for-repairs-and-lost-data). |
 | 92118745 (everyday) | `fe7a2dc` | A step is given up although a host holds it. | [Fixed](#the-last-round). |
 | 92198673 (everyday) | `fe7a2dc` | The wrong one of two members is named for a mismatch. The other had just exited, and its host had forgotten its seniority. | Fixed ([mismatch.md](mismatch.md)). |
-| 91159474, 91141429 | `aa33e57` | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | Open. |
-| 91027895, 91185924 | `aa33e57` | The job waits for a damaged commit record. | Open. |
-| 93039640 | `fe7a2dc` | The snapshot gets 2,234 steps old. | Open. |
-| 93080646 | `fe7a2dc` | The job is never steady with all of its workers. | Open. |
-| 93132072 | `fe7a2dc` | The job waits for another leader to stop, after an excused fork. | Open. |
-
-Only the first three rows were traced. The rest are known by their messages.
+| 91159474, 91141429 | `aa33e57` | The job waits for an emptied store at step 0, where the oracle expects a wait for a job. | [The oracle's error](#the-last-round-of-the-full-sweep). |
+| 91027895, 91185924 | `aa33e57` | The job waits for a damaged commit record. | [The oracle's errors](#the-last-round-of-the-full-sweep). The second is open. |
+| 93039640 | `fe7a2dc` | The snapshot gets 2,234 steps old. | [Fixed](#the-last-round-of-the-full-sweep). |
+| 93080646 | `fe7a2dc` | The job is never steady with all of its workers. | [Fixed](#the-last-round-of-the-full-sweep). |
+| 93132072 | `fe7a2dc` | The job waits for another leader to stop, after an excused fork. | [The oracle's error](#the-last-round-of-the-full-sweep). |
 
 ## The everyday sweep
 `instep-sim --everyday` leaves out second ledgers, stray runs, rollbacks of the store and changes of the store. The aim is 300,000 fresh
@@ -271,7 +269,8 @@ Two more were not replayed with their fix. In 72011856 a learner's loop ended wi
 forbidden. In 80432517 the oracle took a job whose members had died for steady, and it now asks whether they run.
 
 ### Open failures of the full sweep
-These have only been sorted by their messages. Some may have been fixed with the everyday sweep's, but none has a script yet.
+These older seeds were sorted by their messages, and most were never traced. [The last round](#the-last-round-of-the-full-sweep) found and closed
+at least one cause for each message in the first three rows, and for a job that is never steady. That doesn't show that these seeds had those causes.
 
 | what happens | seeds |
 | --- | --- |
@@ -285,3 +284,81 @@ These have only been sorted by their messages. Some may have been fixed with the
 | The oracle objects to a mismatch's error. | `5aff71a`: 80091294. `9fc26c2`+: 80321724, 80397654 |
 | The run takes more than 5,000,000 events. | `5aff71a`: 80287739 |
 | A worker gets no error for a mismatch in time. | `b18b6c6`+: 80825957 |
+
+## The last round of the full sweep
+"Random mixes" give each block of 2,500 seeds two to four kinds of fault that destroy data or are an operator's mistake, and up to three
+others. They found more kinds of failure than mixes A to D. A commit with "+" is that commit of `main` with some of the fixes below.
+
+| commit | seeds | faults | grave | others |
+| --- | --- | --- | --- | --- |
+| `d5c2965` | 320,000 from 117,000,000 | all | 1 | 5 |
+| `d5c2965` | 40,000 each from 116,000,000, 116,300,000, 116,100,000 and 116,200,000 | A, B, C, D | 3 | 6 |
+| `d5c2965` | 40,000 from 118,000,000 | eight mixes of two to five kinds | 2 | |
+| `d5c2965` | 130,000 from 118,100,000, and 250,000 from 119,000,000 | random mixes | 3 | 5 |
+| `45728ef`+ | 150,000 from 119,300,000 | random mixes | | 2 |
+| `6abd1de`+ | 270,000 from 117,400,000 | all | 2 | 2 |
+| `6abd1de`+ | 172,500 from 119,500,000 | random mixes | 2 | 8 |
+| `b94b2a0` | 207,500 from 120,000,000 | random mixes | 1 | |
+| `25bbad0`+ | 140,000 from 121,100,000 | all | | 1 |
+| `25bbad0`+ | 15,000 from 121,000,000 | `NewFleet,WrongStore,LedgerBack,StrayRun,ThinLine` | | |
+| `25bbad0`+ | 150,000 from 118,500,000 | random mixes | 1 | |
+| `e839f11` | 240,000 from 121,400,000 | all | | |
+| `e839f11` | 40,000 each from 120,400,000, 120,700,000, 120,500,000 and 120,600,000 | A, B, C, D | | 2 |
+| `e839f11` | 30,000 from 120,800,000 | `StrayRun,StoreDamage` | 3 | |
+| `a5c74dc`+ | the first 20,000 of those, with the fix for two of the three | `StrayRun,StoreDamage` | 1 | |
+
+The 19,200 seeds from 0 passed on `45728ef`+, `6abd1de`+, `b94b2a0`, `25bbad0`+ and `a5c74dc`+.
+
+### What the last round found in the system
+Each has a script that fails without its fix.
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 116016544, 116109159, 116006522 | **Committed steps were given up.** The hosts went over to a rival just before a loss's fence, which then outranked what they committed there. | [A loss spares those steps](recover.md#a-loss-that-a-rival-overtakes). |
+| 118011596 | **Another job's fence was overwritten** by the repair of a damaged one. | [No record is overwritten](shared-store.md#a-fence-that-is-damaged). |
+| 120808235, 120815622 | **Another job's store was fenced.** The leader had read that job's record and waited, but went on once the record was damaged. | It keeps waiting. |
+| 117278102, 101105577 | **A hang after one lost disk.** A finished job's snapshot was not repaired, although its members were in a second loop and waited for joiners that needed it. | It is repaired once a member is in a loop. |
+| 117448046 | **A lost copy was not replaced in 3 s.** Earlier failures had made the pause between snapshots 2 s, and it was taken again after the loop had spoilt one. | That failure has a known remedy, so the pause starts afresh. |
+| 117098386 | A joiner was admitted while it was behind, and its first loop ended before the newest step. The job waited 30 s for its snapshot of that step. | It steps aside. |
+| 93080646, 117090177 | A worker with a rare slow step was kept out for a minute at a time. | [Lateness is forgiven](patience.md#a-member-that-is-late-now-and-then). |
+| 93039640, 117307837 | The lookup of a new object that gave only errors held all commits for 5 s. | It is written again after 1 s if the store answers other requests. |
+| 117583613, 119520692 | `instep store --none` waited for an unreadable slice of a large snapshot, which the scrub would have reached only much later. | The scrub reads next what a host can't copy. |
+
+Two more were not replayed with a fix. 117617781 committed a refused attempt, and is the first seed to show [two live leaders and a lost
+fence](shared-store.md#two-live-leaders-and-a-lost-fence), on a build from before that rule. 118181350 had a false `flush` for another history's
+initial state, on a build from before the oracle's correction for that.
+
+### What the last round found in the oracle
+Each has a script that fails without its correction.
+
+| seeds | why the run did no harm |
+| --- | --- |
+| 118013918, 118189140, 119003208 | A finished job was judged by the steps of the other side of an excused fork. |
+| 117253229 | A paused leader heard late that it had created the job. The oracle then erased the steps of the terms that had begun since. |
+| 116334302 | Another job's leader put a record into an emptied store after `init` had listed it, which is a listed limit. |
+| 119645378, 120090326, and probably 119646381 | The simulator itself had emptied the store of a stray run's job, without telling the oracle. |
+| 116008303, 116115208; by their traces also 80075456 and 80110932 | The job rightly waited for the log, which a snapshot had released. Every record of that snapshot was then lost or given up. |
+| 116038554, 116216300, 116222006, 91159474, 91141429, 80009096 | The leader had seen another job in a store that was then emptied, and rightly asked whether it was mounted. |
+| 80092945; by their messages also 119080054, 119081946 and 119125101 | Of two histories `instep recover` kept the ledger's, which needed a coordinator with another store. |
+| 91027895 | The damaged record had the highest number, but was a late put of an earlier term. |
+| 93132072 | A put that the store had failed landed 10 s later, and rightly began the takeover wait again. |
+| 119509003 | A restarted host brought a rival its own record, which the oracle took for evidence of the step that the rival had missed. |
+
+### What the last round left open
+| seed | commit | `--faults` | what happens |
+| --- | --- | --- | --- |
+| 118547765 | `e839f11` | `StoreBack,WrongStore,LedgerBack,ChangeStore,StoreDown,DiskHung` | **Grave: an epoch number is used twice.** See [the open findings](open-findings.md#the-full-sweep). |
+| 120818298 | `e839f11` | `StrayRun,StoreDamage` | **Grave: another job's store is fenced.** The only record in the leader's last listing is damaged, and the other job's next record lands just before the fence. The leader had never been able to read that job's records. By reading, the oracle wrongly goes by an earlier record with the same number, of a third job. |
+| 120731237; 120605855 | `e839f11` | B; D | The job waits for an emptied store at step 0; and for a damaged record. Not traced. |
+| 117257531 | `d5c2965` | | A leader waits 10 s for a stranger's records to stand still, and then hands over to a standby, which waits as long again. |
+| 91185924 | `d5c2965` | | The leader waits for a damaged record. It had been sent that record earlier, in answer to a request that it had abandoned, and the oracle counts that as known. |
+| 119179182 | `d5c2965` | `StoreDamage,SecondLedger,ChangeStore` | The job rightly asks for another `--store`. By reading, the simulator forgets too soon that the process has changed its own. |
+| 119312327 | `45728ef`+ | `SwapDisk,StoreDamage,Drift,PauseMachine` | The first snapshot, of 9.7 GB, is not saved within 20 s. Not traced. |
+| 119360705 | `45728ef`+ | `PausedRestore,StoreDamage,DiskLoss,StoreDown,DiskFull` | The ledger is restored to before a loss, on a branch with later record numbers. The loss then looks as if it had been decided elsewhere, and the job reports two histories. |
+| 119594663 | `6abd1de`+ | `SecondLedger,StoreBack,AcceptLoss,NewFleet,PauseMachine,Mistake` | A loss keeps an agreed step that a rival has committed. Its only host no longer has the results, and the job waits without naming a command. |
+| 119570882 | `6abd1de`+ | `RemountedStore,DiskLoss,PausedRestore,UnreadableObject,PauseWorker,Abandon` | A repair waits for workers that don't copy the state. Not traced. |
+| 121109765 | `25bbad0`+ | | The same, after the only member had applied a rival's step that was then given up. |
+| 119646090 | `6abd1de`+ | `NewFleet,WrongStore,LedgerBack,StrayRun,ThinLine` | The job has finished on one side of an excused fork, and the oracle waits for the other. |
+| 119648209 | `6abd1de`+ | `NewFleet,StoreBack,SwapDisk,LedgerBack,Isolate,Blackout,Aside` | The job waits for a host, where the oracle expects a wait for a job. Not traced. |
+| 119668602 | `6abd1de`+ | `SecondLedger,WrongStore,UnreadableObject` | `instep recover` takes 20 s to refuse, and no loss is named in time. |
+| 117496124; 119664163 | `6abd1de`+ | none; `WrongStore,ChangeStore,PausedRestore,Drift` | A worker reloads needlessly: after a hang of 45 s; and just after it has loaded for a drift. Not traced. |
