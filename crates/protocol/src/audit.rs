@@ -163,6 +163,13 @@ impl Audit {
         self.by_worker.extend(other.by_worker);
     }
 
+    /// The hashes of those that have been members since the last step.
+    pub fn of_veterans(&self, record: &Record) -> Self {
+        Self {
+            by_worker: veterans(record).filter_map(|worker| Some((worker, *self.by_worker.get(&worker)?))).collect(),
+        }
+    }
+
     pub fn state_bytes(&self) -> u64 {
         self.by_worker.values().map(|hashes| hashes.state_bytes).max().unwrap_or(0)
     }

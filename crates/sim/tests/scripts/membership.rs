@@ -146,6 +146,19 @@ fn a_learner_loads_the_state_again_if_the_members_disagree_about_the_hash_that_i
 }
 
 #[test]
+fn the_hash_of_a_member_that_was_removed_for_its_drift_does_not_keep_its_successor_waiting() {
+    let setup = Setup { hosts: 3, spares: 1, min_workers: 3, state_bytes: 15 << 30, ..Setup::default() };
+    Setup { compute: secs(1), store: true, ..setup }.play(|job| {
+        job.run_until("the spare follows", |job| job.committed() >= 7 && job.applied_on(3) == [job.ledger().agreed]);
+        job.run_for(ms(100));
+        job.make_drift(0, 0);
+        let last = job.committed();
+        job.expect_within(secs(8), "the job goes on", |job| job.committed() > last + 1);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it() {
     Setup { copies: 1, ..Setup::default() }.play(|job| {
         job.run_steps(5);
