@@ -181,8 +181,10 @@ These come from reading, and no failure is known to follow from them.
 
 ## The everyday sweep
 - The oracle allows 20 s to resume at any size of the state, and honest work on 13 to 16 GB can take longer: `recover` and then copying a first
-  snapshot (111104414), or a takeover wait and then `recover` reading the store (111105013). The deadline was not lengthened. These two came from 10,000 runs
-  with a huge state, which would be about 0.4 in a million plain seeds ([sweeps.md](sweeps.md#waits-for-repairs-and-lost-data)).
+  snapshot (111104414), or a takeover wait and then `recover` reading the store (111105013). The deadline was not lengthened. The last 75,000 runs
+  with a huge state had seven hangs, mostly of this kind, which would be about 0.2 in a million plain seeds ([sweeps.md](sweeps.md#waits-for-repairs-and-lost-data)).
+- An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.
+  In 112435874 the members reported none for that long, and the reload was needless. They were probably in `flush`, behind a snapshot of 16 GB.
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
 - With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
 - A member that calls `flush` between two steps counts as computing, so it is removed as late if the commit takes over a second and three steps.

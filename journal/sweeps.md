@@ -147,7 +147,8 @@ These sweeps ran beside those of the last round.
 | before 45728ef, a first build | 70,000 from 110,300,000; aimed at damaged stores and disks, 60,000 each from 110,400,000 and 110,500,000 | 0 |
 | before 45728ef | 500,000 from 110,600,000 | 3 |
 | 90697d0 | 300,000 from 112,000,000 | 1 |
-| e839f11, with the fixes below | 100,000 from 112,500,000; aimed at `recover`, 40,000 from 112,700,000 | 0 |
+| before a014f945 | 200,000 from 112,500,000, and 100,000 from 112,800,000; aimed at `recover`, 40,000 from 112,700,000 | 0 |
+| a014f945, with a first form of the fix for 112436337 | 60,000 from 113,100,000 | 0 |
 
 Two of the first three seeds that were traced here came from rare kinds of run. So further sweeps used a build in which such a kind is common,
 by changing its odds in `Scenario::draw`. Their seeds, marked with a star below, need that change too. Runs with a huge state failed at
@@ -164,6 +165,8 @@ least ten times as often as others, and showed a wrong answer that no plain swee
 | before 90697d0 | reckless losses | 100,000 from 111,800,000 | 0 |
 | 90697d0 | a huge state | 40,000 from 111,900,000 | 2 |
 | 90697d0 | faults of minutes | 30,000 from 112,300,000 | 0 |
+| before a014f945 | a huge state | 40,000 from 112,400,000 | 5 |
+| a014f945, with a first form of the fix for 112436337 | a huge state | 15,000 from 112,900,000, and 20,000 from 113,000,000 | 4 |
 
 Each cause has a script that fails without its fix.
 
@@ -175,6 +178,7 @@ Each cause has a script that fails without its fix.
 | 111064579 | **A second history.** A leader was paused before its first witnesses had answered, so it had no committed set to check when it woke. The ledger was restored and every host replaced, and it committed step 1 again. | It checks the witnesses that the ledger names, as a new leader would. |
 | 112061715 | **`recover` gave up steps that connected hosts had.** It asked hosts for their pieces only in its first 3 s, and not while it waited for a promise. | Every disk that is there when it decides is searched, each only once after those 3 s. |
 | 111727790 *, 111908430 * | **A learner computed a step from a wrong state,** although that step could not have been agreed. It had followed without hashing, and was admitted before the newest result's hash was saved. | It waits for that hash, which the members report within half a second of hashing. If they disagree there is none, and it reloads after 10 s. |
+| 112436337 * | That wait ran out needlessly. The wrong hash of a member that had been removed kept the result's hash from being saved. | The veterans' hashes alone may confirm it, and they are judged again when someone is admitted. Judging them at every change of members wrote needless records. |
 | 111032371 | Members had begun a second loop and needed a worker that could get no state. The ledger still called the job finished, so nothing was repaired and `status` named nothing. | 6a448d3 repairs it, and `status` now names the wait. |
 | 111513717 * | A disk had hung on its promise for 18 s of a recovery, and was then waited for once more as a witness. | A promise counts as a write in the disk's health. |
 | 111659138 * | An error of the oracle. A stray copy of a claim landed 9 s after the ledger's fault had ended, and the takeover wait began again. | The fault lasts until such a claim has landed. |
@@ -184,7 +188,9 @@ Each cause has a script that fails without its fix.
 For the unchecked learner, reloading at once would have been simpler. But a spare usually takes a dead member's place in just this way, and
 the job would then wait for 15.8 GB to be loaded at many of its losses.
 
-These are [not fixed](open-findings.md#the-everyday-sweep), or not known to be: 111104414 *, 111105013 *, 111913086 * and 111411831 *. Seven hangs with a huge state on 6abd1de (111700903,
+These are [not fixed](open-findings.md#the-everyday-sweep), or not known to be: 111104414 *, 111105013 *, 111913086 *, 112435874 * and 111411831 *.
+The last two sweeps with a huge state also had seven hangs: 112419205, 112412871, 112416062, 112908933, 113000141, 113016255 and 113016338.
+By their last lines, all but the last were still saving that state or had just done so. Seven hangs with a huge state on 6abd1de (111700903,
 111708811, 111709166, 111715078, 111719765, 111722104, 111722712) were not traced. 111075616, a snapshot with too few copies, was found
 before 8d763c0 and was not traced either.
 
