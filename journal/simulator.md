@@ -10,6 +10,7 @@ cargo run --profile sim -p instep-sim -- --seeds 100000      # on all cores
 cargo run --profile sim -p instep-sim -- --trace 29          # one seed's story; --messages for everything
 cargo run --profile sim -p instep-sim -- --everyday          # no second ledger, stray run, or rollback or change of the store
 cargo run --profile sim -p instep-sim -- --faults Blackout,LedgerBack    # every run has exactly these
+cargo run --profile sim -p instep-sim -- --always huge-state,reckless    # every run is of these rare kinds; also long-faults and many-steps
 ```
 A sweep sorts its failures by their harm, from a lost step to a needless reload, and exits with an error for any of them.
 A bug that it finds is pinned by [a script](scripted-scenarios.md), and never by its seed.

@@ -151,7 +151,7 @@ These sweeps ran beside those of the last round.
 | a014f945, with a first form of the fix for 112436337 | 60,000 from 113,100,000 | 0 |
 
 Two of the first three seeds that were traced here came from rare kinds of run. So further sweeps used a build in which such a kind is common,
-by changing its odds in `Scenario::draw`. Their seeds, marked with a star below, need that change too. Runs with a huge state failed at
+by changing its odds in `Scenario::draw`. Their seeds, marked with a star below, need that change too, which has since become `--always`. Runs with a huge state failed at
 least ten times as often as others, and showed a wrong answer that no plain sweep had.
 
 | commit | every run has | seeds | failures |

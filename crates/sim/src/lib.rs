@@ -30,6 +30,6 @@ mod world;
 
 pub use nemesis::Fault;
 pub use oracle::{Harm, Promise, Violation};
-pub use scenario::Mix;
+pub use scenario::{Mix, Rarity};
 pub use sweep::{Failure, Summary, Tally, run, sweep};
 pub use world::Verbosity;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use instep_sim::{Fault, Mix, Verbosity, run, sweep};
+use instep_sim::{Fault, Mix, Rarity, Verbosity, run, sweep};
 
 #[derive(Parser)]
 #[command(about = "Simulates whole clusters under faults, and checks the five promises")]
@@ -21,6 +21,9 @@ struct Args {
     /// Give every run exactly these kinds of fault, such as LedgerBack,Blackout.
     #[arg(long, value_delimiter = ',', conflicts_with = "everyday")]
     faults: Vec<Fault>,
+    /// Make every run one of these rare kinds, such as huge-state,reckless.
+    #[arg(long, value_delimiter = ',')]
+    always: Vec<Rarity>,
     /// List the seeds in which the oracle excused a second history.
     #[arg(long)]
     list_excused: bool,
@@ -47,6 +50,7 @@ fn main() -> ExitCode {
     } else {
         Mix::Only(args.faults)
     };
+    let mix = if args.always.is_empty() { mix } else { Mix::Always(args.always, Box::new(mix)) };
     let failures = match args.trace {
         Some(seed) => {
             let verbosity = if args.messages { Verbosity::Messages } else { Verbosity::Story };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
 use fastrand::Rng;
 use instep_protocol::Step;
 use instep_protocol::cursor::Pace;
@@ -14,7 +15,20 @@ use crate::world::ms;
 /// The longest fault of all. It outlasts every timeout in the protocol.
 pub const MINUTES: Duration = ms(180_000);
 
-/// The kinds of fault that a sweep brings on.
+/// A kind of run that a plain sweep has only now and then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Rarity {
+    /// A state of 3 to 16 GB. Otherwise 1 run in 500.
+    HugeState,
+    /// Faults that last for minutes. Otherwise 1 run in 40.
+    LongFaults,
+    /// Thousands of steps of 1 ms. Otherwise 1 run in 100. Such a run has neither of the above.
+    ManySteps,
+    /// More disks may be lost than the copies allow for. Otherwise 1 run in 4.
+    Reckless,
+}
+
+/// The kinds of fault, and of run, that a sweep has.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Mix {
     /// Each run has some of all kinds.
@@ -23,6 +37,8 @@ pub enum Mix {
     Everyday,
     /// Every run has exactly these, which aims a sweep at one rule.
     Only(Vec<Fault>),
+    /// The faults of the other mix, in runs that all have these rarities.
+    Always(Vec<Rarity>, Box<Mix>),
 }
 
 impl Mix {
@@ -32,7 +48,13 @@ impl Mix {
             Self::Full => {}
             Self::Everyday => scenario.faults.retain(|fault| fault.is_everyday()),
             Self::Only(faults) => scenario.faults.clone_from(faults),
+            Self::Always(_, mix) => mix.apply(scenario),
         }
+    }
+
+    /// Whether every run has this rarity.
+    fn always_has(&self, rarity: Rarity) -> bool {
+        matches!(self, Self::Always(rarities, mix) if rarities.contains(&rarity) || mix.always_has(rarity))
     }
 
     /// The options that select it on the command line, each followed by a space.
@@ -43,6 +65,11 @@ impl Mix {
             Self::Only(faults) => {
                 let names: Vec<String> = faults.iter().map(|fault| format!("{fault:?}")).collect();
                 format!("--faults {} ", names.join(","))
+            }
+            Self::Always(rarities, mix) => {
+                let values = rarities.iter().filter_map(Rarity::to_possible_value);
+                let names: Vec<String> = values.map(|value| value.get_name().into()).collect();
+                format!("{}--always {} ", mix.options(), names.join(","))
             }
         }
     }
@@ -95,11 +122,15 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(rng: &mut Rng) -> Self {
+    pub fn draw(rng: &mut Rng, mix: &Mix) -> Self {
         let mut one_in = |n: u32| rng.u32(..n) == 0;
         let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(2), one_in(2));
-        let (long_faults, huge) = (one_in(40) && !marathon, one_in(500) && !marathon);
+        let wants_slow_steps = mix.always_has(Rarity::LongFaults) || mix.always_has(Rarity::HugeState);
+        let marathon = (marathon && !wants_slow_steps) || mix.always_has(Rarity::ManySteps);
+        let long_faults = (one_in(40) || mix.always_has(Rarity::LongFaults)) && !marathon;
+        let huge = (one_in(500) || mix.always_has(Rarity::HugeState)) && !marathon;
         let (renames, ballast, reckless, sliced) = (one_in(3), one_in(80), one_in(4), one_in(2));
+        let reckless = reckless || mix.always_has(Rarity::Reckless);
         let machines = if embedded { 1 } else { pick(rng, &[1, 2, 2, 3, 3, 3, 4, 4, 5, 7]) };
         let crews: Vec<u32> = (0..machines).map(|_| pick(rng, &[1, 1, 2, 2, 3])).collect();
         let workers: u32 = crews.iter().sum();
@@ -168,4 +199,22 @@ impl Scenario {
 
 pub fn pick<T: Copy>(rng: &mut Rng, among: &[T]) -> T {
     among[rng.usize(..among.len())]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_run_has_the_rarities_that_were_asked_for() {
+        let slow = Mix::Always(vec![Rarity::HugeState, Rarity::LongFaults], Box::new(Mix::Everyday));
+        let fast = Mix::Always(vec![Rarity::ManySteps, Rarity::Reckless], Box::new(Mix::Full));
+        for seed in 0..1_000 {
+            let scenario = Scenario::draw(&mut Rng::with_seed(seed), &slow);
+            assert_eq!((scenario.word_bytes, scenario.longest_fault), (3 << 30, MINUTES));
+            let scenario = Scenario::draw(&mut Rng::with_seed(seed), &fast);
+            assert_eq!((scenario.compute, scenario.reckless), (ms(1), true));
+        }
+        assert_eq!(slow.options(), "--everyday --always huge-state,long-faults ");
+    }
 }

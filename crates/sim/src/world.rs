@@ -141,7 +141,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, mix: &Mix, verbosity: Verbosity) -> Self {
         let mut rng = Rng::with_seed(seed);
-        let mut scenario = Scenario::draw(&mut rng);
+        let mut scenario = Scenario::draw(&mut rng, mix);
         mix.apply(&mut scenario);
         Self::with(scenario, Finishing::draw(seed), rng, verbosity)
     }
