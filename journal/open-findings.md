@@ -190,8 +190,6 @@ These come from reading, and no failure is known to follow from them.
 - A member that calls `flush` between two steps counts as computing, so it is removed as late if the commit takes over a second and three steps.
   With a slow store and frequent flushes it is then barred again and again (`--faults Aside,Abandon,AcceptLoss,NoticeMachine,DiskLoss --trace 109073229`
   on e825fc5). Leaving it out of the heartbeat's busy members was tried, and is not enough: the others' wait still counts once its flush returns.
-- A witness whose disk has kept its id and lost its commit record counts towards a quorum, as one with an old disk does. A leader could tell the
-  two apart, unless the newest record is the first to name that witness. In 109115663 that would have prevented a fork which the oracle excuses.
 - Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.
   The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
 

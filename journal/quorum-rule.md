@@ -137,3 +137,12 @@ progress. The sixth is the only place where safety rests on a clock, and the rea
 
 Not modelled: the data of steps, generations, a second job, and a host's refusal of a leader that lacks steps which the host knows to
 be committed. That refusal is a second line of defence. The news of a commit may reach only one host, so the rule must be safe without it.
+
+## A witness that has lost its record
+A damaged disk may keep its id and lose both copies of its commit record. Its host used to count towards a quorum, since a host that a record
+has only just named has no record either. In everyday seed 109115663 such a host completed a quorum after the ledger had been restored, and the
+leader went on without 18 committed steps. The oracle took that for the listed limit of an old disk.
+
+But a leader can tell the two apart. One of a record's sets is the last that committed anything, so a disk that all of them name has synced a
+record. If it has none, it has lost it, and it now counts as an empty disk does: not at all. The rule's table is unchanged. The price is that
+a job of one or two hosts waits for `instep recover` after such damage and a restart. That command loses no step if the pieces are there.

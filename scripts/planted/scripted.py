@@ -21,6 +21,11 @@ VERDICTS = "protocol/src/host/workers/verdicts.rs"
 
 SCRIPTED = [
     scripted(
+        "recordless-witness-counts",
+        [Edit("protocol/src/coordinator/recovery/checks.rs", "!has_forgotten(", "true || !has_forgotten(")],
+        "a_witness_that_has_lost_its_record_is_no_part_of_a_quorum",
+    ),
+    scripted(
         "no-veto",
         [Edit(WITNESS, "offered.id >= newest.id && has_our_steps", "(offered.id >= newest.id || has_our_steps)")],
         "a_witness_of_a_shorter_history_stops_the_job",

@@ -80,6 +80,11 @@ impl Quorums {
         self.earlier.iter().chain([&self.witnesses])
     }
 
+    /// Whether every set has this disk. One of them is the last to have committed a record, so the disk should have one.
+    pub fn all_name(&self, disk: DiskId) -> bool {
+        self.all().all(|set| set.contains(&disk))
+    }
+
     /// The sets that have a quorum.
     pub fn sets(&self) -> impl Iterator<Item = &Witnesses> {
         self.all().filter(|set| !set.is_empty())

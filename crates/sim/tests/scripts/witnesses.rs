@@ -235,3 +235,24 @@ fn a_leader_that_was_paused_before_its_first_witnesses_answered_does_not_go_on_w
         job.settle_with_operator();
     });
 }
+
+#[test]
+fn a_witness_that_has_lost_its_record_is_no_part_of_a_quorum() {
+    Setup::default().play(|job| {
+        job.run_steps(3);
+        job.kill_host(2);
+        let (ledger, before) = (job.back_up_ledger(), job.committed());
+        job.run_steps(5);
+        job.black_out();
+        job.damage_disk(1, |disk| (disk.record, disk.promised) = (None, None));
+        job.restore_ledger(ledger);
+        (1..3).for_each(|host| job.start_host(host));
+        job.start_coordinator(0);
+        job.run_until_waiting_for("more of the last 3 hosts");
+        job.start_host(0);
+        // The other witness may have gone on alone before it lost its record.
+        job.run_until_waiting_for("1 more of the last 2 hosts");
+        job.settle_with_operator();
+        assert!(job.committed() > before + 5 && job.excuse().is_none());
+    });
+}

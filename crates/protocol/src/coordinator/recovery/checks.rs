@@ -61,12 +61,16 @@ impl Recovery {
     pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let is_ledger_newest = cx.record.commit.id == commit.id
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
-        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed);
-        let synced = self.promises(commit.job).filter(|(_, answer)| answer.promise == Promise::Synced);
+        // A witness that has lost its record can't say that there is no later one, and counts as an empty disk does.
+        let has_forgotten =
+            |host: HostId, answer: &Inventory| answer.job.is_none() && commit.quorums.all_name(host.disk);
+        let promises = || self.promises(commit.job).filter(|(host, answer)| !has_forgotten(*host, answer));
+        let uninterrupted = promises().filter(|(_, answer)| answer.has_followed);
+        let synced = promises().filter(|(_, answer)| answer.promise == Promise::Synced);
         let heard = Heard {
             is_ledger_behind: !is_ledger_newest,
             synced: synced.map(|(host, _)| host.disk).collect(),
-            promised: self.promises(commit.job).map(|(host, _)| host.disk).collect(),
+            promised: promises().map(|(host, _)| host.disk).collect(),
             uninterrupted: uninterrupted.map(|(host, _)| host.disk).collect(),
         };
         for set in commit.quorums.sets() {
@@ -76,8 +80,7 @@ impl Recovery {
             }
             // A member that died without closing its link stays in the fleet, and so does its answer.
             let is_alive = |host: HostId| cx.fleet.get(host).is_some_and(|peer| cx.since(peer.heard) < GONE);
-            let present =
-                self.promises(commit.job).filter(|(host, _)| set.contains(&host.disk) && is_alive(*host)).count();
+            let present = promises().filter(|(host, _)| set.contains(&host.disk) && is_alive(*host)).count();
             if present > 0 && set.is_disjoint(&heard.synced) {
                 return wait("a disk that works: none of the last hosts that are here can write");
             }
