@@ -194,10 +194,8 @@ These come from reading, and no failure is known to follow from them.
   The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
 
 ## The full sweep
-- **An epoch number can be used twice after two accepted losses.** An operator moves a job from a lost store to a new one, and its members begin a step. A blackout and
-  the loss of the ledger follow before any disk has that fence. If the operator then names yet another store, nothing in sight tells of the first move, and both skip to the
-  same epoch. No step had been committed in the first. The hosts' promises do show that a term was used, so the skip could grow with the terms since the newest record.
-  But a damaged fence would then hide a skip of unknown size, which needs a rule of its own.
+- **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it
+  went through 1,000 epochs. Seed 118547765 had neither, and is fixed: each term that left no record now skips 1,000 epochs.
 - **A leader can fence a store that another job has taken over,** if every record in its last listing is damaged. It takes an emptied store, a stray run and that damage
   (seed 120818298). That leader could not have known, but the oracle doesn't excuse it. A leader also forgets another job's record when it begins its scan of the store anew.
 - [sweeps.md](sweeps.md#what-the-last-round-left-open) lists the other seeds that still fail. In two of them the job waits without naming a command after two ledgers were in use.

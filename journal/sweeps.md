@@ -353,7 +353,7 @@ Each has a script that fails without its correction.
 ### What the last round left open
 | seed | commit | `--faults` | what happens |
 | --- | --- | --- | --- |
-| 118547765 | `e839f11` | `StoreBack,WrongStore,LedgerBack,ChangeStore,StoreDown,DiskHung` | **Grave: an epoch number is used twice.** See [the open findings](open-findings.md#the-full-sweep). |
+| 118547765 | `e839f11` | `StoreBack,WrongStore,LedgerBack,ChangeStore,StoreDown,DiskHung` | **Grave: an epoch number is used twice.** Two accepted losses skipped to the same epoch, although the hosts' promises told of the first one's term. Fixed, with a script in `store_change.rs`. |
 | 120818298 | `e839f11` | `StrayRun,StoreDamage` | **Grave: another job's store is fenced.** The only record in the leader's last listing is damaged, and the other job's next record lands just before the fence. The leader had never been able to read that job's records. By reading, the oracle wrongly goes by an earlier record with the same number, of a third job. |
 | 120731237; 120605855 | `e839f11` | B; D | The job waits for an emptied store at step 0; and for a damaged record. Not traced. |
 | 117257531 | `d5c2965` | | A leader waits 10 s for a stranger's records to stand still, and then hands over to a standby, which waits as long again. |

@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
-use instep_sim::script::{Request, Script, Setup, StoreContents, StoreId, ms, secs};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, StoreId, ms, secs};
 
 fn change_to(store: Option<StoreId>) -> DecisionKind {
     DecisionKind::Store(store.map(StoreId::url))
@@ -294,5 +294,29 @@ fn an_object_that_no_host_can_copy_is_replaced_long_before_the_scrub_would_have_
         job.begin_decision(change_to(None), false);
         job.expect_within(secs(20), "the job has left its store", |job| job.ledger().commit.store.is_none());
         job.settle();
+    });
+}
+
+#[test]
+fn epochs_skip_past_an_accepted_loss_that_only_the_hosts_promises_tell_of() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.stop_store();
+        job.run_for(secs(1));
+        let records = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
+        let (second, third) = (job.new_store(), job.new_store());
+        job.decide(change_to(Some(second)), true);
+        let (epoch, agreed) = (job.ledger().next_epoch, job.ledger().agreed);
+        job.kill_worker(0, 0);
+        job.run_until("a step of a new epoch is agreed", |job| {
+            job.ledger().epoch() >= epoch && job.ledger().agreed > agreed
+        });
+        job.black_out();
+        job.discard(records);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.set_store_flag(Some(third));
+        job.start_all();
+        job.decide(change_to(Some(third)), true);
+        assert!(job.ledger().next_epoch.0 >= epoch.0 + 200, "{epoch} is used again");
     });
 }

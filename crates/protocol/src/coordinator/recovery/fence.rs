@@ -15,6 +15,8 @@ use crate::{AttemptId, Epoch, Step};
 
 /// After an accepted loss or a damaged record, epoch numbers go on from a later multiple of this.
 const EPOCHS_AFTER_LOSS: u64 = 1_000_000;
+/// After an accepted loss they skip this many more for each term of which no record is left.
+const EPOCHS_FOR_A_TERM: u64 = 1_000;
 
 impl Recovery {
     /// Whether the host's history is that of `commit` up to `step`.
@@ -60,7 +62,14 @@ impl Recovery {
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
         let has_lost_records = is_new_generation && commit.id != RecordId::default();
-        let next_epoch = skip_epochs(next_epoch, has_lost_records, listing.map_or(0, Listing::unread));
+        let mut next_epoch = skip_epochs(next_epoch, has_lost_records, listing.map_or(0, Listing::unread));
+        if has_lost_records {
+            // Any term since the newest record may have accepted a loss too, in a store that we know nothing of.
+            let newest_term = seen().map(|record| record.id.term.0).max().unwrap_or_default();
+            let unseen_terms = self.ballot.term.0.saturating_sub(newest_term).saturating_sub(1);
+            let skipped = unseen_terms.saturating_mul(EPOCHS_FOR_A_TERM).min(EPOCHS_AFTER_LOSS / 2);
+            next_epoch = Epoch(next_epoch.0.saturating_add(skipped));
+        }
         let generation = seen().map(|record| record.id.generation).max().unwrap_or_default();
         let generation = if is_new_generation { generation.next() } else { generation };
         let listed = listing.and_then(|listing| listing.highest);
