@@ -140,6 +140,10 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Second readings
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
+- Three seeds fail on `a5c74dc`, and on `871b3c3` before the last tightenings. None loses a committed step. They were read only briefly, and not run on later commits:
+  - 123759360 of the full sweep: a sound worker at step 16 loads the first snapshot again, while the job is at step 308.
+  - 123416980 of [mix D](sweeps.md): a step that a rival had agreed is given up although a host holds it, while the first ledger changes the store.
+  - 123523544 of mix B: a stray run's job has fenced the store, and the leader waits for "the right store or ledger", which the oracle takes for a hang.
 - No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)).
 - No sweep makes a lone member drift, takes a disk's label away, or gives a dry run before `--accept-data-loss`. Scripts do the last two.
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.

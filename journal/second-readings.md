@@ -140,9 +140,11 @@ adds a condition to an excuse, so both are stricter.
 
 ## The changes after `d5c2965`
 A further independent review, which wrote none of them, read every change to the simulator, the model, the tests, the planted bugs and
-the promises from `d5c2965` to `a014f94`. It found them from the diffs, the unit tests included, and not from their authors' list. It ran the planted
-bugs that the authors had named, and read which check failed. **Two excuses let a planted bug through,** and three others were wider than their reasons.
-The sweeps with the tighter forms found no defect of the system behind any of them.
+the promises from `d5c2965` to `e810e99`. It found them from the diffs, the unit tests included, and not from their authors' list. It ran the planted
+bugs that the authors had named, and read which check failed. **Two excuses let a planted bug through,** and two others were wider than their reasons.
+
+The tighter forms pass the first 19,200 seeds. Of 280,000 further seeds from 123,000,000, of which 220,000 were aimed at rollbacks and second ledgers, three fail.
+All three fail in the same way without the tightenings, so no false alarm was found, and no defect behind an excuse. They are [open findings](open-findings.md#second-readings).
 
 ### Excuses that were added or widened
 | commit | change | verdict |
@@ -159,7 +161,8 @@ The sweeps with the tighter forms found no defect of the system behind any of th
 | `21586b2` | A job may stop for a loss that its ledger missed | Right. It had no planted bug, and now catches `every-missed-loss-is-a-fork` |
 | `e4229bf` | A damaged record with the highest number | Right, since a leader sees only the number. It had no planted bug, and now catches `known-record-waited-for` |
 | `51c372f` | A record that lands in an emptied store after the listing | Right. The bug that was named for it never reaches the oracle. `init-ignores-the-listing` does, by the check of the store's owner |
-| `f2542d5`, `fe4e35f` | A fault lasts until its late record or claim has landed | These **move a deadline,** and rightly: the late request is the fault, and the 20 s after it are the same. They also count one that delays nobody. The bug that was named for the first fails only its script; the oracle catches `takeover-wait-doubled` |
+| `f2542d5`, `fe4e35f` | A fault lasts until its late record or claim has landed | These **move a deadline,** and rightly: the late request is the fault, and the 20 s after it are the same. They also count one that delays nobody. The bug that was named for the first fails only its script; the oracle catches `takeover-wait-doubled` and `takeover-wait-never-ends` |
+| `7255baf` | The time for a load stands still while its host is paused | It moves a deadline by the length of the pause, as the host's own clock does. It does so for any hung worker on that host. The oracle catches `hold-never-expires` by this check |
 | `9c94b6c` | A finished job is not judged by the other side of a fork | Right. The oracle catches `leaving-finishes` by this check. While its log is on the other side, the finish is not judged at all |
 | `fc0f3d0` | A leader may wait for a job that it only remembers | Right, although it covers all four waits for a former job and its subject names one. A leader can't know that such a job is a former one. No planted bug reaches it |
 | `12c1227` | `recover` may need a coordinator with another store | Right: it needs an excused fork and a running command. No planted bug reaches it |
@@ -174,11 +177,13 @@ The sweeps with the tighter forms found no defect of the system behind any of th
 | `3bcbe93` | A drift waits while its worker is the only veteran | Right: the fault was always kept from a lone member, and is only put off. That happened to none of 595 drifts in 9,000 seeds, 5,000 of them aimed at it. It also covers a veteran beside newcomers, which the promises now say. No sweep tries a lone member's drift |
 | `f683106` | A damaged disk keeps its label | The label is new, so no fault is milder, and a real directory gets it before its first piece. No sweep loses a label, and one script does |
 | `bd963dd` | The operator keeps the dry run's forecast | It does what the real client does. In sweeps it still gives no dry run |
+| `3443dc4` | `--always` makes rare kinds of run the rule | Without the option, every draw is as it was |
 
 ### Changes that only add demands, or follow the code
 | commit | verdict |
 | --- | --- |
 | `c06af6f`, `f22fe09`, `58d3ff4`, `00586d1`, `38fc19d` | Stricter: each removes or narrows an excuse. The oracle catches `neighbours-evicted` and `recordless-disk-joins-any-job` by those checks. `hosts-not-counted` and `loss-on-old-answers` fail only their scripts' own assertions |
+| `147d189` | Stricter. The oracle catches `recordless-witness-counts` as a second history, which it would have excused |
 | `e67a423`, `b1b35af`, `2005621` | Each test had demanded a defect, and its replacement demands the opposite in the same setting |
 | `6de3b1c`, `47c70ae`, `2582faf`, `62770ac`, `160b298` | Each shortens a limit or adds an assertion |
 | `8694dab` | Stricter, since the script had passed with its planted bug |
