@@ -33,6 +33,11 @@ EXCUSES = [
         "no_job_may_be_created_in_an_emptied_store_whose_listing_shows_another",
     ),
     scripted(
+        "copies-at-half-the-rate",
+        [Edit("protocol/src/host/copying.rs", "MOST_BYTES: u64 = 128 << 20;", "MOST_BYTES: u64 = 64 << 20;")],
+        "a_large_first_snapshot_may_take_as_long_as_its_bytes_need_and_no_longer",
+    ),
+    scripted(
         "takeover-wait-doubled",
         [Edit(CHECKS, ">= cx.config.takeover_wait {", ">= 2 * cx.config.takeover_wait {")],
         "a_record_that_lands_late_begins_the_takeover_wait_again",

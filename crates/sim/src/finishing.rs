@@ -31,7 +31,7 @@ pub struct Finishing {
     drop_one_in: Option<u32>,
     /// What a write usually takes on top of the network's latency.
     store_delay: Duration,
-    disk_delay: Duration,
+    pub disk_delay: Duration,
     rng: Rng,
 }
 

@@ -10,6 +10,7 @@
 mod agent;
 mod cluster;
 mod control;
+mod copy_time;
 mod finishing;
 mod kept;
 mod ledger;

@@ -70,6 +70,7 @@ impl Cluster {
     pub fn inspect(&mut self) {
         self.progress.inspections += 1;
         self.world.repeat_decision();
+        self.count_copy_time();
         let World { aside_until, late_record_at, late_claim_at, .. } = self.world;
         self.nemesis.note_trouble_until(aside_until.max(late_record_at).max(late_claim_at));
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
@@ -168,9 +169,15 @@ impl Cluster {
         {
             self.progress.understaffed = self.world.now;
         }
-        let in_time = self.world.now < since.max(self.progress.understaffed) + RESUME_WITHIN;
+        let in_time = self.world.now < self.deadline_to_resume(since);
         demand!(in_time, Progress, "m{culprit} alone holds the job up, which waits for {why}");
         Ok(())
+    }
+
+    /// When a job that has stood still `since` then must have committed a step.
+    fn deadline_to_resume(&self, since: Time) -> Time {
+        let since = since.max(self.progress.understaffed);
+        since + RESUME_WITHIN + self.world.copy_time.since(since)
     }
 
     /// Whether the job has members, and all of them run. The newest reported steps don't say, since a learner may
@@ -260,7 +267,7 @@ impl Cluster {
         if why.starts_with("workers") && now < calm + GATHER_WITHIN {
             self.progress.understaffed = now;
         }
-        let deadline = moved.max(self.progress.understaffed) + RESUME_WITHIN;
+        let deadline = self.deadline_to_resume(moved);
         // A command that was refused has used up some of the time. The job must still name its wait before the deadline,
         // and keep doing so until the operator acts.
         let was_refused = matches!(self.world.operator.answer, Some(Answer::Refused(_)));

@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use instep_protocol::{JobId, Time};
 
+use crate::copy_time::CopyTime;
 use crate::finishing::Finishing;
 use crate::ledger::{Call, Ledger, LedgerId};
 use crate::lines::Lines;
@@ -113,6 +114,7 @@ pub struct World {
     pub arenas: Vec<Arena>,
     pub net: Net,
     pub lines: Lines,
+    pub copy_time: CopyTime,
     pub ledgers: [Ledger; 3],
     pub storage: Storage,
     /// A worker steps aside only at the end of a step, which may be long after the fault that told it to.
@@ -172,6 +174,7 @@ impl World {
             late_record_at: Time::ZERO,
             late_claim_at: Time::ZERO,
             learning_until: Time::ZERO,
+            copy_time: CopyTime::default(),
             unsettled_until: Time::ZERO,
             job: None,
             job_created: Time::ZERO,

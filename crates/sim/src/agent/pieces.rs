@@ -248,6 +248,7 @@ impl Agent {
             Unsynced::Pieces(_, pieces) => {
                 disk.contents.label = self.host.job();
                 disk.contents.pieces.extend(pieces.iter().cloned());
+                world.copy_time.handle_synced(disk.id, pieces);
                 world.oracle.copies.syncs(disk.id, pieces.iter().map(|(key, _)| *key));
                 Ok(Ok(()))
             }
