@@ -140,7 +140,7 @@ adds a condition to an excuse, so both are stricter.
 
 ## The changes after `d5c2965`
 A further independent review, which wrote none of them, read every change to the simulator, the model, the tests, the planted bugs and
-the promises from `d5c2965` to `e810e99`. It found them from the diffs, the unit tests included, and not from their authors' list. It ran the planted
+the promises from `d5c2965` to `d769cbb`. It found them from the diffs, the unit tests included, and not from their authors' list. It ran the planted
 bugs that the authors had named, and read which check failed. **Two excuses let a planted bug through,** and two others were wider than their reasons.
 
 The tighter forms pass the first 19,200 seeds. Of 280,000 further seeds from 123,000,000, of which 220,000 were aimed at rollbacks and second ledgers, three fail.
@@ -163,6 +163,7 @@ All three fail in the same way without the tightenings, so no false alarm was fo
 | `51c372f` | A record that lands in an emptied store after the listing | Right. The bug that was named for it never reaches the oracle. `init-ignores-the-listing` does, by the check of the store's owner |
 | `f2542d5`, `fe4e35f` | A fault lasts until its late record or claim has landed | These **move a deadline,** and rightly: the late request is the fault, and the 20 s after it are the same. They also count one that delays nobody. The bug that was named for the first fails only its script; the oracle catches `takeover-wait-doubled` and `takeover-wait-never-ends` |
 | `7255baf` | The time for a load stands still while its host is paused | It moves a deadline by the length of the pause, as the host's own clock does. It does so for any hung worker on that host. The oracle catches `hold-never-expires` by this check |
+| `d769cbb` | A job gets time for the bytes of a snapshot that it waits for | It **lengthens a deadline.** No fixed 20 s can fit every size, each slice earns its time only once, and the oracle catches `copies-at-half-the-rate`. But the rate is that of the host's own 128 MiB under way, which is a choice and no limit. So without a store, a job with a huge state and slow disks may stand still for over 20 s and pass |
 | `9c94b6c` | A finished job is not judged by the other side of a fork | Right. The oracle catches `leaving-finishes` by this check. While its log is on the other side, the finish is not judged at all |
 | `fc0f3d0` | A leader may wait for a job that it only remembers | Right, although it covers all four waits for a former job and its subject names one. A leader can't know that such a job is a former one. No planted bug reaches it |
 | `12c1227` | `recover` may need a coordinator with another store | Right: it needs an excused fork and a running command. No planted bug reaches it |
