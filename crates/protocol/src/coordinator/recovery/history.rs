@@ -178,15 +178,18 @@ fn choose_among<'a>(mut newest_first: impl Iterator<Item = &'a Sighting>) -> Opt
 
 /// Whether `newer` gives up committed steps of the ledger by a decision that was taken on another ledger, such as an
 /// `instep recover` on one host's directory. A fence is numbered above every record that its leader knew of. An initial
-/// state is no step, so a ledger that has nothing more has nothing to lose.
+/// state is no step, so a ledger that has nothing more has nothing to lose. Nor has one whose deposed leader wrote more
+/// records but no step that its successor didn't keep: the operator was asked about all of those.
 fn was_decided_elsewhere(newer: &CommitRecord, ledger: &Sighting) -> bool {
     let ours = &ledger.record;
     let is_unknown = |fence: &&Fence| !ours.lineage.fences().any(|known| known == *fence);
     let branch = newer.lineage.fences().rev().take_while(is_unknown).last();
+    let succeeds_ours = newer.lineage.fences().any(|fence| fence.ballot == ours.ballot());
+    let kept_all = |fence: &Fence| succeeds_ours && fence.kept >= ours.state();
     newer.id.generation > ours.id.generation
         && ours.step > Step(0)
         && !newer.contains(ours, ledger.committed)
-        && branch.is_some_and(|fence| fence.sequence < ours.id.sequence)
+        && branch.is_some_and(|fence| !kept_all(fence) && fence.sequence < ours.id.sequence)
 }
 
 #[cfg(test)]
@@ -244,6 +247,20 @@ mod tests {
             let mut sightings = Sightings::default();
             [&ledger, &after_loss].iter().for_each(|record| sightings.add(record, None, ""));
             assert_eq!(sightings.choose(JobId(0), Some(id)).unwrap().is_err(), is_fork);
+        }
+    }
+
+    #[test]
+    fn a_deposed_leaders_records_contradict_a_later_loss_only_if_its_successor_did_not_keep_their_steps() {
+        let first = next_term(&CommitRecord::default(), 1, 1, 4);
+        let mut cut = (*next_term(&first, 1, 2, 5)).clone();
+        cut.truncate(None);
+        let after_loss = next_term(&cut, 2, 7, 8);
+        for (step, is_fork) in [(4, false), (5, true)] {
+            let ledger = later(&first, step, step);
+            let mut sightings = Sightings::default();
+            [&ledger, &after_loss].iter().for_each(|record| sightings.add(record, None, ""));
+            assert_eq!(sightings.choose(JobId(0), Some(ledger.id)).unwrap().is_err(), is_fork);
         }
     }
 
