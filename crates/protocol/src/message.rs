@@ -252,6 +252,8 @@ pub struct Heartbeat {
     /// Members that are not waiting for anyone.
     pub busy: Vec<Serial>,
     pub stage: Stage,
+    /// Workers that wait in `flush` for a commit.
+    pub flushing: Vec<Serial>,
     /// Members whose processes have shown no sign of life, and for how long.
     pub silent: Vec<(Serial, Duration)>,
     /// The oldest state that a learner is catching up from, while it is downloading or applying.

@@ -85,6 +85,8 @@ pub struct Liveness {
     opened: Time,
     most_silent_since: Option<Time>,
     most_waiting_since: Option<Time>,
+    /// When members last waited in a `flush`, or for a member that did, during the open attempt.
+    held_by_flush: BTreeMap<WorkerId, Time>,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
     gathering: Option<(Time, Time, usize)>,
     last_loss: Option<Time>,
@@ -130,6 +132,7 @@ impl Liveness {
 
     pub fn next_attempt(&mut self, now: Time) {
         (self.most_waiting_since, self.gathering, self.opened) = (None, None, now);
+        self.held_by_flush.clear();
         self.laggards.next_attempt();
         self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
     }
@@ -295,20 +298,42 @@ impl Liveness {
         }
     }
 
+    /// A member in a `flush` looks as if it were computing, but its wait is the job's. Neither it nor those who wait for
+    /// it are late for that time. A member that really computes meanwhile is, since the commit may need its removal.
+    fn note_flushes(&mut self, cx: &Context) {
+        let crews = &cx.record.membership.crews;
+        if crews.iter().all(|crew| flushing(cx, crew).next().is_none()) {
+            return;
+        }
+        for crew in crews {
+            let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
+            let held = waiting.map(|(worker, _)| worker).chain(flushing(cx, crew));
+            self.held_by_flush.extend(held.map(|worker| (worker, cx.now)));
+        }
+    }
+
     fn add_late(&mut self, cx: &Context, census: Census, proposal: &mut Proposal, blamed: &mut Vec<WorkerId>) {
         let members = cx.record.deal.hands.len();
         let most_wait = census.waiting > 0 && 2 * census.waiting >= members;
         self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
         let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
+        if waited >= LEAST_LAG {
+            self.note_flushes(cx);
+        }
         for crew in cx.record.membership.crews.iter().filter(|_| waited >= LEAST_LAG) {
             let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
-            busy(cx, crew).for_each(|worker| self.laggards.handle_at_work(worker, said));
+            let at_work = busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
+            at_work.for_each(|worker| self.laggards.handle_at_work(worker, said));
         }
         let limit = Self::lateness(cx);
         if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members {
             return;
         }
         for worker in cx.record.membership.crews.iter().flat_map(|crew| busy(cx, crew)) {
+            let waited = self.held_by_flush.get(&worker).map_or(waited, |at| waited.min(cx.since(*at)));
+            if waited < limit {
+                continue;
+            }
             // A newcomer's first step may be slow for good reason, and would be as slow the next time.
             let reputation =
                 self.reputations.entry(worker).or_insert(Reputation { last: cx.now, ..Reputation::default() });
@@ -399,6 +424,12 @@ fn activities<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (Work
 pub fn busy<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat).filter(|beat| beat.attempt == cx.record.attempt);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
+}
+
+/// The members of a crew that waited in a `flush`, by the last heartbeat.
+fn flushing<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
+    let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
+    crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))
 }
 
 pub fn resting<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = (WorkerId, Rest)> + 'a {

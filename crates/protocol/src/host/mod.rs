@@ -536,7 +536,9 @@ impl Host {
     fn send_heartbeat(&mut self) {
         self.last_heartbeat = self.cx.now;
         let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
+        let flushing = self.workers.iter().filter(|(_, worker)| worker.waits_for_commit());
         let mut beat = Heartbeat {
+            flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
             lease: self.supply.lease,
             synced_snapshot: self.witness.synced_snapshot(),

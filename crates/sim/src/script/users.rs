@@ -12,6 +12,12 @@ impl Script {
         self.cluster.world.finishing.flush_one_in = Some(1);
     }
 
+    /// One worker calls `flush` after its next step.
+    pub fn make_flush(&mut self, host: usize, worker: usize) {
+        self.note(&format!("worker {worker} of m{host} will flush"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Flush);
+    }
+
     /// The replays of one worker that are spoilt go wrong no sooner than at this step.
     pub fn keep_replays_right_before(&mut self, host: usize, worker: usize, step: u64) {
         self.user(host, worker).first_faulty_step = instep_protocol::Step(step);

@@ -52,6 +52,8 @@ pub enum Whim {
     /// This many times running.
     Abandon(u32),
     Aside(Duration),
+    /// Call `flush` after the step. Only scripts ask for this.
+    Flush,
     /// Leave after the step, by `break` or `sys.exit(0)`.
     Leave,
 }
@@ -451,7 +453,8 @@ impl Worker {
             if matches!(then, Some(Whim::Leave)) && process.user.leaves_borrowed {
                 process.user.state.0[0] ^= 4;
             }
-            if then.is_some() || world.finishing.flushes_now() {
+            let is_told_to = process.user.whim.take_if(|whim| matches!(whim, Whim::Flush)).is_some();
+            if then.is_some() || is_told_to || world.finishing.flushes_now() {
                 self.flush = Some(Flush { since: world.now, then });
             }
         }

@@ -302,6 +302,7 @@ impl Process for Simulated<'_> {
                 let way = if user.pid.is_multiple_of(2) { Move::Abandon } else { Move::Abort };
                 script.insert(world.rng.usize(..script.len()), way);
             }
+            Some(Whim::Flush) => user.whim = whim,
             Some(Whim::Aside(_) | Whim::Leave) => {
                 user.whim = whim;
                 if world.one_in(2) {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use instep_sim::script::{Script, Setup, ms, secs};
+use instep_protocol::local::Finish;
+use instep_sim::script::{Ongoing, Script, Setup, ms, secs};
 
 const REMOVED_AS_STRAGGLER: &str = "cost more time than they were worth";
 
@@ -67,4 +68,51 @@ fn a_member_that_is_late_now_and_then_is_kept_out_only_if_it_costs_more_than_it_
             assert_eq!(absence_after_late_steps(job, work) > secs(8), is_kept_out);
         });
     }
+}
+
+/// Has the first worker of host 1 wait in `flush` for a store that is down, and returns that fault.
+fn flush_to_a_stopped_store(job: &mut Script) -> Ongoing {
+    job.run_steps(5);
+    let outage = job.stop_store();
+    job.make_flush(1, 0);
+    outage
+}
+
+fn advancing_with_a_store() -> Setup {
+    Setup { store: true, finish: Finish::Advance, compute: ms(10), timings: 2, ..Setup::default() }
+}
+
+#[test]
+fn a_member_that_waits_in_a_slow_flush_is_not_late() {
+    advancing_with_a_store().play(|job| {
+        let outage = flush_to_a_stopped_store(job);
+        job.run_for(secs(2));
+        job.end(outage);
+        job.run_steps(5);
+        assert!(!job.has_logged("kept the rest waiting"));
+    });
+}
+
+#[test]
+fn a_member_that_is_slow_after_its_flush_is_late() {
+    advancing_with_a_store().play(|job| {
+        let outage = flush_to_a_stopped_store(job);
+        job.run_for(ms(500));
+        job.make_slow_once(1, 0, secs(5));
+        job.end(outage);
+        job.expect_within(secs(4), "it is removed", |job| job.has_logged("kept the rest waiting"));
+    });
+}
+
+#[test]
+fn a_member_that_flushes_after_every_step_is_no_straggler() {
+    Setup { hosts: 4, workers_per_host: 4, store_delay: ms(300), ..advancing_with_a_store() }.play(|job| {
+        job.run_steps(5);
+        for _ in 0..12 {
+            let flushes = job.count("flushes");
+            job.make_flush(1, 0);
+            job.run_until("its flush returns", |job| job.count("flushes") > flushes);
+        }
+        assert!(!job.has_logged(REMOVED_AS_STRAGGLER));
+    });
 }

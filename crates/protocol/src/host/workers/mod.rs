@@ -128,7 +128,7 @@ impl Worker {
     }
 
     /// Whether it is in a flush that has yet to return.
-    fn waits_for_commit(&self) -> bool {
+    pub(super) fn waits_for_commit(&self) -> bool {
         self.is_flushing && self.reached > self.confirmed
     }
 
