@@ -19,7 +19,10 @@ fn a_learner_that_waits_for_a_commit_saves_the_repair_although_it_has_been_sent_
         let puts = job.hold(|request| matches!(request, Request::Put { .. }));
         // It flushes first.
         job.make_step_aside(1, 0, ms(100));
+        job.run_for(secs(1));
+        let pause = job.pause_worker(1, 0);
         job.run_until("it is removed", |job| job.ledger().membership.len() == 1);
+        job.end(pause);
         job.run_for(secs(1));
         lose_step(job, Step(job.snapshot().unwrap()), 0..0);
         job.remount_store(0);

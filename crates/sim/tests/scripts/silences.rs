@@ -105,7 +105,10 @@ fn a_removed_worker_that_still_flushes_keeps_its_state_when_later_steps_are_give
         job.run_steps(5);
         let records = job.hold(|it| matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
         job.make_step_aside(1, 0, ms(1));
-        job.run_until("it is removed as late", |job| job.ledger().membership.len() == 1);
+        job.run_for(secs(1));
+        let pause = job.pause_worker(1, 0);
+        job.run_until("it is removed", |job| job.ledger().membership.len() == 1);
+        job.end(pause);
         let own = job.ledger().agreed;
         let later = job.hold(move |request| matches!(request, Request::Put { name, .. } if name.step > own));
         job.run_until("the other goes on", |job| job.ledger().agreed.0 > own.0 + 4);
