@@ -191,11 +191,8 @@ These come from reading, and no failure is known to follow from them.
   In 112435874 the members reported none for that long, and the reload was needless. They were probably in `flush`, behind a snapshot of 16 GB.
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
 - With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
-- A member that calls `flush` between two steps counts as computing, so it is removed as late if the commit takes over a second and three steps.
-  With a slow store and frequent flushes it is then barred again and again (`--faults Aside,Abandon,AcceptLoss,NoticeMachine,DiskLoss --trace 109073229`
-  on e825fc5). Leaving it out of the heartbeat's busy members was tried, and is not enough: the others' wait still counts once its flush returns.
 - Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.
-  The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#not-fixed) lists those that are known.
+  The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#after-the-last-round) has the sweeps since.
 
 ## The full sweep
 - **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it

@@ -68,6 +68,20 @@ A late step costs every member the wait, and a step that is served gains one mem
 worker has served for the wait times the number of members: 5 s in a fleet of five with quick steps. From 30 members on, the 30 s come first, and
 nothing changes. A shorter fixed memory was rejected by that arithmetic, since among 512 workers one late step costs more than a worker brings in 8 minutes.
 
+## A member that waits in `flush`
+A member that calls `flush` between two steps has submitted nothing to the next, so it looked as if it were computing. If the commit took
+over a second and three steps it was removed as late, and with a slow store it was barred again and again (seed 109073229 on `e825fc5`).
+Hosts now name such workers in their heartbeats.
+
+| option | result |
+| --- | --- |
+| Don't count it as busy | It is removed just after its flush returns, since the others' wait still counts. |
+| Count its own lateness from the end of its flush | Another member is removed, which had waited for its first tensor and then went on computing. |
+| Count nobody's lateness during a flush | Not built. The commit may need a snapshot that a hung member holds up, and that member would never be removed. |
+| Count from the end of the flush for it and for all who waited | Chosen. A member that computed all along is late as before. |
+
+The cost is that steps wait for as long as the flush does. Without that member they could have gone on for the window, which is 10 s at most.
+
 ## On real machines
 The main job on 32 four-core VMs, where healthy hosts do fall silent:
 

@@ -130,13 +130,21 @@ Each fix has a script that fails without it, unless the row says otherwise.
 | 107536574 | An error of the oracle. A host was paused for 91 s while its worker hung in a load, and the oracle counted that pause against the time allowed for the load. | That time stands still in a pause, as the host's clock does. |
 | 104078654, 104325046 | An error of the oracle. It took the last fence before an initial state was loaded for the term that had saved it. | It notes that term. |
 
-### Not fixed
-None is left of the seeds that failed up to `a796196`. These two failed on a build from just before 62770acd. They pass on e839f118, but probably only by chance.
+### After the last round
+None is left of the seeds that failed up to `a796196`. These three were still open. Each fails on its own commit, and passes there with its fix.
 
-| seed | what happens |
-| --- | --- |
-| 107136045 | A deposed leader writes two records to a restored ledger, and a loss is then accepted on its successor's history. The ledger is restored again, to those records. They are numbered above that successor's fence, so the loss looks as if it was decided on another ledger, and the job stops with two histories. The oracle finds no need for that wait. |
-| 107149041 | One member is wrong and two on another host are right, and the error doesn't name that member alone. One of the two was killed 2 ms before. It was not traced. |
+| seed | cause | fix |
+| --- | --- | --- |
+| 107149041 | The cause of 92198673: a member had just exited, and its host had forgotten its seniority. The build was made without that fix. | ea881e7b |
+| 107136045 | A deposed leader wrote two records to a restored ledger, and a loss was then accepted on its successor's history. The ledger was restored again, to those records. They were numbered above that successor's fence, so the loss looked as if it was decided on another ledger, and the job stopped with two histories. | Such records contradict the loss only if they have a step that the successor didn't keep. It has a unit test, and no script. |
+| 109073229 (`--faults Aside,Abandon,AcceptLoss,NoticeMachine,DiskLoss`) | Members that waited in `flush` for a slow store were removed as late, again and again. | [That wait is no lateness](patience.md#a-member-that-waits-in-flush). |
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| adf47a5d | 70,000 everyday seeds each from 125,000,000, 125,100,000, 126,000,000, 126,100,000 and 127,000,000 | 0 |
+| e810e995, with these fixes | 70,000 everyday seeds each from 125,500,000, 126,500,000, 127,500,000 and 127,600,000; the full sweep, 19,200 from 0 | 0 |
+
+Runs that were stopped for a newer build gave no result, and are not counted.
 
 ### Waits for repairs and lost data
 These sweeps ran beside those of the last round.
