@@ -15,7 +15,7 @@ EXCUSES = [
         "every-missed-loss-is-a-fork",
         [
             Edit(HISTORY, "&& !newer.contains(ours, ledger.committed)", ""),
-            Edit(HISTORY, "fence.sequence < ours.id.sequence)", "fence.sequence > 0)"),
+            Edit(HISTORY, "!kept_all(fence) && fence.sequence < ours.id.sequence)", "fence.sequence > 0)"),
         ],
         "a_job_may_not_stop_for_a_loss_that_has_all_the_steps_of_its_ledger",
     ),
