@@ -188,7 +188,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-check-before-an-offer",
-        [Edit(FEEDING, "if !worker.checks.is_checked_at(step) {", "if false {")],
+        [Edit(FEEDING, "if self.checks.is_checked_at(step) {", "if true {")],
         "a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes",
     ),
     scripted(

@@ -136,7 +136,7 @@ impl StateChecks {
         is_unchecked && !has_veterans && record.hash_after(record.agreed).is_none()
     }
 
-    /// The worker is due a step, and lacks only a saved hash to be compared with. Returns whether it must load the state
+    /// The worker is due a step or a stop, and lacks only a saved hash to be compared with. Returns whether it must load the state
     /// again instead.
     pub fn has_awaited_hash_in_vain(&mut self, now: Time) -> bool {
         now.saturating_sub(*self.awaits_hash_since.get_or_insert(now)) >= HASH_WAIT

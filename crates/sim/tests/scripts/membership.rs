@@ -97,6 +97,24 @@ fn a_learner_that_seldom_hashes_does_so_when_it_is_admitted() {
 }
 
 #[test]
+fn a_learner_is_checked_before_a_stop_between_two_steps_ends_its_loop() {
+    Setup { hosts: 2, spares: 1, state_bytes: 15 << 30, timings: 2, ..Setup::default() }.play(|job| {
+        job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 5));
+        let pause = job.pause_worker(2, 0);
+        job.run_steps(3);
+        job.spoil_next_replay(2, 0);
+        job.end(pause);
+        job.run_steps(3);
+        assert_eq!(job.count("wrong replays loaded anew"), 0, "it can't afford to hash yet");
+        (0..2).for_each(|host| job.make_slow_once(host, 0, secs(5)));
+        job.run_for(secs(1));
+        job.command(Command::Stop);
+        job.run_until("the spare has found its state wrong", |job| job.count("wrong replays loaded anew") == 1);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes() {
     let setup = Setup { hosts: 2, spares: 1, min_workers: 2, state_bytes: 15 << 30, ..Setup::default() };
     Setup { compute: secs(1), ..setup }.play(|job| {

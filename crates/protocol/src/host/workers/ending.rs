@@ -79,7 +79,8 @@ impl Host {
             worker.end(cx, serial, Ending::Preempted);
         } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {
             worker.end(cx, serial, Ending::Finished);
-        } else if current && cx.record.stopped {
+        } else if current && cx.record.stopped && !worker.ended && worker.poll_checked(cx, serial) {
+            // A stop may come after the last step, when a spare has already replayed that without hashing.
             worker.end(cx, serial, Ending::Stopped);
         }
         let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();

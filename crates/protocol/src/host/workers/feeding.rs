@@ -25,6 +25,22 @@ impl Worker {
         }
     }
 
+    /// Whether its state after the newest step has been checked. If not, this has it compared once there is a hash.
+    pub(super) fn poll_checked(&mut self, cx: &mut Context, serial: Serial) -> bool {
+        let step = cx.record.agreed;
+        if self.checks.is_checked_at(step) {
+            return !self.checks.is_verifying();
+        }
+        match cx.record.hash_after(step) {
+            // One whose loop has ended may have stopped at an earlier step.
+            _ if self.is_done() => {}
+            Some(hash) => _ = self.checks.verify(cx, serial, step, hash),
+            None if self.checks.has_awaited_hash_in_vain(cx.now) => self.forget_state(),
+            None => {}
+        }
+        false
+    }
+
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
         let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
@@ -119,18 +135,7 @@ impl Host {
         };
         let Some(seat) = attempt.seat_of(serial) else { return };
         // A learner that followed the members without hashing may be admitted before it is given another step.
-        let step = cx.record.agreed;
-        if !worker.checks.is_checked_at(step) {
-            match cx.record.hash_after(step) {
-                // One whose loop has ended may have stopped at an earlier step.
-                _ if worker.is_done() => {}
-                Some(hash) => _ = worker.checks.verify(cx, serial, step, hash),
-                None if worker.checks.has_awaited_hash_in_vain(cx.now) => worker.forget_state(),
-                None => {}
-            }
-            return;
-        }
-        if worker.checks.is_verifying() {
+        if !worker.poll_checked(cx, serial) {
             return;
         }
         let mut opening = attempt.opening(cx, seat);
