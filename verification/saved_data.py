@@ -321,10 +321,10 @@ def layout_of(seed: int) -> Layout:
     return Layout(hosts, members, STEP_BYTES)
 
 
-def run_job(folder: Path, seed: int, faults: int, attacks=Job.attacks) -> dict:
+def run_job(folder: Path, seed: int, faults: int, attacks=Job.attacks, make_job=Job) -> dict:
     """Runs the first `faults` of the attacks."""
     fleet = Fleet(folder, Kind.of(seed), delay_ms=campaign.ADVANCE_DELAY_MS, layout=layout_of(seed))
-    job, done = Job(fleet, random.Random(seed)), Counter()
+    job, done = make_job(fleet, random.Random(seed)), Counter()
     try:
         fleet.create_job()
         job.whole()

@@ -104,6 +104,13 @@ class Trainer:
                         raise
                 if args.borrow:
                     self.borrow()
+                if self.is_told("break-borrowed"):
+                    self.flip_one_element()
+                    break
+                if self.is_told("flush-borrowed"):
+                    self.flip_one_element()
+                    self.record.write("flush", saved=job.flush(), committed=job.committed)
+                    self.flip_one_element()
                 if self.never_waits():
                     continue
                 if args.advance and random.random() < FLUSH_CHANCE:
@@ -196,7 +203,10 @@ class Trainer:
 
     def never_waits(self) -> bool:
         """While this file exists, no worker makes a call that waits for steps to be saved."""
-        return (self.args.record.parent / "never-wait").exists()
+        return self.is_told("never-wait")
+
+    def is_told(self, flag: str) -> bool:
+        return (self.args.record.parent / flag).exists()
 
     def last_step(self) -> int | None:
         """If this file exists when a worker starts, it has the step after which the loop ends."""
@@ -217,6 +227,10 @@ class Trainer:
             np.invert(self.state["weights"], out=self.state["weights"])
             time.sleep(0.01)
             np.invert(self.state["weights"], out=self.state["weights"])
+
+    def flip_one_element(self):
+        """A change that is the same in every worker, and that a sample of the state would miss."""
+        self.state["weights"][12_345] ^= 1
 
     def lag(self) -> float:
         """A file named for its slot makes a worker slow in every step, until the time at which the file is dated."""
