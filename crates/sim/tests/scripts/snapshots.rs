@@ -357,6 +357,25 @@ fn the_only_copy_of_a_state_is_saved_at_a_flush_with_a_warning() {
 }
 
 #[test]
+fn a_spare_saves_the_repair_that_members_who_left_with_a_borrowed_state_wait_for() {
+    for hosts in [1, 2] {
+        Setup { hosts, spares: 1, store: true, finish: Finish::Advance, state_bytes: 1 << 20, ..Setup::default() }
+            .play(|job| {
+                job.run_steps(5);
+                job.run_for(ms(10));
+                let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+                (0..hosts).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
+                let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+                job.damage_store(|store| drop(store.objects.remove(&object)));
+                job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace them"));
+                job.release(puts);
+                job.expect_within(secs(8), "the store is repaired", |job| job.snapshot() > Some(0));
+                job.settle();
+            });
+    }
+}
+
+#[test]
 fn two_members_that_differ_in_the_last_snapshot_both_load_the_state_again() {
     Setup { hosts: 2, last_step: Some(20), ..Setup::default() }.play(|job| {
         job.run_until("step 19 is applied", |job| job.applied_on(0).iter().all(|step| step.0 == 19));

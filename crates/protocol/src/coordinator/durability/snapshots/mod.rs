@@ -58,6 +58,8 @@ pub struct Snapshots {
     /// A snapshot of this term has failed its proof. The user's loop may borrow the state between any two steps, so
     /// from then on it waits until the slices are copied.
     holds_loop: bool,
+    /// The next one must find who has drifted, since the step that would do so waits for it.
+    must_find_drift: bool,
     /// The last one that was begun has been given up because the state may have been borrowed.
     pub was_unprovable: bool,
     /// Since when the last snapshot has waited for more workers to replay its step.
@@ -163,7 +165,7 @@ impl Snapshots {
         if !self.is_taking() && self.failures == 0 && self.missing.is_none() {
             self.recopying = recopying::remains(cx);
         }
-        self.order(cx, Comparison::of(cx));
+        self.order(cx, if self.must_find_drift { Comparison::Whole } else { Comparison::of(cx) });
     }
 
     /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
@@ -202,7 +204,7 @@ impl Snapshots {
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
         self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
-        self.was_unprovable = false;
+        (self.was_unprovable, self.must_find_drift) = (false, false);
     }
 
     /// Messages on the host's old link may have been lost, in either direction.
@@ -253,6 +255,7 @@ impl Snapshots {
             Err(Failure::Refuted) => {
                 // The loop was held, so a member has drifted, perhaps in blocks that it has not been asked to hash.
                 self.finding = Some(Finding::Disputed);
+                self.must_find_drift = is_held_back;
                 "its bytes are not that step's result".into()
             }
             Err(Failure::Drifted(finding)) => {
