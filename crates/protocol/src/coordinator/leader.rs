@@ -510,6 +510,7 @@ impl Leader {
         match body {
             Body::Agree { step, .. } => self.durability.handle_agreed(cx, &step),
             Body::Commit(_) => self.durability.handle_recorded(cx),
+            Body::Propose(_) => self.snapshots.order_from_successors(cx),
             _ => {}
         }
     }

@@ -376,6 +376,17 @@ fn a_spare_saves_the_repair_that_members_who_left_with_a_borrowed_state_wait_for
 }
 
 #[test]
+fn spares_that_replace_every_member_save_the_snapshot_that_those_could_not() {
+    Setup { hosts: 1, spares: 2, finish: Finish::Advance, state_bytes: 1 << 20, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.run_for(ms(10));
+        let last = job.ledger().agreed.0 + 1;
+        (0..3).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
+        job.expect_within(secs(1), "a spare has saved the step", |job| job.snapshot() == Some(last));
+    });
+}
+
+#[test]
 fn two_members_that_differ_in_the_last_snapshot_both_load_the_state_again() {
     Setup { hosts: 2, last_step: Some(20), ..Setup::default() }.play(|job| {
         job.run_until("step 19 is applied", |job| job.applied_on(0).iter().all(|step| step.0 == 19));

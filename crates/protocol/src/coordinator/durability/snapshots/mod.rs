@@ -151,6 +151,15 @@ impl Snapshots {
         }
     }
 
+    /// Called when the membership changes between steps. If every member is new, they save the snapshot that their
+    /// predecessors could not, before their own loops get the state. The hosts with the older data may be leaving.
+    pub fn order_from_successors(&mut self, cx: &mut Context) {
+        let are_all_new = cx.record.can_step() && cx.record.newcomers.len() == cx.record.membership.len();
+        if are_all_new && self.failures > 0 && !self.is_taking() && lacks_newest(cx) {
+            self.order_last(cx);
+        }
+    }
+
     /// Orders a snapshot of the newest step while no further step is coming, if the job has none.
     pub fn order_final(&mut self, cx: &mut Context) {
         self.gathering = sources::awaits_replays(cx).then(|| self.gathering.unwrap_or(cx.now));
