@@ -132,6 +132,9 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside
+- Without a store, spares that each take one step and `break` with a borrowed state may still leave faster than [their snapshots](snapshot-proof.md#spares-that-break-in-turn) are saved.
+  The last one's step then waits until its `timeout`, or until the hosts with the log are started again. This has not been seen since the fix.
+- A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
 - While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and
   the log says that the ledger has another leader. Status lists no hosts meanwhile, although they are connected. The turns double, up to four minutes.
   They are how a standby that reaches the missing hosts gets the office. To claim it only then, a standby would have to know what the leader waits for, and the ledger doesn't say.

@@ -120,3 +120,19 @@ can't stand in for the step's hash (`durability/proof.rs`). That hash has to com
 So a repair that nothing else can make still takes the state on trust, with a warning. Only a hash of the whole state by every member in every step would close that
 case, since the members that hashed some share may be among the lost. The fingerprint stays for it, as a reason to refuse. The two hashes of the whole state at a
 `break` and at `close` are gone, since the step's hash now does their work.
+
+### Spares that break in turn
+The [check from outside](outside-check.md#the-check-of-the-newer-safeguards) had every loop change one element and `break`, in a job with
+two members, ten spares and no store. Each pair of spares was admitted, took one step and left in the same way, so no snapshot passed its proof. Their hosts
+left with the log. A later pair's step then waited for a snapshot, for ever. Nothing wrong was saved, and the log was still on the disks of the hosts that had left.
+
+| change | jobs that hung, of 32 with three such endings each |
+| --- | --- |
+| None | 19 |
+| A repair that fails with the loop held, while commits wait for it, is taken again with whole hashes | 21 |
+| Also, members that are all new take the failed snapshot at once, before their first step | 0 |
+
+The first change mends the job that was seen first, in which a spare had the right state. Each failure had asked the next step to find who had drifted, and that step waited for
+the repair. We guessed that this was all, but most jobs had used up their spares by then. The new members had the right state when they were admitted,
+and the pause after a failed snapshot kept them from saving it. Holding their first step until the snapshot is committed would be certain, and was set aside: new steps don't wait for
+a lost copy to be replaced. At 15.8 GB the second change costs the new members one whole hash and one copy with the loop held, and only after a snapshot has failed.

@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from verification import check, record, saved_data
+from verification import check, record, safeguards, saved_data
 
 
 @pytest.fixture(scope="module")
@@ -37,3 +37,8 @@ def test_the_checker_finds_a_forged_export_or_outcome(finished):
         events, notes = copy.deepcopy(finished)
         forge(next(event for event in events if event["is"] == kind))
         assert any(words in what for _, what in check.check(events, notes).violations), (kind, words)
+
+
+def test_loops_that_break_with_a_borrowed_state_leave_a_right_snapshot(tmp_path):
+    result = safeguards.run_job(tmp_path, seed=2, faults=1, attacks=lambda job: [job.break_while_borrowed])
+    assert result["problems"] == [] and result["counts"]["exported states"] == 1
