@@ -161,3 +161,31 @@ A learner that hangs in its first step after a load is called stalled only after
 **The repeat.** After the last fixes, all five campaigns were run once on `aa33e57`, with seeds that were fixed beforehand. All 52 jobs passed;
 [docs/verification.md](../docs/verification.md) has the counts. The slowest recovery after a burst was 17 s, where the check of `605f230` had 5.7. That was on another
 machine, and these had a load of up to 80 on eight cores in the earlier runs. We did not look for the cause.
+
+## The check of the newer safeguards
+**The problem.** Five rules were new since the last check, and none of its attacks reached them. They got a campaign of their own, `safeguards`, on the jobs of
+`saved_data`. No existing check was changed. The reviewer had written none of the runtime.
+
+| question | set aside | chosen |
+| --- | --- | --- |
+| Does the previous snapshot stay? | rolling the job's own store back: with no disk as a witness that is a stated limit, and the job would redo steps | a directory stands in place of each disk's commit record, so none can be saved. Once a snapshot is committed, earlier states of the store's records are put back in turn, and `instep export` must give the snapshot before it |
+| Does the dry run bind? | the attack in `saved_data`: learners still have the printed step, and both places still have the dry run | every host is lost too, with either the ledger or the operator's file. The command must then refuse |
+| Is a borrowed state saved? | inverting the weights, as the loop already does: a sample of the state notices that | every loop changes the same single element |
+| Which record is the fence? | reading records: that needs their format | a bit flips in all but the newest two |
+
+**Can these checks fail?** Each attack was run once on `d5c2965`, which has none of these rules, with seed 2.
+
+| attack | on `d5c2965` |
+| --- | --- |
+| a `break` with a borrowed state | fails: workers are offered a step with a wrong state |
+| another job's directory | fails: without its commit record the host is not turned away, and the other job's log and snapshot are changed |
+| the dry run | fails: all 28 committed steps are given up |
+| no disk has the newest record | fails: a slice of the previous snapshot is missing |
+| a damaged fence | fails: it is written over |
+| a `flush` with a borrowed state | passes. Steps go on, so the next step's hash proves each snapshot on either version. This attack has not been shown able to fail |
+
+**What it found.** The five older campaigns passed on `a014f94` with `S=16384`. In `safeguards`, one job of 16 hung, seed 16489. Its loops had left by `break` with a borrowed state, and the last waited for a snapshot.
+[The causes and the fixes](snapshot-proof.md#spares-that-break-in-turn) are with that rule. The reviewer wrote both fixes, and each has a script in the simulator that fails without it. The attack is unchanged.
+
+Two workers in `rollbacks`, seed 16380, raised `Unreachable` for a forgotten verdict. Their host was paused during step 25, and the ledger was restored before it woke up. That is the one error that
+`docs/api.md` allows, and the first run that needed the checker's exception for it.
