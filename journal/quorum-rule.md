@@ -144,5 +144,8 @@ has only just named has no record either. In everyday seed 109115663 such a host
 leader went on without 18 committed steps. The oracle took that for the listed limit of an old disk.
 
 But a leader can tell the two apart. One of a record's sets is the last that committed anything, so a disk that all of them name has synced a
-record. If it has none, it has lost it, and it now counts as an empty disk does: not at all. The rule's table is unchanged. The price is that
-a job of one or two hosts waits for `instep recover` after such damage and a restart. That command loses no step if the pieces are there.
+record. If it has none, it has lost it, and it no longer makes up for a witness that is away. The rule's table is unchanged.
+
+The first form never counted such a disk, as if it were empty. Two tests on real processes failed: after a blackout that corrupts two of three disks,
+with every host back and a sound ledger, the job now waited for an operator. But then no witness is left to wait for, and the case is that of old disks,
+with which the job goes on. So the tests were kept, the rule was narrowed, and the pair of histories is among the limits.

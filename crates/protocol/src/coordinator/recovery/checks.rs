@@ -4,7 +4,7 @@ use super::Recovery;
 use super::agreed::ALIVE;
 use super::plan::{IF_GONE, wait};
 use super::quorum::{self, Heard};
-use crate::commit::CommitRecord;
+use crate::commit::{CommitRecord, Witnesses};
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{GONE, VANISHED};
 use crate::coordinator::store_scan::Listing;
@@ -61,9 +61,12 @@ impl Recovery {
     pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let is_ledger_newest = cx.record.commit.id == commit.id
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
-        // A witness that has lost its record can't say that there is no later one, and counts as an empty disk does.
-        let has_forgotten =
-            |host: HostId, answer: &Inventory| answer.job.is_none() && commit.quorums.all_name(host.disk);
+        // A witness that has lost its record can't say that there is no later one, so it speaks for none that is away.
+        let answered: Witnesses = self.promises(commit.job).map(|(host, _)| host.disk).collect();
+        let is_any_away = commit.quorums.sets().any(|set| !set.is_subset(&answered));
+        let has_forgotten = |host: HostId, answer: &Inventory| {
+            is_any_away && answer.job.is_none() && commit.quorums.all_name(host.disk)
+        };
         let promises = || self.promises(commit.job).filter(|(host, answer)| !has_forgotten(*host, answer));
         let uninterrupted = promises().filter(|(_, answer)| answer.has_followed);
         let synced = promises().filter(|(_, answer)| answer.promise == Promise::Synced);
