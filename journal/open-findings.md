@@ -187,11 +187,10 @@ These come from reading, and no failure is known to follow from them.
   `make planted` miss them.
 
 ## The everyday sweep
-- The oracle allows 20 s to resume at any size of the state, and honest work on 13 to 16 GB can take longer: `recover` and then copying a first
-  snapshot (111104414), or a takeover wait and then `recover` reading the store (111105013). The deadline was not lengthened. The last 75,000 runs
-  with a huge state had seven hangs, mostly of this kind, which would be about 0.2 in a million plain seeds ([sweeps.md](sweeps.md#waits-for-repairs-and-lost-data)).
+- The oracle allows 20 s to resume, and more only for new copies of a snapshot that the job says it waits for. Other honest work on 13 to 16 GB can take longer,
+  such as `recover` reading the store (111105013), and a mismatch's error can wait behind such a snapshot ([sweeps.md](sweeps.md#rare-kinds-of-run)).
 - An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.
-  In 112435874 the members reported none for that long, and the reload was needless. They were probably in `flush`, behind a snapshot of 16 GB.
+  If they have all just left their loops there will be none, and the job stands still for those 10 s (112435874).
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
 - With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
 - Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.

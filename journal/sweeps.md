@@ -196,7 +196,7 @@ Each cause has a script that fails without its fix.
 For the unchecked learner, reloading at once would have been simpler. But a spare usually takes a dead member's place in just this way, and
 the job would then wait for 15.8 GB to be loaded at many of its losses.
 
-These are [not fixed](open-findings.md#the-everyday-sweep), or not known to be: 111104414 *, 111105013 *, 111913086 *, 112435874 * and 111411831 *.
+These were left open at that point, and [the next section](#rare-kinds-of-run) has most of their causes: 111104414 *, 111105013 *, 111913086 *, 112435874 * and 111411831 *.
 The last two sweeps with a huge state also had seven hangs: 112419205, 112412871, 112416062, 112908933, 113000141, 113016255 and 113016338.
 By their last lines, all but the last were still saving that state or had just done so. Seven hangs with a huge state on 6abd1de (111700903,
 111708811, 111709166, 111715078, 111719765, 111722104, 111722712) were not traced. 111075616, a snapshot with too few copies, was found
@@ -204,6 +204,36 @@ before 8d763c0 and was not traced either.
 
 For 76889506, giving the unproved snapshot up at once was tried too. It made the script fail, probably because the silent members
 were then wanted gone only for the moments in which a snapshot was being taken. It was dropped, and their removal no longer depends on that.
+
+### Rare kinds of run
+`--always` makes every run one of the rare kinds. On 3443dc43 it repeats the starred seeds with a huge state that were tried: 111913086, 112435874
+and the last seven hangs above. Six of those hangs pass since the oracle allows [the time that a snapshot's bytes need](simulator.md#waits).
+
+| commit | `--always` | faults | seeds | failures |
+| --- | --- | --- | --- | --- |
+| 3443dc43 | `huge-state` | everyday | 50,000 from 130,000,000 | 6 hangs, which pass with that correction; 1 needless reload |
+| 3443dc43 | `huge-state,reckless` | all | 60,000 from 130,100,000 | 17 hangs, of which 10 pass with it |
+| 3443dc43 | `many-steps` | everyday | 3,000 each from 130,200,000 and 130,210,000 | 0 |
+| 3443dc43 | `long-faults,reckless` | all | 10,000 each from 130,300,000 and 130,310,000 | 0 |
+| before d769cbb4 | `many-steps` | all | 4,000 from 131,200,000 | 0 |
+| before d769cbb4 | `long-faults,huge-state` | everyday | 6,000 from 131,300,000 | 1 needless reload (131300355, not traced) |
+| before d769cbb4 | `huge-state` | four sets of five, aimed at learners | 6,000 each from 131,000,000, 131,010,000, 131,020,000 and 131,030,000 | 1 wrong answer |
+| d769cbb4 | `huge-state` | four sets with `Drift` | 5,000 each from 132,000,000, 132,010,000, 132,020,000 and 132,030,000 | 0 |
+| before dab214f5 | `huge-state` | two sets with `Drift` | 8,000 each from 133,000,000 and 133,200,000 | 0 |
+| before dab214f5 | `huge-state` | everyday | 15,000 from 133,100,000 | 0 |
+| dab214f5 | `huge-state,reckless` | everyday | 12,000 from 134,000,000 | 0 |
+| dab214f5 | `many-steps` | everyday | 3,000 from 134,100,000 | 0 |
+
+| seeds | cause | state |
+| --- | --- | --- |
+| 131001304, with `--faults Drift,KillWorker,NoticeWorker,Evict,Aside` | **A spare's loop ended with a wrong state.** It had replayed the newest step without hashing, and a stop then came between two steps. Its last check was still to come, but only after the last snapshot, and a worker that can't reach the job leaves without it. | Fixed, with a script: it is checked before it is told of the stop, as it is before a step. |
+| 112435874, and by its trace 130010573 | All members with the state left their loops without having hashed the newest result, just as a learner was admitted. The learner waits for a saved hash, and their last snapshot waits for the hash of the learner's first step. After 10 s the learner reloads, which ends the wait. | Open. The reload is needed, but could begin at once. The learner's host doesn't know that those members have left their loops. |
+| 111411831 | By reading: each term counts the snapshot's age from its own start, and none lasted the 4 s. The bound on the record's size still began a snapshot, too late for the oracle's 2,048 steps. | Open. |
+| 111913086 | Spares wait for the last snapshot of members that have left. `status` names no snapshot then, so the oracle allows no time for it. | Open. |
+| 113000141 | A mismatch's error had not come after 8.5 s, while the job waited for a large snapshot. | Open. That deadline was not moved. |
+| 130103872; by their last lines 130147262 and 130149646 | `instep recover` reads a store of up to 16 GB, 16 objects at a time, for longer than the oracle allows. | Open. The oracle allows no time for reading. |
+| 130122720, 130108761, 130127284 | Large copies that earn no time: of a first snapshot that is taken again, of one while steps are still being agreed, and from a store that is being left. | Open. None was run on to see whether it ends. |
+| 130127413 | A late fence of another job lands in an emptied store. The job asks for the right store, and the oracle expects another wait. | Open. |
 
 ## The full sweep
 Every run is listed. "Grave" is a lost step, wrong answer, second history, refused attempt that is committed, reused epoch or false `flush`,
