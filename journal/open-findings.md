@@ -187,6 +187,8 @@ These come from reading, and no failure is known to follow from them.
   `make planted` miss them.
 
 ## The everyday sweep
+- A new leader gives up an agreed step that only a learner's host still has, after all members' hosts have restarted (`--everyday --trace 129146849`
+  on 3e32a2b1, the one failure in 1,110,000 seeds). No committed step is lost, and that host's workers reload needlessly. The cause is not known.
 - The oracle allows 20 s to resume, and more only for new copies of a snapshot that the job says it waits for. Other honest work on 13 to 16 GB can take longer,
   such as `recover` reading the store (111105013), and a mismatch's error can wait behind such a snapshot ([sweeps.md](sweeps.md#rare-kinds-of-run)).
 - An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.

@@ -142,7 +142,9 @@ None is left of the seeds that failed up to `a796196`. These three were still op
 | commit | seeds | failures |
 | --- | --- | --- |
 | adf47a5d | 70,000 everyday seeds each from 125,000,000, 125,100,000, 126,000,000, 126,100,000 and 127,000,000 | 0 |
-| e810e995, with these fixes | 70,000 everyday seeds each from 125,500,000, 126,500,000, 127,500,000 and 127,600,000; the full sweep, 19,200 from 0 | 0 |
+| e810e995, with these fixes | 70,000 everyday seeds each from 125,500,000, 125,600,000, 126,500,000, 126,600,000, 127,500,000 and 127,600,000; the full sweep, 19,200 from 0 | 0 |
+| 3e32a2b1 | 70,000 everyday seeds each from 128,500,000, 128,600,000, 129,000,000 and 129,100,000, and 60,000 from 128,200,000 | 1: 129146849, which is [open](open-findings.md#the-everyday-sweep) |
+| 3e32a2b1 | everyday seeds with `--always huge-state`, 10,000 from 128,000,000; with `--always long-faults,reckless`, 15,000 from 128,100,000 | 0 |
 
 Runs that were stopped for a newer build gave no result, and are not counted.
 
