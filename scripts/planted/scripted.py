@@ -191,6 +191,46 @@ SCRIPTED = [
         [Edit(FEEDING, "if self.checks.is_checked_at(step) {", "if true {")],
         "a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes",
     ),
+    # Either of the two rules is enough for this script.
+    scripted(
+        "waiting-learner-saves-no-repair",
+        [
+            Edit(WORKERS, "(has_saved_hash || self.is_sound())", "(has_saved_hash && false || self.is_sound())"),
+            Edit(FEEDING, "&& !is_flushing)", "&& (true || !is_flushing))"),
+        ],
+        "a_learner_that_waits_for_a_commit_saves_the_repair_although_it_has_been_sent_later_steps",
+    ),
+    scripted(
+        "flushing-worker-fed",
+        [Edit(FEEDING, "&& !is_flushing)", "&& (true || !is_flushing))")],
+        "a_removed_worker_that_still_flushes_keeps_its_state_when_later_steps_are_given_up",
+    ),
+    scripted(
+        "flush-counts-as-late",
+        [Edit("protocol/src/coordinator/liveness.rs", "self.note_flushes(cx);", "")],
+        "a_member_that_waits_in_a_slow_flush_is_not_late",
+    ),
+    scripted(
+        "no-check-before-a-stop",
+        [Edit("protocol/src/host/workers/ending.rs", " && worker.poll_checked(cx, serial)", "")],
+        "a_learner_is_checked_before_a_stop_between_two_steps_ends_its_loop",
+    ),
+    scripted(
+        "held-snapshot-finds-no-drift",
+        [Edit("protocol/src/coordinator/durability/snapshots/mod.rs", "self.must_find_drift = is_held_back;", "")],
+        "a_spare_saves_the_repair_that_members_who_left_with_a_borrowed_state_wait_for",
+    ),
+    scripted(
+        "successors-save-no-snapshot",
+        [
+            Edit(
+                "protocol/src/coordinator/durability/snapshots/mod.rs",
+                "if are_all_new &&",
+                "if false && are_all_new &&",
+            )
+        ],
+        "spares_that_replace_every_member_save_the_snapshot_that_those_could_not",
+    ),
     scripted(
         "no-hash-on-admission",
         [Edit("protocol/src/host/state_checks.rs", "|| is_member ||", "||")],
