@@ -117,6 +117,9 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
+- **Committed steps can be lost** without a store, if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored to just where
+  the others left it. When all hosts return, the job goes on from the others' record, and nothing reports it. Their pieces of the later steps would show it, but no leader asks
+  for those, and the oracle excuses it as an old disk. It was reproduced with one host of three ([second-readings.md](second-readings.md#the-last-changes)).
 - Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
   after two ledgers and a partition, a listed limit, a worker may replay an attempt that it was refused, and nothing stops the job. The other side's workers
   have their receipts by then. This was found by reading. With a store [the job stops](shared-store.md#two-live-leaders-and-a-lost-fence).
@@ -147,6 +150,7 @@ The [second review](review-saved-data.md#a-second-review) left these:
   - 123759360 of the full sweep: a sound worker at step 16 loads the first snapshot again, while the job is at step 308.
   - 123416980 of [mix D](sweeps.md): a step that a rival had agreed is given up although a host holds it, while the first ledger changes the store.
   - 123523544 of mix B: a stray run's job has fenced the store, and the leader waits for "the right store or ledger", which the oracle takes for a hang.
+- No test needs the saved hash in `Worker::waits_at` any more. Its script passes without it, since a worker in a `flush` is now sent no steps.
 - No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)).
 - No sweep makes a lone member drift, takes a disk's label away, or gives a dry run before `--accept-data-loss`. Scripts do the last two.
 - The oracle allows `OutcomeUnknown` at any time, and doesn't ask whether that worker's host was away.
