@@ -204,3 +204,25 @@ All three fail in the same way without the tightenings, so no false alarm was fo
 | A state that is borrowed while it is the only copy | **Partly a choice.** A hash before every step's end would tell the two apart, and `borrows_state=True` takes one. It is an open finding |
 | The job waits for a host that followed a lost fence and had no part in the step | **A choice,** since a host could record what it has refused. It errs towards waiting |
 | A snapshot stops waiting for a holder after 30 s; the fallback ends with a further snapshot; a learner reloads after 10 s | Choices, and not listed as limits. The first two give up some redundancy for progress, and their consequences are open findings |
+
+## The last changes
+Another independent review, which wrote none of them, read the four tightenings above, and every change to a test, the simulator, a planted bug, the check from outside
+and the promises from `d769cbb` to `24cf2c0`. It confirmed that the table above covers `b7838c2`, `160b298`, `fe4e35f` and `5d92cfd`. It ran the planted bugs that it names, and read which check failed.
+**One excuse was wider than its limit, and hid a loss of committed steps.**
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `fdc9f35` | No wait for released pieces if a leader had the later snapshot | Stricter in every case. The oracle catches `released-snapshot-waited-for` as a wait without a cause |
+| `5567db4` | Nor a late deletion | It only adds a condition to an excuse. The oracle catches `released-snapshot-deleted-late` and `new-snapshot-deleted-with-the-old` |
+| `8a19bf4` | A later term outranks a loss only until that is committed | Stricter, but for one corner: a wait is now also allowed for a record whose term lies between an uncommitted loss and a later fence. No operator has given such a record up, so that is right. It doesn't ask that the witness itself has the record, and nor did the old form. The oracle catches `loss-covers-a-later-term` |
+| `a5c74dc` | An earlier job is followed only if the ledger had no other | It only adds a demand, which catches `ledgers-job-left-for-a-disks` |
+| `434e41c`, `e91f676` | A witness without a record counts once no other is away | Keeping the two tests that had failed was right. But the rule and the excuse were **too wide.** Their limit needs a ledger that looks sound, and both also covered one that was empty. So ten committed steps were lost in a script, and excused. The oracle still catches `recordless-witness-counts` |
+| `e91f676` | The limit of a damaged record | **A real pair only if the later pieces are damaged too,** which it now says. In the script the disk still had every piece of the ten steps. The rest is an [open finding](open-findings.md#recovery) |
+| `70731ba` | Two scripts pause a flushing worker to have it removed | Right, since a flush no longer does that. No assertion changed. One fails with its fix switched off (`flushing-worker-fed`). The other passes without its own, as its old form did, and needs both removed (`waiting-learner-saves-no-repair`) |
+| `780d1f4`, `dab214f` | Two planted bugs follow the code | The oracle catches `every-missed-loss-is-a-fork`, and its script catches `no-check-before-an-offer` |
+| `894f8a8` | A script can make one worker flush | Only scripts use it, and no draw has changed |
+| `9340e5b`, `d44a234` | Five new attacks from outside | They only add checks. The older attacks get the same job, and a worker behaves as before unless it finds one of two new files |
+| `894f8a8`, `dab214f`, `0bd91df`, `b129bc5` | New scripts | Each fails without its fix. `flush-counts-as-late`, `no-check-before-a-stop`, `held-snapshot-finds-no-drift` and `successors-save-no-snapshot` are new, and show it |
+
+The review also read every change to the runtime from `07f04dc` to `24cf2c0`, and reproduced two defects. One is the loss above. The other is older: two members
+report different hashes of a result, the right one dies before the next step, and the leader saves the other's.
