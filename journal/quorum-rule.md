@@ -149,3 +149,6 @@ record. If it has none, it has lost it, and it no longer makes up for a witness 
 The first form never counted such a disk, as if it were empty. Two tests on real processes failed: after a blackout that corrupts two of three disks,
 with every host back and a sound ledger, the job now waited for an operator. But then no witness is left to wait for, and the case is that of old disks,
 with which the job goes on. So the tests were kept, the rule was narrowed, and the pair of histories is among the limits.
+
+That was too narrow. An independent review had one host of three commit ten steps alone, damaged its record, and lost the ledger. All three returned, and the job went on
+without those steps. A ledger that is known to be behind is just the case in which any one witness may have gone on alone, so such a disk doesn't count then either.

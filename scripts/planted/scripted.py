@@ -26,6 +26,11 @@ SCRIPTED = [
         "a_witness_that_has_lost_its_record_is_no_part_of_a_quorum",
     ),
     scripted(
+        "recordless-witness-counts-without-a-ledger",
+        [Edit("protocol/src/coordinator/recovery/checks.rs", "(is_any_away || !is_ledger_newest)", "is_any_away")],
+        "a_witness_that_has_lost_its_record_may_have_gone_on_alone_if_the_ledger_is_lost_too",
+    ),
+    scripted(
         "no-veto",
         [Edit(WITNESS, "offered.id >= newest.id && has_our_steps", "(offered.id >= newest.id || has_our_steps)")],
         "a_witness_of_a_shorter_history_stops_the_job",

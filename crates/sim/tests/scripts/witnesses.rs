@@ -254,3 +254,15 @@ fn a_witness_that_has_lost_its_record_is_no_part_of_a_quorum() {
         job.settle();
     });
 }
+
+#[test]
+fn a_witness_that_has_lost_its_record_may_have_gone_on_alone_if_the_ledger_is_lost_too() {
+    Setup::default().play(|job| {
+        commit_without(job, &[1, 2]);
+        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
+        restart(job, LedgerBackup::EMPTY, &[0, 1, 2]);
+        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.expect_throughout(secs(10), "no step is agreed", |job| job.ledger().agreed.0 == 0);
+        job.settle_with_operator();
+    });
+}

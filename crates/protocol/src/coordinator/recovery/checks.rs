@@ -62,10 +62,11 @@ impl Recovery {
         let is_ledger_newest = cx.record.commit.id == commit.id
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
         // A witness that has lost its record can't say that there is no later one, so it speaks for none that is away.
+        // Nor does it count beside a ledger that is known to be behind, since it may have gone on alone.
         let answered: Witnesses = self.promises(commit.job).map(|(host, _)| host.disk).collect();
         let is_any_away = commit.quorums.sets().any(|set| !set.is_subset(&answered));
         let has_forgotten = |host: HostId, answer: &Inventory| {
-            is_any_away && answer.job.is_none() && commit.quorums.all_name(host.disk)
+            (is_any_away || !is_ledger_newest) && answer.job.is_none() && commit.quorums.all_name(host.disk)
         };
         let promises = || self.promises(commit.job).filter(|(host, answer)| !has_forgotten(*host, answer));
         let uninterrupted = promises().filter(|(_, answer)| answer.has_followed);
