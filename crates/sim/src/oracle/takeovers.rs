@@ -164,7 +164,8 @@ impl World {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
             // A disk that every set of witnesses names must have had a record. If it has none, it speaks for no other.
             let is_any_away = newest.quorums.all().flatten().any(|disk| !leader.heard_at_fence.contains_key(disk));
-            let needs_record = |disk: &DiskId| is_any_away && newest.quorums.all().all(|set| set.contains(disk));
+            let is_in_doubt = is_any_away || !is_newest(in_ledger);
+            let needs_record = |disk: &DiskId| is_in_doubt && newest.quorums.all().all(|set| set.contains(disk));
             let hosts =
                 || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !needs_record(disk));
             let answers = Answers {
