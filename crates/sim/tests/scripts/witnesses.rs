@@ -250,8 +250,10 @@ fn a_witness_that_has_lost_its_record_is_no_part_of_a_quorum() {
         job.start_coordinator(0);
         job.run_until_waiting_for("more of the last 3 hosts");
         job.start_host(0);
-        job.run_until_committed(before + 8);
-        job.settle();
+        // The other witness may have gone on alone before it lost its record.
+        job.run_until_waiting_for("1 more of the last 2 hosts");
+        job.settle_with_operator();
+        assert!(job.committed() > before + 5 && job.excuse().is_none());
     });
 }
 
