@@ -123,3 +123,13 @@ Members that end a job together now make the last check too. They used to rely o
 
 The answers showed a second fault at once, in 7 of 19,200 seeds. A worker whose loop ended right after a `Load` had not reported that step, and its
 host went by a report from before the load. So it asked about the wrong step, and the check was skipped in silence. A worker now names its step when it rests.
+
+## A dispute that outlives one side
+An independent review found this by reading. Two members report different hashes of a step's result, and the leader saves neither. The next step would
+have both replay. But if one dies first, the other is a lone member and was believed, although the leader had seen it contradicted.
+
+Now the last member of a step loads the state again if everyone else who reported a hash of the whole result differs from it, just as in a tie. A learner's
+hash disputes nothing, since a faulty replay must not cost the job its only copy in memory. The first form also counted a member that had been removed for its
+drift, and an existing script showed the needless reload. So a finding of who has drifted now settles the dispute.
+
+If the other dies before its host has reported, which takes half a second, the leader has seen nothing, and that is the limit of a lone member.

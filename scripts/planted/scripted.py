@@ -21,6 +21,11 @@ VERDICTS = "protocol/src/host/workers/verdicts.rs"
 
 SCRIPTED = [
     scripted(
+        "dispute-forgotten",
+        [Edit("protocol/src/audit.rs", "(all.len() > 1 && ", "(false && ")],
+        "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
+    ),
+    scripted(
         "recordless-witness-counts",
         [Edit("protocol/src/coordinator/recovery/checks.rs", "!has_forgotten(", "true || !has_forgotten(")],
         "a_witness_that_has_lost_its_record_is_no_part_of_a_quorum",

@@ -211,6 +211,15 @@ impl Audit {
         (votes >= 2 || matches!(&veterans[..], [only] if is_alone(only))).then_some(hash)
     }
 
+    /// The job's only veteran and its hash of the whole state, if all others who have hashed that differ from it.
+    pub fn disputed_veteran(&self, record: &Record) -> Option<(WorkerId, u64)> {
+        let [only] = Vec::from_iter(veterans(record).take(2))[..] else { return None };
+        let whole = |hashes: &Hashes| (hashes.share == Share::WHOLE).then_some(hashes.share_hash);
+        let own = whole(self.by_worker.get(&only)?)?;
+        let all = Vec::from_iter(self.by_worker.values().filter_map(whole));
+        (all.len() > 1 && all.iter().filter(|hash| **hash == own).count() == 1).then_some((only, own))
+    }
+
     /// The hash of the whole state if nobody differs, and two have hashed each block or only one has answered at all.
     pub fn unanimous(&self) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;

@@ -346,6 +346,13 @@ impl Leader {
         if let Some(mismatch) = self.inquest.mismatch.take() {
             return Some(self.pronounce(cx, mismatch));
         }
+        let findings = [self.snapshots.finding.as_ref(), self.negotiation.as_ref().and_then(|it| it.finding.as_ref())];
+        if findings.iter().any(|finding| matches!(finding, Some(Finding::Drifted(_)))) {
+            self.result_hashes.handle_drift_found();
+        }
+        if let Some(disputed) = self.result_hashes.disputed(&cx.record) {
+            return Some(Body::Propose(reload_all(cx, &[disputed])));
+        }
         if let Some(body) = self.snapshots.finding.take().and_then(|finding| heal_after_snapshot(cx, &finding)) {
             return Some(body);
         }

@@ -423,3 +423,31 @@ fn a_snapshot_that_the_loop_has_spoilt_is_soon_taken_again_whatever_failed_befor
         job.expect_within(secs(1), "the next is saved", |job| job.snapshot() > Some(0));
     });
 }
+
+/// One of two members drifts. Both report their hashes of that result, and the second dies before the next step ends.
+fn lose_one_side_of_a_dispute(drifting: usize, check: impl Fn(&mut Script)) {
+    Setup { hosts: 2, store: true, compute: secs(2), ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.run_for(ms(200));
+        job.make_drift(drifting, 0);
+        job.run_steps(1);
+        job.run_for(secs(1));
+        let loads = |job: &Script| job.count("snapshots loaded") + job.count("drifts healed");
+        let before = loads(job);
+        assert!(!job.has_logged("a replay must show"));
+        job.kill_host(1);
+        job.run_steps(3);
+        assert_eq!(loads(job), before + 1);
+        check(job);
+    });
+}
+
+#[test]
+fn a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies() {
+    lose_one_side_of_a_dispute(0, |job| assert_eq!(job.count("drifts healed"), 1));
+}
+
+#[test]
+fn a_sound_member_whose_result_another_has_disputed_replays_once_when_that_other_dies() {
+    lose_one_side_of_a_dispute(1, |job| assert_eq!(job.count("drifts healed"), 0));
+}
