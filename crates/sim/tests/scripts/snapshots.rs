@@ -317,6 +317,23 @@ fn a_state_that_all_have_borrowed_alike_at_a_break_is_in_no_snapshot() {
 }
 
 #[test]
+fn a_borrowed_state_is_not_taken_on_trust_because_a_host_with_copies_has_left_first() {
+    Setup { hosts: 2, copies: 1, state_bytes: LARGE, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.run_for(ms(10));
+        let last = job.ledger().agreed.0 + 1;
+        (0..2).for_each(|host| job.make_leave_with_borrowed_state(host, 0));
+        job.run_until("the last step is agreed", |job| job.ledger().agreed.0 == last);
+        let pause = job.pause_worker(1, 0);
+        job.run_until("the first has left", |job| job.status().members.len() == 1);
+        job.run_for(ms(20));
+        job.end(pause);
+        job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
+        assert!(job.snapshot() < Some(last) && !job.has_logged("No earlier hash can check it"));
+    });
+}
+
+#[test]
 fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
     Setup { state_bytes: LARGE, ..Setup::default() }.play(|job| {
         let ordered = Rc::new(RefCell::new(BTreeSet::new()));

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::super::copies::Protection;
+use super::super::copies::{self, Protection};
 use super::super::placement::Ring;
 use super::super::proof::{Comparison, Copied, Proof, Verdict};
 use super::slices::{Lost, Saved, Slices};
@@ -296,7 +296,8 @@ impl Taking {
         if !newest.is_held_back && newest.comparison == Comparison::Shares {
             return Ok(None);
         }
-        if !newest.is_held_back && Protection::of(cx).allows_commit(cx) {
+        // The hosts of members that have left their loops a moment earlier have said goodbye, and have lost nothing.
+        if !newest.is_held_back && (Protection::of(cx).allows_commit(cx) || copies::are_on_heard_disks(cx)) {
             let waited = cx.since(*self.unprovable_since.get_or_insert(cx.now));
             return if waited < EARLIER_HASH_ARRIVES { Ok(None) } else { Err(Failure::MayBeBorrowed) };
         }
