@@ -176,6 +176,7 @@ class Job(disasters.Job):
         hosts = self.chance.sample(fleet.hosts, min(2, len(fleet.hosts)))
         flags = [fleet.record / host.name / f"hang{fleet.hosts.index(host) * WORKERS}" for host in hosts]
         for flag in flags:
+            flag.parent.mkdir(exist_ok=True)  # a spare's worker may not have started yet
             flag.touch()
         for host in hosts[1:]:
             send(host.workers(), SIGKILL)
