@@ -135,6 +135,10 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside
+- If members `break` one after another, the hash of the last result may not be saved although the state is small, and the job then ends without a snapshot of that step.
+  Our guess is that those who begin the next step report other shares once the membership has changed, in place of their first ones.
+- Without a store, a borrowed state is still taken on trust if the hosts with the log have left first and a step's commit waits for the snapshot, or if they left 10 s before the last member's `break`.
+  It also takes a result that has no saved hash.
 - Without a store, spares that each take one step and `break` with a borrowed state may still leave faster than [their snapshots](snapshot-proof.md#spares-that-break-in-turn) are saved.
   The last one's step then waits until its `timeout`, or until the hosts with the log are started again. This has not been seen since the fix.
 - A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.

@@ -121,6 +121,14 @@ So a repair that nothing else can make still takes the state on trust, with a wa
 case, since the members that hashed some share may be among the lost. The fingerprint stays for it, as a reason to refuse. The two hashes of the whole state at a
 `break` and at `close` are gone, since the step's hash now does their work.
 
+### Members that break one after another
+The [check from outside](outside-check.md#the-check-of-the-newer-safeguards) then got a wrong state saved with no fault at all. Eight members of a job without a store left by `break` within 200 ms.
+The first ones' hosts said goodbye, and such a host's copies don't count, so the job seemed to have only the last member's state. The leader took that on trust, and the right spares were
+called drifted. The disks of hosts that are still heard now count for this one question (`copies::are_on_heard_disks`), so the job ends without that snapshot.
+
+The price: if those hosts are being preempted, their disks go, and the snapshot might have saved the steps on the last member's disk. We chose the log, which is known to be right.
+Once they have exited, the leader can't tell them from lost ones, and the [limit](../docs/promises.md#a-state-that-is-borrowed-while-it-is-the-only-copy) now says so.
+
 ### Spares that break in turn
 The [check from outside](outside-check.md#the-check-of-the-newer-safeguards) had every loop change one element and `break`, in a job with
 two members, ten spares and no store. Each pair of spares was admitted, took one step and left in the same way, so no snapshot passed its proof. Their hosts
