@@ -16,6 +16,14 @@ Everything that is known to be wrong or missing, and is not fixed yet. The simul
 - While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
 
+## The hash of the state
+If all other members go before the next step ends, the last one is believed. Should it be the one that has drifted, **its wrong state is saved,** and right replays are refused.
+It [replays the step](state-hash.md#a-dispute-that-outlives-one-side) if the leader has seen its hash contradicted. These cases are left, and were found by reading:
+- With four members or more, each hashes only a share, and a dispute among shares is forgotten.
+- A dispute is kept only in the leader's memory, so a new leader doesn't know of it.
+- A hash that arrives after its member's removal disputes nothing.
+- A snapshot or a step that finds any worker to have drifted clears the dispute, whichever worker that is.
+
 ## Copies
 - A spare that is cut off from the members stops counting for steps after 2 s, and for snapshots after 30 s. It then deletes its older copies.
   Waiting for it would let one firewall stop the job ([copies.md](copies.md#a-snapshot-and-a-host-that-is-out-of-reach)).
@@ -139,6 +147,8 @@ The [second review](review-saved-data.md#a-second-review) left these:
   Our guess is that those who begin the next step report other shares once the membership has changed, in place of their first ones.
 - Without a store, a borrowed state is still taken on trust if the hosts with the log have left first and a step's commit waits for the snapshot, or if they left 10 s before the last member's `break`.
   It also takes a result that has no saved hash.
+- The other side of that rule: if every copy of some piece is on hosts that are being preempted, and the last member leaves its loop just then without such a hash, its snapshot is given up.
+  Those committed steps then depend on the preempted disks. This was found by reading.
 - Without a store, spares that each take one step and `break` with a borrowed state may still leave faster than [their snapshots](snapshot-proof.md#spares-that-break-in-turn) are saved.
   The last one's step then waits until its `timeout`, or until the hosts with the log are started again. This has not been seen since the fix.
 - A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.

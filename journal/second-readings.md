@@ -217,7 +217,7 @@ and the promises from `d769cbb` to `24cf2c0`. It confirmed that the table above 
 | `8a19bf4` | A later term outranks a loss only until that is committed | Stricter, but for one corner: a wait is now also allowed for a record whose term lies between an uncommitted loss and a later fence. No operator has given such a record up, so that is right. It doesn't ask that the witness itself has the record, and nor did the old form. The oracle catches `loss-covers-a-later-term` |
 | `a5c74dc` | An earlier job is followed only if the ledger had no other | It only adds a demand, which catches `ledgers-job-left-for-a-disks` |
 | `434e41c`, `e91f676` | A witness without a record counts once no other is away | Keeping the two tests that had failed was right. But the rule and the excuse were **too wide.** Their limit needs a ledger that looks sound, and both also covered one that was empty. So ten committed steps were lost in a script, and excused. The oracle still catches `recordless-witness-counts` |
-| `e91f676` | The limit of a damaged record | **A real pair only if the later pieces are damaged too,** which it now says. In the script the disk still had every piece of the ten steps. The rest is an [open finding](open-findings.md#recovery) |
+| `e91f676` | The limit of a damaged record | **A real pair only if the later pieces are damaged too,** which it now says. In the script the disk still had every piece of the ten steps. With a ledger that looks sound, the rest is an [open finding](open-findings.md#recovery) |
 | `70731ba` | Two scripts pause a flushing worker to have it removed | Right, since a flush no longer does that. No assertion changed. One fails with its fix switched off (`flushing-worker-fed`). The other passes without its own, as its old form did, and needs both removed (`waiting-learner-saves-no-repair`) |
 | `780d1f4`, `dab214f` | Two planted bugs follow the code | The oracle catches `every-missed-loss-is-a-fork`, and its script catches `no-check-before-an-offer` |
 | `894f8a8` | A script can make one worker flush | Only scripts use it, and no draw has changed |
@@ -226,3 +226,14 @@ and the promises from `d769cbb` to `24cf2c0`. It confirmed that the table above 
 
 The review also read every change to the runtime from `07f04dc` to `24cf2c0`, and reproduced two defects. One is the loss above. The other is older: two members
 report different hashes of a result, the right one dies before the next step, and the leader saves the other's.
+
+### The fixes that followed
+The review wrote the first three, and the author of `e91f676` read them. It read the others, and did not run them.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `dda5e71`, `8f361c6` | A witness without a record doesn't count beside a ledger that is known to be behind | The excuse is only narrower. Every script, the first 19,200 seeds and the two tests on real processes pass unchanged, but for the script below |
+| `54c9bd3` | A script expects a wait again | It is the ending that the script had before `e91f676`. Its ledger is known to be behind, so going on was right there only by luck |
+| `3f7ebdd` | The last member of a disputed step replays it | Right, and no oracle or old test changed. Its two scripts cover both sides of the dispute. [Four cases](open-findings.md#the-hash-of-the-state) are left |
+| `27bb05b` | No borrowed state is taken on trust because hosts have said goodbye | It only adds a script. But it widens a limit to hosts that have left, which is **partly a choice:** the leader has heard them leave, and their disks may be whole. Both sides of that choice are [open findings](open-findings.md#the-check-from-outside) |
+| `bcc3d66` | An attack creates the folder of its flag | Right: the attack had crashed before its fault. No limit or demand changed |
