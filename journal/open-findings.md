@@ -125,9 +125,8 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
-- **Committed steps can be lost** without a store, if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored to just where
-  the others left it. When all hosts return, the job goes on from the others' record, and nothing reports it. Their pieces of the later steps would show it, but no leader asks
-  for those, and the oracle excuses it as an old disk. It was reproduced with one host of three ([second-readings.md](second-readings.md#the-last-changes)).
+- Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
+  to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
 - Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
   after two ledgers and a partition, a listed limit, a worker may replay an attempt that it was refused, and nothing stops the job. The other side's workers
   have their receipts by then. This was found by reading. With a store [the job stops](shared-store.md#two-live-leaders-and-a-lost-fence).

@@ -152,3 +152,7 @@ with which the job goes on. So the tests were kept, the rule was narrowed, and t
 
 That was too narrow. An independent review had one host of three commit ten steps alone, damaged its record, and lost the ledger. All three returned, and the job went on
 without those steps. A ledger that is known to be behind is just the case in which any one witness may have gone on alone, so such a disk doesn't count then either.
+
+The same review then restored the ledger to just where the other two had left it, so that it looked sound, and the ten steps were lost again. But their pieces were
+still on that disk. A host without a record now reports its newest piece. Results are written at most one step ahead of the ledger's agreed step, so a later piece
+shows that the ledger is behind. Counting any piece after the last commit would make every blackout with a damaged record wait, since steps are always in flight.

@@ -21,6 +21,17 @@ VERDICTS = "protocol/src/host/workers/verdicts.rs"
 
 SCRIPTED = [
     scripted(
+        "later-pieces-overlooked",
+        [
+            Edit(
+                "protocol/src/coordinator/recovery/checks.rs",
+                ".any(has_later_pieces)",
+                ".take(0).any(has_later_pieces)",
+            )
+        ],
+        "the_later_pieces_of_a_witness_that_has_lost_its_record_show_that_the_ledger_is_behind",
+    ),
+    scripted(
         "dispute-forgotten",
         [Edit("protocol/src/audit.rs", "(all.len() > 1 && ", "(false && ")],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",

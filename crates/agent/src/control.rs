@@ -85,7 +85,7 @@ impl Control {
         let contents = DiskContents {
             record: disk.record(),
             promised: disk.promise(),
-            has_pieces: !disk.keys().is_empty(),
+            last_piece: disk.keys().iter().map(|key| key.step).max(),
             label: disk.label(),
         };
         Ok(Self {

@@ -101,7 +101,7 @@ impl Site {
         let contents = DiskContents {
             record: disk.record.clone(),
             promised: disk.promised,
-            has_pieces: !disk.pieces.is_empty(),
+            last_piece: disk.pieces.iter().map(|key| key.step).max(),
             // The only job is named after the command that creates it.
             label: Some(JobId(1)),
         };

@@ -96,7 +96,8 @@ pub struct DiskContents {
     pub record: Option<Arc<CommitRecord>>,
     /// From the last [`Action::SavePromise`].
     pub promised: Option<Ballot>,
-    pub has_pieces: bool,
+    /// The step of its newest piece.
+    pub last_piece: Option<Step>,
     /// The job of the last [`Action::SaveRecord`] that was begun. It is synced before any later write, and apart from the record.
     pub label: Option<JobId>,
 }

@@ -26,8 +26,8 @@ pub struct Witness {
     synced: Option<Arc<CommitRecord>>,
     /// The one that is being written.
     saving: Option<Arc<CommitRecord>>,
-    /// Whether the disk had pieces when the agent started, and the job that it was labelled with.
-    had_pieces: bool,
+    /// The step of the disk's newest piece when the agent started, and the job that it was labelled with.
+    last_piece: Option<Step>,
     label: Option<JobId>,
 }
 
@@ -41,7 +41,7 @@ impl Witness {
             synced_promise: promised,
             synced: disk.record.clone(),
             newest: disk.record,
-            had_pieces: disk.has_pieces,
+            last_piece: disk.last_piece,
             label: disk.label,
             ..Self::default()
         }
@@ -53,7 +53,7 @@ impl Witness {
 
     /// Whether the disk has pieces, and the host no commit record.
     pub fn has_lost_record(&self) -> bool {
-        self.had_pieces && self.newest.is_none()
+        self.last_piece.is_some() && self.newest.is_none()
     }
 
     /// A disk that has lost its record may hold the last copies of another job's steps, which joining `job` would trim.
@@ -197,6 +197,7 @@ impl Witness {
             record: self.newest.clone().filter(|record| !is_known(record)),
             committed: self.committed,
             synced_snapshot: self.synced_snapshot(),
+            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record()),
             ..Inventory::default()
         }
     }

@@ -147,8 +147,8 @@ impl Agent {
         let id = HostId { disk: disk.id, boot: pid as u32 };
         let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
-        let (has_pieces, label) = (!disk.contents.pieces.is_empty(), disk.contents.label);
-        let mut host = Host::new(info, DiskContents { record, promised, has_pieces, label });
+        let (last_piece, label) = (disk.contents.pieces.keys().map(|key| key.step).max(), disk.contents.label);
+        let mut host = Host::new(info, DiskContents { record, promised, last_piece, label });
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {
             Some(seat) => seat..seat + 1,

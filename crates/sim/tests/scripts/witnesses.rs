@@ -268,3 +268,15 @@ fn a_witness_that_has_lost_its_record_may_have_gone_on_alone_if_the_ledger_is_lo
         job.settle_with_operator();
     });
 }
+
+#[test]
+fn the_later_pieces_of_a_witness_that_has_lost_its_record_show_that_the_ledger_is_behind() {
+    Setup::default().play(|job| {
+        let ledger = commit_without(job, &[1, 2]);
+        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
+        restart(job, ledger, &[0, 1, 2]);
+        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
+        job.settle_with_operator();
+    });
+}

@@ -59,7 +59,12 @@ impl Recovery {
     }
 
     pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+        // The results of the step after the agreed one may be written early, but no later ones.
+        let has_later_pieces = |(host, answer): (HostId, &Inventory)| {
+            commit.quorums.all_name(host.disk) && answer.last_piece_without_record > Some(cx.record.agreed.next())
+        };
         let is_ledger_newest = cx.record.commit.id == commit.id
+            && !self.promises(commit.job).any(has_later_pieces)
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
         // A witness that has lost its record can't say that there is no later one, so it speaks for none that is away.
         // Nor does it count beside a ledger that is known to be behind, since it may have gone on alone.
