@@ -91,6 +91,7 @@ impl Control {
             listed_at_fence: None,
             stored_job_at_fence: None,
             ledgers_job_at_claim: None,
+            agreed_at_claim: Default::default(),
             ledgers_job_at_fence: None,
             newest_attempt: 0,
             remembered: None,
@@ -269,6 +270,7 @@ impl Control {
                     world.knowledge[control].claimed = world.now;
                     let ledger = world.knowledge[control].ledger;
                     world.knowledge[control].ledgers_job_at_claim = world.ledgers[ledger.0].state.job;
+                    world.knowledge[control].agreed_at_claim = world.ledgers[ledger.0].state.agreed;
                 }
                 if matches!(&item, Item::Checkpoint(state) if is_fence(&state.commit)) {
                     world.note_fence(control);

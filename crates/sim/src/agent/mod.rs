@@ -334,6 +334,10 @@ impl Agent {
         HostKnowledge {
             has_left: false,
             has_workers: false,
+            last_piece_without_record: world.storage.disks[self.machine]
+                .contents
+                .last_piece_without_record()
+                .filter(|_| followed.is_none()),
             attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),
             job: followed.as_ref().or(on_disk.as_ref()).map(|record| record.job),

@@ -31,6 +31,8 @@ pub struct HostKnowledge {
     pub attempt: u64,
     /// It had a worker, or was starting one.
     pub has_workers: bool,
+    /// The step of the newest piece on its disk, if it had no record.
+    pub last_piece_without_record: Option<Step>,
     /// Its link has closed since, or the leader has turned it away.
     pub has_left: bool,
 }
@@ -43,6 +45,8 @@ pub struct LeaderKnowledge {
     pub claimed: Time,
     /// The job that its ledger had then.
     pub ledgers_job_at_claim: Option<JobId>,
+    /// And its newest agreed step.
+    pub agreed_at_claim: Step,
     /// The hosts whose answers it has had since.
     pub heard: BTreeMap<DiskId, HostKnowledge>,
     /// Those answers as they were when it made its last fence, which may land much later.
@@ -164,14 +168,18 @@ impl World {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
             // A disk that every set of witnesses names must have had a record. If it has none, it speaks for no other.
             let is_any_away = newest.quorums.all().flatten().any(|disk| !leader.heard_at_fence.contains_key(disk));
-            let is_in_doubt = is_any_away || !is_newest(in_ledger);
-            let needs_record = |disk: &DiskId| is_in_doubt && newest.quorums.all().all(|set| set.contains(disk));
+            let is_named = |disk: &DiskId| newest.quorums.all().all(|set| set.contains(disk));
+            let has_later_pieces = |(disk, host): (&DiskId, &HostKnowledge)| {
+                is_named(disk) && host.last_piece_without_record > Some(leader.agreed_at_claim.next())
+            };
+            let is_ledger_behind = !is_newest(in_ledger) || leader.heard_at_fence.iter().any(has_later_pieces);
+            let needs_record = |disk: &DiskId| (is_any_away || is_ledger_behind) && is_named(disk);
             let hosts =
                 || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !needs_record(disk));
             let answers = Answers {
                 heard: hosts().map(|(disk, _)| *disk).collect(),
                 unbroken: hosts().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect(),
-                is_ledger_behind: !is_newest(in_ledger),
+                is_ledger_behind,
             };
             // The store may lose a record between the leader's listing and its fence, which can't tell it anything.
             let was_stored = stored.is_some()

@@ -20,6 +20,11 @@ pub struct DiskContents {
 }
 
 impl DiskContents {
+    /// The step of its newest piece, if it has no commit record.
+    pub fn last_piece_without_record(&self) -> Option<instep_protocol::Step> {
+        self.pieces.keys().map(|key| key.step).max().filter(|_| self.record.is_none())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pieces.is_empty() && self.record.is_none()
     }
