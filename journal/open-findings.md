@@ -118,7 +118,7 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
 - Statistics that a forward pass has moved between two steps are lost if the job restarts just there. With spectral normalisation that changes later weights slightly.
 - An error about something that the loop did only once, after `advance`, ends that worker. A restart goes on from the next step, without that change.
-- A wrapper's own `state_dict` is not used, so an object in it that is neither made of plain values nor has a `state_dict`, such as a `torch.Generator`, is not saved.
+- A wrapper's own `state_dict` is not used, so an object in it that is neither made of plain values nor has a `state_dict`, such as NumPy's random generator, is not saved.
   Only the hashes show that, so a lone worker that resumes from a final snapshot does not notice.
 - An optimizer's attribute that differs between workers, such as a time, or that begins as `None` and later holds such an object, gives a joiner `StateMismatch`.
 - An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.

@@ -171,17 +171,19 @@ def test_on_commit_may_sample_in_training_mode_and_moves_no_statistics():
 
 
 class Scheduled(torch.optim.Optimizer):
-    """A wrapper with a scheduler of its own, and sums under the parameters' `id`."""
+    """A wrapper with a scheduler and a random generator of its own, and sums under the parameters' `id`."""
 
     def __init__(self, inner):
         self.inner, self.param_groups, self.defaults = inner, inner.param_groups, inner.defaults
         self.scheduler = torch.optim.lr_scheduler.LambdaLR(inner, lambda step: 1 / (1 + step))
         self.sums = {}
+        self.noise = torch.Generator().manual_seed(1)
 
     @torch.no_grad()
     def step(self):
         for parameter in self.param_groups[0]["params"]:
             parameter.grad = self.sums[id(parameter)] = parameter.grad + self.sums.get(id(parameter), 0)
+            parameter.add_(torch.randn(parameter.shape, generator=self.noise), alpha=0.01)
         self.inner.step()
         self.scheduler.step()
 

@@ -16,7 +16,7 @@ _PYTORCHS_OWN = ("defaults", "_optimizer_", "_opt_called", "_zero_grad_profile_n
 
 
 class Attributes:
-    """The attributes that are made of numbers, strings and tensors, and those with a `state_dict`, such as a scheduler.
+    """The attributes made of numbers, strings and tensors, PyTorch's generators, and those with a `state_dict`.
 
     A dict may have parameters, or their `id`, for keys.
     """
@@ -27,6 +27,9 @@ class Attributes:
         self._keys = {self._name(key): key for each in parameters_of(optimizer) for key in (each, id(each))}
         self._inner = inner_optimizers(optimizer)
         self._parts = {name: value for name, value in sorted(vars(optimizer).items()) if _is_part(value)}
+        self._generators = {
+            name: value for name, value in sorted(vars(optimizer).items()) if isinstance(value, torch.Generator)
+        }
 
     def _name(self, key: object) -> object:
         """A key that is the same in every process."""
@@ -38,6 +41,7 @@ class Attributes:
         groups = self._optimizer.param_groups if self._inner else []
         settings = [{key: value for key, value in group.items() if _is_plain(value)} for group in groups]
         parts = {name: part.state_dict() for name, part in self._parts.items()}
+        parts |= {name: generator.get_state() for name, generator in self._generators.items()}
         return {"attributes": self._read(), "param_groups": settings, "parts": parts}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
@@ -45,6 +49,8 @@ class Attributes:
             group.update(settings)
         for name, part in self._parts.items():
             part.load_state_dict(state["parts"][name])
+        for name, generator in self._generators.items():
+            generator.set_state(state["parts"][name])
         attributes = vars(self._optimizer)
         for name in self._read().keys() - state["attributes"].keys():
             del attributes[name]
