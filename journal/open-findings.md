@@ -120,6 +120,8 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - An error about something that the loop did only once, after `advance`, ends that worker. A restart goes on from the next step, without that change.
 - A wrapper's own `state_dict` is not used, so an object in it that is neither made of plain values nor has a `state_dict`, such as NumPy's random generator, is not saved.
   Only the hashes show that, so a lone worker that resumes from a final snapshot does not notice.
+- A `torch.Generator` is saved only if it is itself an attribute when the job is joined. One in a list, or one that the first step creates, is left out, and only the hashes show that.
+- An optimizer that keeps a generator from which the loop also draws, such as `torch.default_generator`, gets `UsageError`. It trained before generators were saved.
 - An optimizer's attribute that differs between workers, such as a time, or that begins as `None` and later holds such an object, gives a joiner `StateMismatch`.
 - An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
@@ -127,6 +129,13 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Recovery
 - Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
   to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
+- **Committed steps can be lost** without a store if the later pieces are on a disk that the restored ledger doesn't name, since only those of named disks are considered.
+  In a script, one host of three went on alone, and a fourth joined it and outlived it. A blackout damaged both records, and the first one's later pieces. All four returned to
+  a ledger that was restored to step 9, and the job went on from there, although the fourth had pieces of step 71. The oracle excuses it, and no limit covers it.
+- **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
+  pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
+  It was reproduced with `advance` and one host of three. The oracle allows the wait, but [the promises](../docs/promises.md#what-each-setting-survives) say that the job goes on
+  even if that disk is lost altogether. It is a choice, since a host could delete the pieces that a fence has given up.
 - Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
   after two ledgers and a partition, a listed limit, a worker may replay an attempt that it was refused, and nothing stops the job. The other side's workers
   have their receipts by then. This was found by reading. With a store [the job stops](shared-store.md#two-live-leaders-and-a-lost-fence).

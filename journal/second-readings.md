@@ -237,3 +237,17 @@ The review wrote the first three, and the author of `e91f676` read them. It read
 | `3f7ebdd` | The last member of a disputed step replays it | Right, and no oracle or old test changed. Its two scripts cover both sides of the dispute. [Four cases](open-findings.md#the-hash-of-the-state) are left |
 | `27bb05b` | No borrowed state is taken on trust because hosts have said goodbye | It only adds a script. But it widens a limit to hosts that have left, which is **partly a choice:** the leader has heard them leave, and their disks may be whole. Both sides of that choice are [open findings](open-findings.md#the-check-from-outside) |
 | `bcc3d66` | An attack creates the folder of its flag | Right: the attack had crashed before its fault. No limit or demand changed |
+
+### Later pieces, and an optimizer's generator
+A further independent review read the last three commits, which it had not written. **The oracle is stricter than before, but its excuse is still wider than the limit,
+and it allows one wait that the promises don't.** Both were reproduced in scripts, with four timings each, and are [open findings](open-findings.md#recovery).
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `01e484f` | Later pieces on a disk without a record show that the ledger is behind | It mends the loss that it was written for, and changes no old test. A leader does order results at most one step past the agreed step that its ledger has confirmed. But **a disk can be further ahead of a sound ledger,** since a takeover lowers the agreed step and leaves the pieces: step 10 against 5 in the script. So [that argument](quorum-rule.md#a-witness-that-has-lost-its-record) holds only until steps are given up. One blackout with one damaged record did not wait in any of 100 runs with `commit`. Two blackouts with `advance` did, and went on with the rule switched off |
+| `46c4266` | The oracle's excuse | Only narrower, and with `later-pieces-overlooked` it now objects that a step is committed twice. It is **still too wide:** like the rule, it ignores the later pieces of a disk that the record doesn't name |
+| `46c4266` | The oracle's new wait | **Too wide.** It repeats the leader's comparison, and doesn't ask whether the ledger was ever restored, so no sweep can find the needless wait |
+| `7505487` | The wrapper in an old test draws from a generator | Stricter: the assertion is the same, and it fails without the fix. The fix [misses some generators, and refuses a shared one](open-findings.md#pytorch) |
+
+The oracle also catches `recordless-witness-counts-without-a-ledger`, as a step that is committed twice. **Only the scripts' count of reloads catches `dispute-forgotten`.**
+The oracle has not objected by then, which is three steps after the other member's death.
