@@ -7,6 +7,7 @@ use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind};
 use instep_protocol::piece::{ExportHold, ObjectName, PieceKind};
+use instep_protocol::record::{Body, Item};
 use instep_protocol::status::WorkerState;
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
 
@@ -384,4 +385,32 @@ fn a_disk_that_fills_while_the_store_is_lost_keeps_the_pieces_before_the_snapsho
             job.expect_throughout(secs(1), "the disk keeps them", |job| oldest(job) == held);
         });
     }
+}
+
+/// The leader that wrote the lost record still has it, and would go on from it if it took over again.
+#[test]
+fn a_full_store_keeps_an_earlier_terms_objects_of_a_step_that_is_agreed_and_not_yet_saved_again() {
+    Setup { store: true, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let appends = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Commit(_)))
+        });
+        job.run_until("only the store has the newest record", |job| job.is_holding(appends));
+        let lost = job.store().newest().unwrap().record.clone();
+        assert!(lost.step > job.ledger().commit.step);
+        job.kill_coordinator(0);
+        job.discard(appends);
+        job.lose_newest_record();
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.start_coordinator(0);
+        job.run_until("the next term has begun", |job| job.ledger().commit.id.term > lost.id.term);
+        let full = job.limit_store(0, false);
+        job.release(puts);
+        job.run_until_waiting_for("room in the store");
+        job.expect_throughout(secs(10), "the lost record's objects stay", |job| {
+            lost.needed().all(|location| job.store().objects.contains_key(&location.object))
+        });
+        job.end(full);
+        job.settle();
+    });
 }

@@ -69,10 +69,18 @@ impl Retained<'_> {
             if self.issued.contains(&object.id) { Class::Abandoned } else { Class::Foreign }
         } else if is_before_snapshot {
             Class::Held
+        } else if is_of_inherited_step(committed, object) {
+            Class::Needed
         } else {
             Class::Unknown
         }
     }
+}
+
+/// Whether it is of an agreed step that this term began with, and has not committed yet. The leader before may have
+/// committed that step in a record which the store has lost. Should it take over again, it goes on from that record.
+fn is_of_inherited_step(committed: &CommitRecord, object: &ObjectName) -> bool {
+    object.step > committed.step && Some(object.step) <= committed.lineage.current().kept
 }
 
 /// Whether it is of a step that is released, or of a history that an operator has given up.
