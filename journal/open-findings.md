@@ -129,9 +129,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Recovery
 - Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
   to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
-- **Committed steps can be lost** without a store if the later pieces are on a disk that the restored ledger doesn't name, since only those of named disks are considered.
-  In a script, one host of three went on alone, and a fourth joined it and outlived it. A blackout damaged both records, and the first one's later pieces. All four returned to
-  a ledger that was restored to step 9, and the job went on from there, although the fourth had pieces of step 71. The oracle excuses it, and no limit covers it.
 - **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
   pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
   It was reproduced with `advance` and one host of three. The oracle allows the wait, but [the promises](../docs/promises.md#what-each-setting-survives) say that the job goes on

@@ -156,3 +156,7 @@ without those steps. A ledger that is known to be behind is just the case in whi
 The same review then restored the ledger to just where the other two had left it, so that it looked sound, and the ten steps were lost again. But their pieces were
 still on that disk. A host without a record now reports its newest piece. Results are written at most one step ahead of the ledger's agreed step, so a later piece
 shows that the ledger is behind. Counting any piece after the last commit would make every blackout with a damaged record wait, since steps are always in flight.
+
+A further reading found two flaws in that. The pieces counted only on a disk that the ledger named, although a host that joined later shows as much; now any disk of the
+job counts. And steps that a takeover has given up leave their pieces behind, which then look like a sign. The job waits needlessly if a blackout damages a record just then.
+That wait stays, since the alternative is to guess, and it is an [open finding](open-findings.md#recovery).

@@ -197,7 +197,7 @@ impl Witness {
             record: self.newest.clone().filter(|record| !is_known(record)),
             committed: self.committed,
             synced_snapshot: self.synced_snapshot(),
-            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record()),
+            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record() && self.label == inquiry.job),
             ..Inventory::default()
         }
     }

@@ -280,3 +280,24 @@ fn the_later_pieces_of_a_witness_that_has_lost_its_record_show_that_the_ledger_i
         job.settle_with_operator();
     });
 }
+
+#[test]
+fn later_pieces_show_that_the_ledger_is_behind_although_it_does_not_name_their_disk() {
+    Setup { hosts: 4, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.kill_host(3);
+        job.run_steps(5);
+        (1..3).for_each(|host| job.kill_host(host));
+        let (ledger, agreed) = (job.back_up_ledger(), job.ledger().agreed);
+        job.start_host(3);
+        job.run_for(secs(5));
+        job.kill_host(0);
+        job.run_steps(10);
+        job.black_out();
+        [0, 3].into_iter().for_each(|host| job.damage_disk(host, |disk| (disk.record, disk.promised) = (None, None)));
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step <= agreed));
+        restart(job, ledger, &[0, 1, 2, 3]);
+        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
+    });
+}

@@ -59,10 +59,10 @@ impl Recovery {
     }
 
     pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
-        // The results of the step after the agreed one may be written early, but no later ones.
-        let has_later_pieces = |(host, answer): (HostId, &Inventory)| {
-            commit.quorums.all_name(host.disk) && answer.last_piece_without_record > Some(cx.record.agreed.next())
-        };
+        // Results are written at most one step ahead of the agreed one. Later pieces may also be of steps that were
+        // given up, but without their disk's record nobody can tell.
+        let has_later_pieces =
+            |(_, answer): (HostId, &Inventory)| answer.last_piece_without_record > Some(cx.record.agreed.next());
         let is_ledger_newest = cx.record.commit.id == commit.id
             && !self.promises(commit.job).any(has_later_pieces)
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
