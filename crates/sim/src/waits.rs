@@ -291,8 +291,9 @@ impl Cluster {
             }
             if has_followed {
                 answers.unbroken.insert(disk.id);
-            } else if newest.quorums.all().all(|set| set.contains(&disk.id)) {
-                answers.is_ledger_behind |= disk.contents.last_piece_without_record() > Some(ledger.agreed.next());
+            } else {
+                answers.is_ledger_behind |=
+                    disk.contents.last_piece_without_record(world.job) > Some(ledger.agreed.next());
             }
         }
         if is_recovering {

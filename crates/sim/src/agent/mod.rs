@@ -336,7 +336,7 @@ impl Agent {
             has_workers: false,
             last_piece_without_record: world.storage.disks[self.machine]
                 .contents
-                .last_piece_without_record()
+                .last_piece_without_record(world.job)
                 .filter(|_| followed.is_none()),
             attempt: self.host.record().attempt.index,
             has_followed: followed.is_some(),

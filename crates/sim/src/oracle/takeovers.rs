@@ -169,10 +169,9 @@ impl World {
             // A disk that every set of witnesses names must have had a record. If it has none, it speaks for no other.
             let is_any_away = newest.quorums.all().flatten().any(|disk| !leader.heard_at_fence.contains_key(disk));
             let is_named = |disk: &DiskId| newest.quorums.all().all(|set| set.contains(disk));
-            let has_later_pieces = |(disk, host): (&DiskId, &HostKnowledge)| {
-                is_named(disk) && host.last_piece_without_record > Some(leader.agreed_at_claim.next())
-            };
-            let is_ledger_behind = !is_newest(in_ledger) || leader.heard_at_fence.iter().any(has_later_pieces);
+            let has_later_pieces =
+                |host: &HostKnowledge| host.last_piece_without_record > Some(leader.agreed_at_claim.next());
+            let is_ledger_behind = !is_newest(in_ledger) || leader.heard_at_fence.values().any(has_later_pieces);
             let needs_record = |disk: &DiskId| (is_any_away || is_ledger_behind) && is_named(disk);
             let hosts =
                 || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !needs_record(disk));
