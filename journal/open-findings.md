@@ -121,7 +121,7 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - A wrapper's own `state_dict` is not used, so an object in it that is neither made of plain values nor has a `state_dict`, such as NumPy's random generator, is not saved.
   Only the hashes show that, so a lone worker that resumes from a final snapshot does not notice.
 - A `torch.Generator` is saved only if it is itself an attribute when the job is joined. One in a list, or one that the first step creates, is left out, and only the hashes show that.
-- An optimizer that keeps a generator from which the loop also draws, such as `torch.default_generator`, gets `UsageError`. It trained before generators were saved.
+- An optimizer that keeps a generator from which the loop also draws, other than `torch.default_generator`, gets `UsageError`.
 - An optimizer's attribute that differs between workers, such as a time, or that begins as `None` and later holds such an object, gives a joiner `StateMismatch`.
 - An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.

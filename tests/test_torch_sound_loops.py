@@ -178,6 +178,7 @@ class Scheduled(torch.optim.Optimizer):
         self.scheduler = torch.optim.lr_scheduler.LambdaLR(inner, lambda step: 1 / (1 + step))
         self.sums = {}
         self.noise = torch.Generator().manual_seed(1)
+        self.shared = torch.default_generator
 
     @torch.no_grad()
     def step(self):
@@ -192,6 +193,7 @@ def train_with_a_wrapper(until):
     model = network()
     with join(model, Scheduled(torch.optim.SGD(model.parameters(), lr=0.1))) as job:
         for step in job.steps(until):
+            torch.seed()
             backward(model)
             step.advance()
     log("ended", step=job.applied, weights=weights(model))

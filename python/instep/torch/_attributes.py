@@ -27,9 +27,7 @@ class Attributes:
         self._keys = {self._name(key): key for each in parameters_of(optimizer) for key in (each, id(each))}
         self._inner = inner_optimizers(optimizer)
         self._parts = {name: value for name, value in sorted(vars(optimizer).items()) if _is_part(value)}
-        self._generators = {
-            name: value for name, value in sorted(vars(optimizer).items()) if isinstance(value, torch.Generator)
-        }
+        self._generators = {name: value for name, value in sorted(vars(optimizer).items()) if _is_own_generator(value)}
 
     def _name(self, key: object) -> object:
         """A key that is the same in every process."""
@@ -83,6 +81,11 @@ class Attributes:
 
 def _by_key(item: tuple[object, object]) -> str:
     return str(item[0])
+
+
+def _is_own_generator(value: object) -> bool:
+    """The default one is the loop's, and is seeded from the job while the optimizer runs."""
+    return isinstance(value, torch.Generator) and value is not torch.default_generator
 
 
 def _is_part(value: object) -> bool:
