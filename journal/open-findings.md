@@ -54,6 +54,12 @@ It [replays the step](state-hash.md#a-dispute-that-outlives-one-side) if the lea
 - A full disk drops only its own held pieces, and the leader goes on holding on the others.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
   a lost record names.
+- **A leader can go on from a snapshot that a full store has deleted.** The store loses a record with a new snapshot, which only the first ledger has. A leader on a copy of that
+  ledger finds the store full, and deletes the snapshot once its step is committed. The first leader returns, and `with_newest_snapshot` puts that snapshot in place of the sound one.
+  The job mends this from its hosts. In a script that also lost every host's disk it waited, and `instep recover` offered to go on with two committed steps fewer.
+- **A full store can wait where it went on before `91351af`.** An earlier term's objects of the inherited steps, even a whole snapshot, now stay until those steps are written again,
+  which takes room. With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where it had gone on for over 600 steps. With 1,500 free it goes on.
+  The wait is safe and names its cause, but the promises don't mention these objects.
 - A coordinator with an empty ledger makes no room for its fence in a full store.
 - An export with read-only credentials and no `--join` holds nothing. It says so if it then fails.
 - `export --join` without a store holds the log as well, since disks are trimmed by step. So it fails if the job logs more than the bound (six
@@ -129,10 +135,16 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Recovery
 - Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
   to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
+- **Since `1e717ee`, committed steps are lost if such a disk has lost its `job-ID` file too.** Its pieces no longer count, although the ledger names the disk. In a script, one host
+  of three committed steps 5 to 14 alone, and the job went on after step 4. Before that commit it waited. The oracle excuses it since `15ec51f`, and no limit covers it.
+- **Later pieces stop nothing if every named host answers with a record.** One host of three went on alone, and a fourth joined it and outlived it. The fourth lost its record, and the
+  first one's disk and the ledger were restored. All four returned, and the job went on after step 9 beside pieces of about step 50. The oracle excuses it, but the limit has such hosts away.
 - **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
   pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
   It was reproduced with `advance` and one host of three. The oracle allows the wait, but [the promises](../docs/promises.md#what-each-setting-survives) say that the job goes on
   even if that disk is lost altogether. It is a choice, since a host could delete the pieces that a fence has given up.
+- A leader that goes on from a record which the store has lost gives up a step that a leader on another ledger has agreed since, although the hosts hold it. No committed step is lost.
+  The oracle objects to it in a script, both before and after `91351af`.
 - Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
   after two ledgers and a partition, a listed limit, a worker may replay an attempt that it was refused, and nothing stops the job. The other side's workers
   have their receipts by then. This was found by reading. With a store [the job stops](shared-store.md#two-live-leaders-and-a-lost-fence).

@@ -251,3 +251,19 @@ and it allows one wait that the promises don't.** Both were reproduced in script
 
 The oracle also catches `recordless-witness-counts-without-a-ledger`, as a step that is committed twice. **Only the scripts' count of reloads catches `dispute-forgotten`.**
 The oracle has not objected by then, which is three steps after the other member's death.
+
+### Inherited steps, unnamed disks, and the default generator
+A further independent review read four commits that it had not written, and played scripts with and without them. **One brings a loss back, and the oracle excuses it.**
+That and the other cases are open findings, under [recovery](open-findings.md#recovery) and [deleting data](open-findings.md#holding-and-deleting-data).
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `91351af` | A full store keeps an earlier term's objects of the inherited steps | It mends seed 171126919's cause, and changes no old test. **A lost record's snapshot is still deleted,** and then chosen. A nearly full store can now wait where it went on. If the second leader doesn't inherit the step, its objects go, but the job then stops with two histories |
+| `1e717ee` | Later pieces count on any disk with the job's label | Right for a disk that the ledger doesn't name, and its script fails without it. **Wrong for a named disk without a label,** whose pieces counted before |
+| `1e717ee` | A new limit: a wait after steps were given up | It describes the known wait, which the table of failures still doesn't allow. It is a choice, as the row says |
+| `15ec51f` | The oracle's excuse | Stricter for unnamed disks, but **less strict for a disk without a label,** since it copies the rule's condition. It is also **wider than the limit** if every named host answers with a record |
+| `15ec51f` | The oracle's wait | **Still too wide,** and now for more disks. It doesn't ask whether a takeover gave steps up or the ledger was restored |
+| `0c96217` | The wrapper in an old test keeps the default generator, and the loop seeds it | Stricter: the assertion is the same, and it fails with `UsageError` without the fix. The wrapper never draws from that generator |
+
+With `later-pieces-overlooked` the oracle objects in both scripts that a step is committed twice. **Only the script's own assertion catches `inherited-step-deleted`,**
+since the first leader doesn't return in that script.
