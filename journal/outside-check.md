@@ -189,3 +189,20 @@ machine, and these had a load of up to 80 on eight cores in the earlier runs. We
 
 Two workers in `rollbacks`, seed 16380, raised `Unreachable` for a forgotten verdict. Their host was paused during step 25, and the ledger was restored before it woke up. That is the one error that
 `docs/api.md` allows, and the first run that needed the checker's exception for it.
+
+**The repeats.** Each had seeds that were fixed beforehand, and was run once. [docs/verification.md](../docs/verification.md) lists them all.
+
+The first, on `24cf2c0`, found a wrong answer. In `safeguards`, seed 20577, a state that the loops had borrowed at a `break` was saved, exported and trained on, with no fault and every disk intact.
+[The cause and the fix](snapshot-proof.md#members-that-break-one-after-another) are with that rule, and the reviewer wrote the fix. Real processes rarely meet this case: 64 such endings on that commit did not show it again,
+so the evidence for the fix is a script in the simulator that fails without it. In 64 endings with the fix, three had no earlier hash, and each gave the snapshot up.
+
+In the same repeat, the check itself crashed in `saved_data`, seed 20545, before that job's first attack had begun. It put a file in the folder of a spare whose worker had not yet made that folder. It now makes the folder, and no demand changed.
+
+The second repeat, on `9f1827e`, passed. Eight workers in `rollbacks` raised the allowed `Unreachable`, each after a pause during which the ledger was restored. The quorum rule was then changed once more, so there was a third.
+
+In the third, on `7505487`, one job of `rollbacks` failed, seed 28670. Everything was killed, and the attack then damaged the store's newest commit record. The new leader found no copy of that record on a host or in the ledger,
+so the job waited and said why. The newest receipt was of step 89, which status also called committed. That is a [listed wait](../docs/promises.md#where-the-job-waits): the leader dies just after putting a record,
+which is then damaged, and every host restarts. The attack demands that the job go on, so in that short window it demands more than the documents promise. That no disk had the record is the runtime's word; we did not read the disks.
+The attack was not changed, and that seed was not run again. It is among [the open findings](open-findings.md#the-check-from-outside).
+
+Two more rules were changed after that, for other reasons. The fourth repeat, on `0c96217`, passed. Four workers in `rollbacks` raised the allowed `Unreachable`.
