@@ -160,6 +160,9 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside
+- `damage_store` in `verification/rollbacks.py` can reach a listed wait, and then fails: a blackout just after a commit record is put, with that record damaged (seed 28670 on `7505487`).
+  Its replacement should accept that one reason, only after a blackout, and demand that `instep recover` then costs no step. That needs a second reading.
+- The attack `flush_while_borrowed` passes on `d5c2965` too, so it has not been shown able to fail.
 - If members `break` one after another, the hash of the last result may not be saved although the state is small, and the job then ends without a snapshot of that step.
   Our guess is that those who begin the next step report other shares once the membership has changed, in place of their first ones.
 - Without a store, a borrowed state is still taken on trust if the hosts with the log have left first and a step's commit waits for the snapshot, or if they left 10 s before the last member's `break`.
