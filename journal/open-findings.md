@@ -135,8 +135,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Recovery
 - Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
   to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
-- **Since `1e717ee`, committed steps are lost if such a disk has lost its `job-ID` file too.** Its pieces no longer count, although the ledger names the disk. In a script, one host
-  of three committed steps 5 to 14 alone, and the job went on after step 4. Before that commit it waited. The oracle excuses it since `15ec51f`, and no limit covers it.
 - **Later pieces stop nothing if every named host answers with a record.** One host of three went on alone, and a fourth joined it and outlived it. The fourth lost its record, and the
   first one's disk and the ledger were restored. All four returned, and the job went on after step 9 beside pieces of about step 50. The oracle excuses it, but the limit has such hosts away.
 - **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their

@@ -390,7 +390,7 @@ pub struct Inventory {
     pub committed: Option<Step>,
     /// As in [`Heartbeat`].
     pub synced_snapshot: Option<u64>,
-    /// The step of the newest piece on a disk that is labelled with the inquiry's job, and has lost its commit record.
+    /// The step of the newest piece on a disk that has lost its commit record, unless it is labelled with another job.
     pub last_piece_without_record: Option<Step>,
     /// This process has followed a leader, so it knows more than its disk does.
     pub has_followed: bool,

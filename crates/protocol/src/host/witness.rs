@@ -188,6 +188,7 @@ impl Witness {
             let same_term = record.id.term == inquiry.newest.term && inquiry.deposed.contains(&record.ballot().nonce);
             same_term && record.id <= inquiry.newest
         };
+        let may_be_of_the_job = self.label.is_none() || self.label == inquiry.job;
         Inventory {
             promised: self.promised,
             promise: self.promise_state(cx),
@@ -197,7 +198,7 @@ impl Witness {
             record: self.newest.clone().filter(|record| !is_known(record)),
             committed: self.committed,
             synced_snapshot: self.synced_snapshot(),
-            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record() && self.label == inquiry.job),
+            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record() && may_be_of_the_job),
             ..Inventory::default()
         }
     }

@@ -301,3 +301,14 @@ fn later_pieces_show_that_the_ledger_is_behind_although_it_does_not_name_their_d
         job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
     });
 }
+
+#[test]
+fn later_pieces_count_on_a_disk_that_has_lost_its_label_too() {
+    Setup::default().play(|job| {
+        let ledger = commit_without(job, &[1, 2]);
+        job.damage_disk(0, |disk| (disk.record, disk.promised, disk.label) = (None, None, None));
+        restart(job, ledger, &[0, 1, 2]);
+        job.run_until_waiting_for("1 more of the last 3 hosts");
+        job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
+    });
+}
