@@ -20,9 +20,13 @@ pub struct DiskContents {
 }
 
 impl DiskContents {
-    /// The step of its newest piece, if it is labelled with this job and has no commit record.
+    /// The step of its newest piece, if it has no commit record and is labelled with no other job.
     pub fn last_piece_without_record(&self, job: Option<JobId>) -> Option<instep_protocol::Step> {
-        self.pieces.keys().map(|key| key.step).max().filter(|_| self.record.is_none() && self.label == job)
+        self.pieces
+            .keys()
+            .map(|key| key.step)
+            .max()
+            .filter(|_| self.record.is_none() && (self.label.is_none() || self.label == job))
     }
 
     pub fn is_empty(&self) -> bool {
