@@ -135,12 +135,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Recovery
 - Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
   to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
-- **Later pieces stop nothing if every named host answers with a record.** One host of three went on alone, and a fourth joined it and outlived it. The fourth lost its record, and the
-  first one's disk and the ledger were restored. All four returned, and the job went on after step 9 beside pieces of about step 50. The oracle excuses it, but the limit has such hosts away.
-- **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
-  pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
-  It was reproduced with `advance` and one host of three. The oracle allows the wait, but [the promises](../docs/promises.md#what-each-setting-survives) say that the job goes on
-  even if that disk is lost altogether. It is a choice, since a host could delete the pieces that a fence has given up.
 - A leader that goes on from a record which the store has lost gives up a step that a leader on another ledger has agreed since, although the hosts hold it. No committed step is lost.
   The oracle objects to it in a script, both before and after `91351af`.
 - Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So

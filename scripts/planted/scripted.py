@@ -21,6 +21,11 @@ VERDICTS = "protocol/src/host/workers/verdicts.rs"
 
 SCRIPTED = [
     scripted(
+        "unknown-pieces-overlooked",
+        [Edit("protocol/src/coordinator/recovery/checks.rs", "> Some(known.next())", "> Some(known.next()) && false")],
+        "later_pieces_stop_the_job_although_every_named_witness_answers_with_an_old_record",
+    ),
+    scripted(
         "inherited-step-deleted",
         [never("protocol/src/coordinator/durability/retention/objects.rs", "is_of_inherited_step(committed, object)")],
         "a_full_store_keeps_an_earlier_terms_objects_of_a_step_that_is_agreed_and_not_yet_saved_again",

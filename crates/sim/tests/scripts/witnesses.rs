@@ -312,3 +312,25 @@ fn later_pieces_count_on_a_disk_that_has_lost_its_label_too() {
         job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
     });
 }
+
+#[test]
+fn later_pieces_stop_the_job_although_every_named_witness_answers_with_an_old_record() {
+    Setup { hosts: 4, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.kill_host(3);
+        job.run_steps(5);
+        (1..3).for_each(|host| job.kill_host(host));
+        let (ledger, disk) = (job.back_up_ledger(), job.back_up_disk(0));
+        job.start_host(3);
+        job.run_for(secs(5));
+        job.kill_host(0);
+        job.run_steps(10);
+        job.black_out();
+        job.damage_disk(3, |disk| (disk.record, disk.promised) = (None, None));
+        job.restore_disk(0, &disk);
+        restart(job, ledger, &[3, 0, 1, 2]);
+        job.run_until_waiting_for("has lost its commit record");
+        job.expect_throughout(secs(10), "the leader waits", |job| job.status().recovering);
+        job.settle_with_operator();
+    });
+}

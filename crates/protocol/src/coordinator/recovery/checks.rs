@@ -102,7 +102,20 @@ impl Recovery {
             let are_all_lost = present == 0 && !self.answers.is_empty() && commit.snapshot.is_some();
             return Err(Holdup { reason, data_lost: are_all_lost });
         }
-        Ok(())
+        self.check_pieces_are_known(cx, commit)
+    }
+
+    /// A quorum of old disks doesn't outweigh pieces of steps that nobody in sight has heard of.
+    fn check_pieces_are_known(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
+        let known = self.states.values().map(|state| state.agreed).fold(cx.record.agreed.max(commit.step), Ord::max);
+        match self.promises(commit.job).find(|(_, answer)| answer.last_piece_without_record > Some(known.next())) {
+            Some((host, _)) => wait(format!(
+                "more of the last hosts, with their disks: {} has lost its commit record, and has pieces of steps after \
+                 {known}. {IF_GONE}",
+                cx.fleet.name(host)
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Whether the store's one record after `commit` can't have been reported. Receipts wait for the ledger and are given
