@@ -292,8 +292,11 @@ impl Cluster {
             if has_followed {
                 answers.unbroken.insert(disk.id);
             } else {
-                answers.is_ledger_behind |=
-                    disk.contents.last_piece_without_record(world.job) > Some(ledger.agreed.next());
+                let last_piece = disk.contents.last_piece_without_record(world.job);
+                answers.is_ledger_behind |= last_piece > Some(ledger.agreed.next());
+                if is_recovering && last_piece > Some(ledger.agreed.max(newest.step).next()) {
+                    return false;
+                }
             }
         }
         if is_recovering {

@@ -180,6 +180,9 @@ impl World {
                 unbroken: hosts().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect(),
                 is_ledger_behind,
             };
+            let known = leader.agreed_at_claim.max(newest.step);
+            let has_unknown_pieces =
+                leader.heard_at_fence.values().any(|host| host.last_piece_without_record > Some(known.next()));
             // The store may lose a record between the leader's listing and its fence, which can't tell it anything.
             let was_stored = stored.is_some()
                 && leader.listed_at_fence == Some(newest.id.sequence)
@@ -187,7 +190,7 @@ impl World {
             was_stored
                 || is_newest(in_store)
                 || is_newest(damaged.as_ref())
-                || answers.are_enough(&newest.quorums, self.scenario.copies)
+                || (!has_unknown_pieces && answers.are_enough(&newest.quorums, self.scenario.copies))
         });
         let is_new_job = record.lineage.fences().count() == 1 && newest.is_none();
         let accepted =
