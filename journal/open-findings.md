@@ -135,6 +135,15 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Recovery
 - Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
   to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
+- **Committed steps are lost if the host with the later pieces leaves while the leader waits.** The leader drops the answers of hosts that have left, and nothing else remembers those pieces.
+  To reproduce it, kill the fourth host once the leader waits in `later_pieces_stop_the_job_although_every_named_witness_answers_with_an_old_record`. The job goes on after step 9 of about 50,
+  without `instep recover`, and the oracle objects. The same happens if that host answers and leaves before the others arrive. Had it never answered, this would be a listed limit.
+- **A stranger's directory can stop a sound job after a blackout.** One host that the record doesn't name has pieces of a far later step, and neither a commit record nor a `job-ID` file.
+  In a script, the job waited although its ledger and all its disks were intact, and went on once that host was stopped. The message names the host, but asks for more hosts or for `instep recover`.
+  The oracle allows the wait, and the table of failures doesn't.
+- **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
+  pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
+  It is a [listed wait](../docs/promises.md#where-the-job-waits), but the table of failures says that the job goes on even if that disk is lost altogether. A host could delete the pieces that a fence has given up.
 - A leader that goes on from a record which the store has lost gives up a step that a leader on another ledger has agreed since, although the hosts hold it. No committed step is lost.
   The oracle objects to it in a script, both before and after `91351af`.
 - Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
@@ -152,6 +161,7 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - A store that is full or has no room for the copy keeps steps waiting until the command's `--timeout`.
 
 ## The check from outside
+- Four jobs of `safeguards` never started on `6213776`, since the test machine's disk was full (seeds 36961, 36963, 36965 and 36967). The campaigns don't check for free space before they begin.
 - `damage_store` in `verification/rollbacks.py` can reach a listed wait, and then fails: a blackout just after a commit record is put, with that record damaged (seed 28670 on `7505487`).
   Its replacement should accept that one reason, only after a blackout, and demand that `instep recover` then costs no step. That needs a second reading.
 - The attack `flush_while_borrowed` passes on `d5c2965` too, so it has not been shown able to fail.

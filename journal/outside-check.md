@@ -206,3 +206,8 @@ which is then damaged, and every host restarts. The attack demands that the job 
 The attack was not changed, and that seed was not run again. It is among [the open findings](open-findings.md#the-check-from-outside).
 
 Two more rules were changed after that, for other reasons. The fourth repeat, on `0c96217`, passed. Four workers in `rollbacks` raised the allowed `Unreachable`.
+
+The quorum rule then changed twice more. The fifth repeat, on `6213776` with `S=36864`, was run by a further independent review. Five campaigns passed, and **four jobs of `safeguards` failed**:
+seeds 36961, 36963, 36965 and 36967. The mistake was the reviewer's, who started that campaign with 558 MB free and removed the earlier runs' outputs only afterwards. The disk was full for up to a minute.
+In each of the four, etcd died in its first seconds with "no space left on device", and `instep init` gave up after 60 s without a leader. No step had been taken. They were not run again.
+Two jobs with a single coordinator could not append to their ledgers in that minute. They kept trying, and passed.

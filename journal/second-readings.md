@@ -267,3 +267,18 @@ That and the other cases are open findings, under [recovery](open-findings.md#re
 
 With `later-pieces-overlooked` the oracle objects in both scripts that a step is committed twice. **Only the script's own assertion catches `inherited-step-deleted`,**
 since the first leader doesn't return in that script.
+
+### Disks without a label, and pieces that nobody accounts for
+A further independent review read four commits that it had not written, and played scripts on them. **The oracle excuses fewer forks than before, and so it shows that the rule still loses steps.
+The waits that it allows are wider than the promises.** The cases are [open findings](open-findings.md#recovery).
+
+| commit | change | verdict |
+| --- | --- | --- |
+| `f1b081a` | Later pieces count on a disk without a label | It undoes the loss that `1e717ee` brought back, and changes no old test. Such pieces may be another job's, which matters since `35c591f` |
+| `0576da3` | The oracle's excuse | Stricter, since more disks show that the ledger is behind. It still copies the rule's condition |
+| `0576da3` | The oracle's wait | **Less strict,** since the same function decides which waits are allowed. It doesn't ask whose pieces they are, which the simulator could know |
+| `35c591f` | Pieces that nobody accounts for stop the leader | Right while their host stays connected, with or without a label. **When that host leaves, the leader forgets its answer and commits those steps again.** The commit also took the needless wait out of the open findings without mending it, and that entry is back |
+| `6213776` | The oracle's excuse | Only narrower. It remembers a host that has left, and so objects to the loss above. By reading, it is a little stricter than the rule, since it ignores the agreed steps that only a running host knows |
+| `6213776` | The oracle's wait | **Less strict, and too wide.** It allows the wait with a sound ledger and another job's pieces, so no sweep can find a needless one. By reading, it also allows it when a running host knows of those steps, where the promises don't |
+
+With `unknown-pieces-overlooked`, one script of 299 fails, and it is the oracle that objects: step 10 is committed twice.
