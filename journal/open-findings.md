@@ -204,12 +204,14 @@ These come from reading, and no failure is known to follow from them.
 - `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
 
 ## Size and speed
-- The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 12,000, their tests included.
+- The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 13,200, their tests included.
 - Looking the log up in the store doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)).
+- A worker whose share of the state is at most 8 MiB now hashes it before `advance` returns. The runs that should show its cost were too noisy to ([performance.md](../docs/performance.md)).
 - None of the rules of saved data has run at 15.8 GB. The figures for that size in this journal are arithmetic, or the simulator's.
 
 ## Tests
-- `make test` takes 22 minutes from a fresh clone on 32 cores, where ten are wanted. The tests that run alone are 8.5 of those.
+- `make test` takes 18 minutes from a fresh clone on 32 cores, where ten are wanted. The tests on real processes that share the machine are 8 of those, and those that don't are 5.
+- A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile.
 - `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on 059feb4: the last hosts of the trace were not yet members at its end. It was not diagnosed.
 - No script needs the rule that removes silent members while a snapshot is taken and no step can run (`awaits_snapshot` in `Leader::take_census`). It may no longer be needed.
 - None of the drills of `make planted` has been run since commit records.
@@ -235,10 +237,11 @@ These come from reading, and no failure is known to follow from them.
   If they have all just left their loops there will be none, and the job stands still for those 10 s (112435874).
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
 - With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
-- Before the last round of fixes about one seed in 150,000 failed, nearly each for a cause of its own, and the rate did not clearly fall during it.
-  The last 475,000 seeds had no failure, which is too few to show a lower rate. [sweeps.md](sweeps.md#after-the-last-round) has the sweeps since.
 
 ## The full sweep
+- **Three seeds of the last two runs are reported as grave, and are open:** 181157318, 181024938 and 191261068. By reading they are an error of the oracle and two cases of a listed limit,
+  but no script or second reader has confirmed that. About one seed in 115,000 fails in all ([sweeps.md](sweeps.md#the-runs-whose-ranges-were-fixed-beforehand)).
+- A leader that woke before any host had arrived wrote 70 records with no step in 0.1 s (181024938).
 - **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it
   went through 1,000 epochs. Seed 118547765 had neither, and is fixed: each term that left no record now skips 1,000 epochs.
 - **A leader can fence a store that another job has taken over,** if every record in its last listing is damaged. It takes an emptied store, a stray run and that damage

@@ -1,13 +1,40 @@
 # Long sweeps
 
-## The two runs whose ranges were fixed beforehand
-**Neither met the aim,** which is 300,000 everyday seeds with no failure, and 300,000 of the full sweep with no grave one. Each range was run
-once, and had not been used before. The second run followed a fix for the first one's wrong answers.
+## The runs whose ranges were fixed beforehand
+The aim is 300,000 everyday seeds with no failure, and 300,000 of the full sweep with no grave one. Each range was run once, and had not been used
+before. Each run after the first followed a change to the runtime. **The everyday sweep has met the aim since `24cf2c05`. The full sweep has not done so reliably.**
 
-| commit | everyday sweep | full sweep |
-| --- | --- | --- |
-| `aa33e57` | 2 of 300,000 from 90,000,000 | 6 of 300,000 from 91,000,000 |
-| `fe7a2dc` | 5 of 300,000 from 92,000,000 | 4 of 300,000 from 93,000,000 |
+| commit | everyday sweep | full sweep | of those, reported as grave |
+| --- | --- | --- | --- |
+| `aa33e57` | 2 of 300,000 from 90,000,000 | 6 of 300,000 from 91,000,000 | 2 |
+| `fe7a2dc` | 5 of 300,000 from 92,000,000 | 4 of 300,000 from 93,000,000 | 1 |
+| `24cf2c05` | none of 300,000 from 150,000,000 | 1 of 300,000 from 151,000,000 | none |
+| `9f1827e1` | none of 300,000 from 160,000,000 | 3 of 300,000 from 161,000,000 | none |
+| `7505487f` | none of 300,000 from 170,000,000 | 2 of 300,000 from 171,000,000 | 1 |
+| `0c96217f` | none of 300,000 from 180,000,000 | 5 of 300,000 from 181,000,000 | 2 |
+| `62137768` | none of 300,000 from 190,000,000 | 2 of 300,000 from 191,000,000 | 1 |
+
+The failures of the last five, all in the full sweep:
+
+| seed | commit | what happens | state |
+| --- | --- | --- | --- |
+| 171126919 | `7505487f` | **A receipt is given for a step whose objects were deleted.** The store and the ledger lost the step's record. A leader on a second ledger found the store full and deleted the objects, and the first leader then went on from that record. | Fixed by `91351afd`, with a script. [Its relative for snapshots](open-findings.md#holding-and-deleting-data) is open. |
+| 181157318 | `0c96217f` | **Reported as a wrong answer.** Two coordinators carry out one `instep recover`, and the second's fence lands 18 steps later, in a restored ledger. The job keeps those steps. By reading, the worker's state is right, and the oracle has wrongly dropped them. | Open, and that reading is not confirmed. |
+| 181024938 | `0c96217f` | **Reported as a second history.** The first leader is paused before any host arrives. The job gets a store and goes on, its hosts are replaced, and the ledger is restored to where that leader left it. By reading it is the limit "a new job's first host arrives", which the oracle excuses only if the missed record was in a ledger. That leader also writes 70 empty records in 0.1 s. | Open, and that reading is not confirmed. |
+| 161039549, 161216475 | `9f1827e1` | A step is given up although a host holds it. | Open. |
+| 181264987 | `0c96217f` | The same. | Open. |
+| 161115717 | `9f1827e1` | A worker reloads needlessly. | Open. |
+| 151154670 | `24cf2c05` | Below `--min-workers`, learners can't fetch the log for 100 s, and the job is never steady. | Open. |
+| 171266426 | `7505487f` | The job waits for a snapshot of which half is written. | Open. |
+| 181139902, 181134530 | `0c96217f` | After an excused fork the job waits for another store, or for its last hosts, where the oracle expects two histories. | Open. |
+| 191261068 | `62137768` | **Reported as a second history.** Both hosts get old or empty disks, and a leader starts on a copy of the ledger from before any host. It commits step 1 again. It looks like the same limit, but why the oracle gives no excuse is not known. | Open. |
+| 191132990 | `62137768` | The job is never steady with all of its workers, after six faults. | Open. |
+
+Only those in bold were traced. The sweeps for development around those runs had three more failures: `--everyday --always huge-state --trace 139709464` on `7e7a0a0b`, where `recover` checks
+a huge state for too long; 135744579 on a build from before `e810e995`, which waits for a snapshot of 2.3 GB; and 172505070 on `0c96217f` with `--always reckless --faults
+DiskLoss,LedgerBack,Blackout,SwapDisk,KillMachine`, where a finished job on one machine is run again and again.
+
+The failures of the first two:
 
 | seed | commit | what happens | state |
 | --- | --- | --- | --- |
