@@ -201,6 +201,8 @@ The [second review](review-saved-data.md#a-second-review) left these:
 
 ## Structure
 These come from reading, and no failure is known to follow from them.
+- The rule for a witness without a record is three conditions in `recovery/checks.rs`, outside the table in `quorum.rs`, and `crates/model` doesn't cover it. It belongs in both.
+- `copies.rs` and `snapshots/recopying.rs` each define for themselves whether a host stays, in four ways. `Protection` should answer that, also for `are_on_heard_disks`.
 - `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
 
 ## Size and speed
