@@ -202,6 +202,10 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Structure
 These come from reading, and no failure is known to follow from them.
 - The rule for a witness without a record is three conditions in `recovery/checks.rs`, outside the table in `quorum.rs`, and `crates/model` doesn't cover it. It belongs in both.
+  Two of them, `has_later_pieces` and `check_pieces_are_known`, compare the same piece with two bounds. One value that `Recovery` remembers should serve both.
+- A share of at most 8 MiB is hashed twice in every step: by `Replica::audit_result_if_free` before `advance` returns, and again for the next step. The first is on the step's path.
+- `ResultHashes::disputed` looks for the veterans before it asks whether a hash is wanted, and the leader calls it whenever it decides.
+- `Worker::poll_released` and the wait for a commit each spell out which `Verify` is due, and `coordinator/leader.rs` (607 lines) also holds the end of a job and the healing of drifts.
 - `copies.rs` and `snapshots/recopying.rs` each define for themselves whether a host stays, in four ways. `Protection` should answer that, also for `are_on_heard_disks`.
 - `Leader::dismiss` calls `Replays::decide`, which changes state, only to ask whether an entry is due. `awaits_last_snapshot` can walk every roster twice in one tick.
 
