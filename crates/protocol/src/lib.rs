@@ -43,5 +43,9 @@ pub(crate) fn encoded_len<T: serde::Serialize>(value: T) -> usize {
 
 /// The inverse of [`encode`], for bytes that may be anything.
 pub fn decode<'a, T: serde::Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, postcard::Error> {
-    postcard::from_bytes(bytes)
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        // The writer meant another value, whose encoding only begins like this one's.
+        _ => Err(postcard::Error::DeserializeBadEncoding),
+    }
 }

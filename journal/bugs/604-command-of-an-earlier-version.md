@@ -1,0 +1,15 @@
+# 604: An earlier build's `instep timeline` stopped the job
+
+**Status:** fixed.
+
+**How it showed.** A running leader read the `instep timeline` of an earlier build as `instep stop`.
+
+**Cause.** The messages had changed while the version in the greeting stayed 1. A variant had been put in the middle of
+`Command`, and the decoder ignored the bytes that were left over.
+
+**Fix.** The protocol version is 2. The decoder also refuses a message that leaves bytes over, which catches many a
+change for which somebody forgets to raise the version.
+
+**Test.** Both tests in `crates/net/tests/versions.rs`, which fail without the fix. Scenario 604 passes.
+
+**Cost.** The protocol version has changed, so every machine of a job must be upgraded together.
