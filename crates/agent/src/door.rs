@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use instep_net::Outbox;
 use instep_protocol::local::Introduction;
@@ -19,6 +19,9 @@ use tokio::net::{UnixListener, UnixStream};
 use crate::desk::{Desk, Event};
 use crate::locals::Local;
 
+/// Any user of the machine can connect, and must not be able to fill the log by doing so.
+const COMPLAINT_GAP: Duration = Duration::from_secs(5);
+
 pub fn open(socket: &str) -> io::Result<std::os::unix::net::UnixListener> {
     use std::os::unix::fs::FileTypeExt;
     let address = instep_worker::socket_address(socket)?;
@@ -33,9 +36,20 @@ pub fn open(socket: &str) -> io::Result<std::os::unix::net::UnixListener> {
 }
 
 pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, desk: Desk) {
-    for serial in 1.. {
+    let mut last_complaint: Option<Instant> = None;
+    let mut serial = 0;
+    loop {
         let (heap, desk) = (heap.clone(), desk.clone());
-        match door.accept().await {
+        let accepted = door.accept().await;
+        if let Some(Err(why)) = accepted.as_ref().ok().map(|(stream, _)| check_user(stream)) {
+            if last_complaint.is_none_or(|last| last.elapsed() >= COMPLAINT_GAP) {
+                last_complaint = Some(Instant::now());
+                tracing::warn!("turned a local process away: {why}");
+            }
+            continue;
+        }
+        serial += 1;
+        match accepted {
             Ok((stream, _)) => drop(tokio::spawn(async move {
                 if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &desk).await {
                     tracing::warn!("turned a local process away: {error}");
@@ -49,11 +63,16 @@ pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, desk: Desk
     }
 }
 
+fn check_user(stream: &UnixStream) -> io::Result<()> {
+    let user = stream.peer_cred()?.uid();
+    if user != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other(format!("it belongs to user {user}")));
+    }
+    Ok(())
+}
+
 async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -> io::Result<()> {
     let peer = stream.peer_cred()?;
-    if peer.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::Error::other(format!("it belongs to user {}", peer.uid())));
-    }
     let arena = Arc::new(Arena::create()?);
     let (files, mut space) =
         ([heap.file(), arena.memory().file()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);

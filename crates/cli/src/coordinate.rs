@@ -156,7 +156,7 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     // Only a convenience, which a full disk must not make fatal.
     std::fs::write(address_file(dir), &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {
-        eprintln!("error: {}", runtime.block_on(shell.run(listener)));
+        crate::log_queue::print_fatal(runtime.block_on(shell.run(listener)));
         std::process::exit(1);
     })?;
     Ok(address)

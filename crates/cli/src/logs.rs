@@ -5,6 +5,8 @@ use std::io::IsTerminal;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::debug_fn;
 
+use crate::log_queue::LogQueue;
+
 // A doc comment here would replace the help of the commands that take these flags.
 #[derive(Clone, Copy, clap::Args)]
 #[group(skip)]
@@ -22,8 +24,7 @@ enum Format {
 
 impl LogArgs {
     pub fn install(self) {
-        let filter = EnvFilter::try_from_env("INSTEP_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-        let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+        let log = tracing_subscriber::fmt().with_env_filter(filter()).with_writer(|| LogQueue);
         // Its complaint about a log that is on a full disk would be a panic.
         let log = log.log_internal_errors(false);
         match self.log_format {
@@ -39,4 +40,12 @@ impl LogArgs {
             }
         }
     }
+}
+
+/// A word that is no level is read as the name of a module, which would turn all the others off. So errors are on
+/// unless `INSTEP_LOG` names a level for everything.
+fn filter() -> EnvFilter {
+    let setting = std::env::var("INSTEP_LOG").ok().filter(|setting| !setting.trim().is_empty());
+    let filter = setting.and_then(|setting| EnvFilter::try_new(format!("error,{}", setting.trim())).ok());
+    filter.unwrap_or_else(|| EnvFilter::new("info"))
 }

@@ -5,6 +5,7 @@ mod coordinate;
 mod decide;
 mod export;
 mod forecasts;
+mod log_queue;
 mod logs;
 mod operate;
 mod run;
@@ -73,7 +74,7 @@ fn main() -> ExitCode {
         Command::StandIn(args) => Ok(instep_standin::run(args)),
     };
     outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error}");
+        log_queue::print_fatal(error);
         ExitCode::FAILURE
     })
 }
@@ -89,10 +90,17 @@ fn serving(log: logs::LogArgs, serve: impl FnOnce() -> anyhow::Result<ExitCode>)
     // The job outlives a dead process, but not one that heartbeats while one of its threads is gone.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // The report may block on a full pipe.
+        let watchdog = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(2 * log_queue::FLUSH_WAIT);
+            std::process::abort();
+        });
+        drop(watchdog);
+        log_queue::flush();
         report(panic);
         std::process::abort();
     }));
-    serve()
+    serve().inspect(|_| log_queue::flush())
 }
 
 fn runtime() -> anyhow::Result<tokio::runtime::Runtime> {

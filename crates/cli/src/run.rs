@@ -57,7 +57,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let security = args.security.load()?;
-    let temporary = args.dir.is_none().then(|| tempfile::Builder::new().prefix("instep-").tempdir()).transpose()?;
+    let temporary = args.dir.is_none().then(instep_worker::private_directory).transpose()?;
     let dir = args.dir.or(temporary.as_ref().map(|dir| dir.path().into())).unwrap_or_default();
     let coordinators = if args.join.is_empty() {
         vec![coordinate::embed(&args.job, &dir, &security, Purpose::Run)?]

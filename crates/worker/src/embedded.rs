@@ -1,10 +1,17 @@
 //! The one-worker job of a program that was not started by `instep run`.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use crate::Error;
+
+/// A temporary directory for a job's data, which other users of the machine can't enter.
+pub fn private_directory() -> std::io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().prefix("instep-").permissions(Permissions::from_mode(0o700)).tempdir()
+}
 
 /// An agent with its own coordinator. It removes its directory and exits when our end of its input closes.
 pub(crate) struct Embedded {
@@ -15,12 +22,13 @@ pub(crate) struct Embedded {
 impl Embedded {
     pub fn start(program: &Path) -> Result<Self, Error> {
         let failed = |error| Error::System(format!("can't start {} for an embedded job: {error}", program.display()));
-        let dir = tempfile::Builder::new().prefix("instep-").tempdir().map_err(failed)?;
+        let dir = private_directory().map_err(failed)?;
         let socket = format!("@{}", dir.path().file_name().unwrap_or_default().display());
         let mut command = Command::new(program);
         command.args(["run", "--workers", "1", "--ephemeral", "--attach", &socket, "--dir"]).arg(dir.path());
         // It shares a terminal with a program that doesn't know it is there.
-        command.env("INSTEP_LOG", std::env::var_os("INSTEP_LOG").unwrap_or("warn".into()));
+        let level = std::env::var_os("INSTEP_LOG").filter(|level| !level.is_empty());
+        command.env("INSTEP_LOG", level.unwrap_or("warn".into()));
         // In a group of its own, so that Ctrl-C reaches only the user's program.
         let agent = command.stdin(Stdio::piped()).stdout(Stdio::null()).process_group(0).spawn().map_err(failed)?;
         drop(dir.keep());

@@ -26,6 +26,7 @@ pub use instep_protocol::worker::Refusal;
 pub use instep_protocol::{Epoch, Rank, Step as StepNumber};
 
 pub use self::api::*;
+pub use self::embedded::private_directory;
 pub use self::image::{Array, Image};
 pub use self::job::Job;
 pub use self::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Reception, socket_address};

@@ -1,0 +1,15 @@
+# 606: Another user could fill the log through the workers' socket
+
+**Status:** fixed.
+
+**How it showed.** A second user who connected again and again made the agent write some 75,000 lines a second.
+
+**Cause.** The socket is abstract and has no permissions, and each refusal was logged.
+
+**Fix.** The user is checked as the connection is accepted, before it gets a worker's number or a task, and a refusal is logged at
+most once in 5 s.
+
+**Test.** `tests/test_logs_and_privacy.py::test_another_user_cannot_fill_the_log_through_the_workers_socket`, which fails without
+the fix. It needs root. Scenario 606 passes.
+
+**Cost.** None.
