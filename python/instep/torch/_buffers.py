@@ -33,7 +33,7 @@ class Buffers:
         # A view of a parameter follows the optimizer, and resetting it from a shadow would undo every step.
         self._shadows = {
             name: live.detach().clone()
-            for name, live in model.named_buffers()
+            for name, live in sorted(model.named_buffers(), key=lambda item: item[0])
             if id(live) in saved and not _overlaps(live, parameters)
         }
         self._saved_count = _count_saved(model)
@@ -127,24 +127,34 @@ class Buffers:
         for index, (name, shadow) in enumerate(self._shadows.items()):
             live = self._live(name)
             changed[index] = bool(step.samples) and _differ(live, shadow)
-            if live.is_floating_point():
+            if live.is_floating_point() or live.is_complex():
                 # A weight of zero would not cancel an infinite value.
-                step.submit(BUFFER + name, live if step.samples else torch.zeros_like(live), "sample_mean")
+                step.submit(BUFFER + name, _real(live if step.samples else torch.zeros_like(live)), "sample_mean")
             else:
                 # An old value must not outweigh a smaller new one.
                 values = live.to(torch.int64)
                 step.submit(BUFFER + name, values if changed[index] else torch.full_like(values, _LEAST), "max")
         step.submit(CHANGED, changed, "max")
 
-    def apply(self, update: Update) -> None:
+    def apply(self, update: Update, *, is_skipped: bool) -> None:
+        """A skipped step's forward pass has overflowed, so only what the loop may have set on purpose is kept."""
         if not self._shadows:
             return
         # The mean of equal numbers may round to another, so a constant would creep if it were always taken.
         for (name, shadow), changed in zip(self._shadows.items(), update[CHANGED], strict=True):
-            if changed:
-                shadow.copy_(tensor_like(shadow, update[BUFFER + name]))
-        self._carried.clear()
+            if not changed or (is_skipped and name in self._statistics):
+                continue
+            values = tensor_like(_real(shadow), update[BUFFER + name])
+            # A mask may hold minus infinity.
+            if not is_skipped or not values.is_floating_point() or (values < torch.inf).all():
+                _real(shadow).copy_(values)
+        if not is_skipped:
+            self._carried.clear()
         self.reset()
+
+
+def _real(tensor: torch.Tensor) -> torch.Tensor:
+    return torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor
 
 
 def _differ(live: torch.Tensor, shadow: torch.Tensor) -> bool:

@@ -20,8 +20,8 @@ from .._errors import UsageError
 from .._step import Step
 from ._passes import Passes
 from ._scaling import Scaling
-from ._training import Training
-from ._wire import GRADIENT, USED
+from ._training import Training, check_is_real
+from ._wire import GRADIENT, USED, gradient_type
 
 
 @dataclass(slots=True)
@@ -159,7 +159,9 @@ class Gradients:
             self._scaling.check()
         self._check_not_cleared()
         # Dividing by either makes a mean of a sum, which is this worker's to do.
-        divisors = {samples, max(gradient.firings for gradient in self._all)}
+        # Under reentrant checkpointing a hook fires several times in one pass, so any factor may count the passes.
+        firings = {gradient.firings for gradient in self._all}
+        divisors = {samples} | {each for count in firings for each in range(2, count + 1) if count % each == 0}
         for gradient in (self._all[index] for index in sorted(edited)):
             if gradient.is_cleared():
                 self._passes.note_cleared(gradient.index)
@@ -221,7 +223,8 @@ class Gradients:
 
     def _send(self, step: Step, gradient: _Gradient) -> None:
         parameter, tensor = gradient.parameter, gradient.parameter.grad
-        dtype = self._wire_dtype or parameter.dtype
+        check_is_real(gradient.name.removeprefix(GRADIENT), parameter)
+        dtype = self._wire_dtype or gradient_type(parameter)
         if tensor is None or not _counts(step, tensor):
             tensor = torch.zeros(parameter.shape, dtype=dtype)
         step.submit(gradient.name, tensor.detach().to_dense().to(dtype), "sample_mean")

@@ -5,7 +5,7 @@ Copying or hashing every parameter would be exact, and as slow as a step. Four c
 | check | finds at once | misses |
 | --- | --- | --- |
 | version counters | any in-place operation | writes through `.data` or NumPy |
-| identities and addresses | `module.weight = ...` and `weight.data = ...` | writes in place |
+| identities and layouts | `module.weight = ...`, and `weight.data = ...` of another shape or type | other writes |
 | a few elements of every parameter | writes to most elements, as an optimizer makes | sparse writes, such as a clamp |
 | a window that moves over all parameters | nothing, but in time any change that recurs | a single sparse write |
 
@@ -19,7 +19,7 @@ does in `load_state_dict`, as long as the same bits are put back.
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 import torch
@@ -30,6 +30,12 @@ from .._replica import Stateful
 
 _SAMPLED_ELEMENTS = 16
 _WINDOW_ELEMENTS = 1 << 16
+
+
+class _Place(NamedTuple):
+    kind: tuple[object, ...]
+    """The parameter's identity, type and layout."""
+    address: int
 
 
 class Guard:
@@ -44,7 +50,7 @@ class Guard:
         }
         self._model = model
         self._optimizers = optimizers
-        self._places: dict[str, tuple[int, int]] | None = None
+        self._places: dict[str, _Place] | None = None
         self._windows: Iterator[tuple[str, torch.Tensor]] = iter(())
         self.remember()
 
@@ -71,6 +77,12 @@ class Guard:
             if name not in self._checksums and parameter._version == version:
                 self._checksums[name] = _checksum(parameter)
 
+    def forget_versions(self) -> None:
+        """For writes that `lend` came too late for. The samples still show most, and the state's hash shows any."""
+        for index, (name, parameter) in enumerate(self._parameters.items()):
+            if name not in self._checksums:
+                self._versions[index] = parameter._version
+
     def suspend(self) -> None:
         """Until `remember`, changes are those of `apply`. If that is interrupted, the worker has left the job."""
         self.is_suspended = True
@@ -84,7 +96,7 @@ class Guard:
                 if name not in self._checksums or self._checksums[name] != _checksum(parameter):
                     _complain(name)
                 self._versions[index] = parameter._version
-        _compare(self._read_places(), self._places or {})
+        self._follow_moves()
         _compare(self._read_settings(), self._settings)
         self._samples.compare(self._sample_views)
         _compare(self._read_optimizer_states(), self._optimizer_states)
@@ -96,8 +108,19 @@ class Guard:
             if not torch.equal(_bits([window]), copied):
                 _complain(name)
 
-    def _read_places(self) -> dict[str, tuple[int, int]]:
-        return {name: (id(parameter), parameter.data_ptr()) for name, parameter in self._model.named_parameters()}
+    def _follow_moves(self) -> None:
+        """A parameter may move to other memory with its values, as in an LSTM's `flatten_parameters`."""
+        places, before = self._read_places(), self._places or {}
+        if places != before:
+            _compare(*({name: place.kind for name, place in each.items()} for each in (places, before)))
+            self._places = places
+            self._make_views()
+
+    def _read_places(self) -> dict[str, _Place]:
+        return {
+            name: _Place((id(each), each.dtype, each.shape, each.stride(), each.device), each.data_ptr())
+            for name, each in self._model.named_parameters()
+        }
 
     def _read_settings(self) -> dict[str, Any]:
         settings = {}
@@ -137,7 +160,7 @@ class Guard:
                 values[part_name] = len(getattr(part, "_per_optimizer_states", ()))
             trees[part_name] = part.state_dict()
         for part_name, tree in trees.items():
-            for name, leaf in _leaves(part_name, tree):
+            for name, leaf in leaves(part_name, tree):
                 if isinstance(leaf, torch.Tensor):
                     values[name] = leaf.dtype, leaf.shape, leaf.device
                     if leaf.numel() and leaf.layout == torch.strided:
@@ -180,10 +203,10 @@ def _values_of(entry: object) -> Iterable[object]:
     return entry.values() if isinstance(entry, dict) else [entry]
 
 
-def _leaves(name: str, tree: object) -> Iterator[tuple[str, object]]:
+def leaves(name: str, tree: object) -> Iterator[tuple[str, object]]:
     if isinstance(tree, dict | list | tuple):
         for key, value in tree.items() if isinstance(tree, dict) else enumerate(tree):
-            yield from _leaves(f"{name}/{key}", value)
+            yield from leaves(f"{name}/{key}", value)
     else:
         yield name, tree
 
@@ -222,5 +245,6 @@ def _complain(name: str) -> NoReturn:
     raise UsageError(
         f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"
         "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() and the "
-        "scaler's unscale_() out of the loop, and move other changes, such as a scheduler for epochs, to on_apply="
+        "scaler's unscale_() out of the loop, and move other changes to on_apply=. What on_apply keeps from step to "
+        "step, such as a scheduler for epochs, must be in extra_state="
     )

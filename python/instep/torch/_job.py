@@ -144,7 +144,7 @@ class Job:
 
     def steps(self, until: int | None = None) -> Iterator[Step]:
         """Yields the steps to be done, each with no gradients yet, and catches up between them when it must."""
-        self._training.guard.check()
+        self._check_after_a_loop()
         # A loop that was left in the middle of a step has left that step's changes behind.
         if self._offered is None or self._offered._submitted:
             self._training.buffers.carry_over()
@@ -157,13 +157,24 @@ class Job:
                 self._training.freezing.begin_step(step.number)
                 self._gradients.begin(step)
                 offered = self._offered = Step(step, self._training, self._gradients)
-                yield offered
+                try:
+                    yield offered
+                except GeneratorExit:
+                    # The loop has ended by `break`.
+                    self._training.guard.lend()
+                    raise
                 self._end_step(offered)
                 self._offered = None
         self._in_loop, self._loop_end = False, until
         self._training.buffers.reset()
         self._gradients.discard()
         self._training.guard.lend()
+
+    def _check_after_a_loop(self) -> None:
+        # A `break` goes unnoticed while the program still refers to the iterator, as a progress bar does.
+        if self._in_loop:
+            self._training.guard.forget_versions()
+        self._training.guard.check()
 
     def _end_step(self, step: Step) -> None:
         """Raises `UsageError` for what the next step would drop, a replay would cover up or a snapshot would save."""
@@ -219,6 +230,7 @@ class Job:
         in_loop, self._in_loop = self._in_loop, False
         if in_loop and _job.is_clean_exit(error):
             try:
+                self._training.guard.forget_versions()
                 self._training.guard.check()
             except UsageError as changed:
                 self._job.__exit__(UsageError, changed, None)

@@ -1,9 +1,12 @@
 """Saving and loading an optimizer, so that it goes on exactly as one that was never loaded."""
 
 import contextlib
+from collections import deque
 from typing import Any
 
 import torch
+
+from ._values import Unsavable, Values
 
 
 def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.nn.Parameter]:
@@ -22,27 +25,56 @@ def inner_optimizers(optimizer: torch.optim.Optimizer) -> list[torch.optim.Optim
     return list(dict.fromkeys(found))
 
 
+def is_custom(optimizer: torch.optim.Optimizer) -> bool:
+    return not type(optimizer).__module__.startswith("torch.optim.")
+
+
 def save_optimizer(optimizer: torch.optim.Optimizer) -> dict[str, Any]:
     """Merely reading `optimizer.state[parameter]` adds an empty entry, which must not change the state's hash."""
     saved = optimizer.state_dict()
     entries = sorted(saved["state"].items(), key=lambda entry: str(entry[0]))
-    return saved | {"state": {key: entry for key, entry in entries if not isinstance(entry, dict) or entry}}
+    state = {key: entry for key, entry in entries if not isinstance(entry, dict) or entry}
+    if is_custom(optimizer):
+        values = Values(parameters_of(optimizer))
+        for key, entry in state.items():
+            # The library saves a few more types as they are, and names any other in its error.
+            with contextlib.suppress(Unsavable):
+                state[key] = values.encode(entry)
+    return saved | {"state": state}
 
 
 def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> None:
+    parameters = parameters_of(optimizer)
+    values = Values(parameters)
+    olds = {index: optimizer.state.get(parameter) for index, parameter in enumerate(parameters)}
+    saved = saved | {"state": {key: values.decode(entry, olds.get(key)) for key, entry in saved["state"].items()}}
     with _in_place(optimizer, saved):
         optimizer.load_state_dict(saved)
-    # PyTorch casts what it loads to the parameter's type, and keeps the strides that it is given. Either would
-    # round the next step differently from a worker that never loaded anything.
-    for index, parameter in enumerate(parameters_of(optimizer)):
-        for key, value in saved["state"].get(index, {}).items():
-            if isinstance(value, torch.Tensor):
-                loaded = optimizer.state[parameter]
-                model = parameter if value.shape == parameter.shape else value
-                rebuilt = torch.empty_like(model, dtype=value.dtype, device=loaded[key].device)
-                # The saved tensor itself is kept if it can be, since it may share memory with another.
-                fits = (rebuilt.stride(), rebuilt.device) == (value.stride(), value.device)
-                loaded[key] = value if fits else rebuilt.copy_(value)
+    for index, parameter in enumerate(parameters):
+        if index in saved["state"]:
+            optimizer.state[parameter] = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
+
+
+def _as_saved(loaded: Any, saved: Any, parameter: torch.nn.Parameter) -> Any:
+    """Undoes what PyTorch does to an entry of the state that it loads, at any depth.
+
+    It casts each tensor to the parameter's type, and keeps the strides that it is given. Either would round the next
+    step differently from a worker that never loaded anything. It also garbles strings, and drops a deque's limit.
+    """
+    if isinstance(saved, torch.Tensor) and isinstance(loaded, torch.Tensor):
+        model = parameter if saved.shape == parameter.shape else saved
+        rebuilt = torch.empty_like(model, dtype=saved.dtype, device=loaded.device)
+        # The saved tensor itself is kept if it can be, since it may share memory with another.
+        fits = (rebuilt.stride(), rebuilt.device) == (saved.stride(), saved.device)
+        return saved if fits else rebuilt.copy_(saved)
+    if isinstance(saved, dict) and isinstance(loaded, dict):
+        loaded.update({key: _as_saved(loaded[key], saved[key], parameter) for key in saved if key in loaded})
+    elif isinstance(saved, list | tuple | deque) and type(loaded) is type(saved) and len(loaded) == len(saved):
+        items = [_as_saved(*pair, parameter) for pair in zip(loaded, saved, strict=True)]
+        return deque(items, saved.maxlen) if isinstance(saved, deque) else type(saved)(items)
+    elif isinstance(saved, str) and isinstance(loaded, str):
+        return saved
+    return loaded
 
 
 def _in_place(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> contextlib.AbstractContextManager[object]:

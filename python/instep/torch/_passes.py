@@ -9,12 +9,15 @@ pass that begins in a head and ends in a trunk is different: it is meant to trai
 
 from collections import defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import torch
 
 from .._errors import UsageError
 
+_MOST_PATTERNS = 16
+"""A loop that freezes layers at random has a new pattern in every step."""
 _HINT = (
     "hint: every optimizer is stepped in advance(). If this is a GAN, freeze the discriminator with "
     "requires_grad_(False) while the generator's loss is computed, and take zero_grad() out of the loop. If it is "
@@ -34,6 +37,16 @@ class _Pass(NamedTuple):
         return own.reached < self.reached and (self.first in own.reached or self.last not in own.reached)
 
 
+@dataclass(slots=True)
+class _Pattern:
+    """What has been seen in the steps in which one set of parameters was frozen."""
+
+    kinds: dict[int, set[_Pass]] = field(default_factory=lambda: defaultdict(set))
+    """For each parameter, the passes that have added to its gradient."""
+    has_returned: bool = False
+    """Whether the loop has left this pattern and come back to it."""
+
+
 class Passes:
     """Which backward passes have reached which optimizers. Parameters and optimizers are known by their indices."""
 
@@ -43,9 +56,8 @@ class Passes:
         """For each pass of this step, the optimizer of each gradient, in their order."""
         self._added: dict[int, set[int]] = defaultdict(set)
         """For each parameter, the passes that its gradient is the sum of."""
-        self._kinds: dict[int, set[_Pass]] = defaultdict(set)
-        """For each parameter, what those passes reached, in this step and in earlier ones."""
-        self._thawed: list[bool] = []
+        self._patterns: dict[bytes, _Pattern] = {}
+        """By the parameters' `requires_grad`, the newest last."""
 
     def end_step(self) -> None:
         self._reached.clear()
@@ -64,16 +76,27 @@ class Passes:
         """Raises `UsageError` if a pass was cleared away, or an optimizer has both a loss of its own and another's."""
         if self._added and self._reached.keys() - set().union(*self._added.values()):
             raise UsageError(f"the gradients of one backward() were cleared before any optimizer used them\n{_HINT}")
-        # After a thaw, the same loss reaches more optimizers.
-        if thawed != self._thawed:
-            self._thawed = thawed
-            self._kinds.clear()
+        pattern = self._enter(bytes(thawed))
+        # After a thaw, the same loss reaches more optimizers. Only flags that go back and forth are a GAN's two steps.
+        recurring = [each for each in self._patterns.values() if each.has_returned and pattern.has_returned]
         passes = {number: _Pass(frozenset(order), order[0], order[-1]) for number, order in self._reached.items()}
         for parameter, numbers in self._added.items():
-            kinds = self._kinds[parameter]
-            kinds.update(passes[number] for number in numbers)
+            pattern.kinds[parameter].update(passes[number] for number in numbers)
+            kinds = pattern.kinds[parameter].union(*(each.kinds[parameter] for each in recurring))
             if others := [wide.reached - own.reached for wide in kinds for own in kinds if wide.leaks_into(own)]:
                 raise UsageError(
                     f"optimizer {self._owners[parameter]} has a loss of its own, and the backward() for optimizer "
                     f"{min(others[0])} has also added to its gradients\n{_HINT}"
                 )
+
+    def _enter(self, flags: bytes) -> _Pattern:
+        is_current = next(reversed(self._patterns), None) == flags
+        pattern = self._patterns.pop(flags, None)
+        if pattern is None:
+            pattern = _Pattern()
+        elif not is_current:
+            pattern.has_returned = True
+        self._patterns[flags] = pattern
+        if len(self._patterns) > _MOST_PATTERNS:
+            del self._patterns[next(iter(self._patterns))]
+        return pattern

@@ -2,22 +2,24 @@
 
 import inspect
 from collections.abc import Callable, Mapping, Sequence
+from itertools import zip_longest
 from typing import Any, TypeVar
 
 import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
-from .._errors import StateMismatch, UsageError
+from .._errors import StateMismatch, UnsupportedType, UsageError
 from .._replica import Stateful, Update
 from ._arithmetic import Arithmetic
 from ._attributes import Attributes
 from ._buffers import Buffers
 from ._freezing import Freezing
 from ._guard import Guard
-from ._optimizers import inner_optimizers, load_optimizer, parameters_of, save_optimizer
+from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
+from ._schedulers import check_all_are_saved, step_scheduler
 from ._usage import Usage
-from ._wire import GRADIENT, USED, tensor_like
+from ._wire import GRADIENT, USED, gradient_type, tensor_like
 
 T = TypeVar("T")
 
@@ -46,6 +48,9 @@ class Training:
         self.parameters = _optimized(model, optimizers)
         if {each for layer in layers for each in parameters_of(layer)} != set(self.parameters.values()):
             raise UsageError("an optimizer wraps one with other parameters than its own, which would get no average")
+        for name, parameter in self.parameters.items():
+            if parameter.requires_grad:
+                check_is_real(name, parameter)
         self.buffers = Buffers(model)
         self.usage = Usage(len(self.parameters))
         self.grad_norm: float | None = None
@@ -69,11 +74,14 @@ class Training:
             scaler.scale(torch.zeros((), device=device))
         users: dict[str, Stateful] = {**_by_name("scheduler", schedulers)}
         users |= {} if scaler is None else {"scaler": scaler}
-        custom = [layer for layer in layers if not type(layer).__module__.startswith("torch.optim.")]
+        custom = [layer for layer in layers if is_custom(layer)]
         users |= _by_name("custom optimizer", [Attributes(layer) for layer in custom])
-        users |= {f"extra/{name}": part for name, part in extra_state.items()}
-        self._parts: dict[str, Stateful] = {"arithmetic": self._arithmetic, "freezing": self.freezing}
-        self._parts |= {"usage": self.usage, **users}
+        for name, part in extra_state.items():
+            # The guard looks inside a scaler.
+            users[f"extra/{name}"] = part if isinstance(part, GradScaler) else _Extra(part)
+        check_all_are_saved(layers, [*schedulers, *extra_state.values(), *map(vars, custom)], users)
+        self._parts: dict[str, Stateful] = {"order": _Order(self.parameters, layers), "arithmetic": self._arithmetic}
+        self._parts |= {"freezing": self.freezing, "usage": self.usage, **users}
         self.guard = Guard(model, list(self._innermost.values()), users)
 
     def state_dict(self) -> dict[str, Any]:
@@ -100,14 +108,14 @@ class Training:
             with_gradient = update[USED][0]
             # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
             for (name, parameter), used in zip(self.parameters.items(), with_gradient, strict=True):
-                parameter.grad = tensor_like(parameter, update[GRADIENT + name]) if used else None
+                dtype = gradient_type(parameter)
+                parameter.grad = tensor_like(parameter, update[GRADIENT + name], dtype) if used else None
             self.usage.record(update.step, with_gradient)
             self.freezing.apply(update.step, update[USED][1:])
             self._optimize()
-            if not self.skipped:
-                self.buffers.apply(update)
+            self.buffers.apply(update, is_skipped=self.skipped)
             for scheduler in self._schedulers:
-                scheduler.step()
+                step_scheduler(scheduler)
             if self._on_apply is not None:
                 # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
                 self.buffers.reset()
@@ -138,6 +146,58 @@ class Training:
                 optimizer.step()
         if scaler is not None:
             scaler.update()
+
+
+class _Order:
+    """The names of each optimizer's parameters. PyTorch saves and loads an optimizer's state by position."""
+
+    def __init__(self, parameters: dict[str, torch.nn.Parameter], optimizers: Sequence[torch.optim.Optimizer]) -> None:
+        names = {parameter: name for name, parameter in parameters.items()}
+        groups = [group["params"] for optimizer in optimizers for group in optimizer.param_groups]
+        self._groups = ["\n".join(names[parameter] for parameter in group) for group in groups]
+
+    def state_dict(self) -> list[str]:
+        return list(self._groups)
+
+    def load_state_dict(self, state: list[str]) -> None:
+        for index, groups in enumerate(zip_longest(self._groups, state, fillvalue="")):
+            for ours, jobs in zip_longest(*(group.splitlines() for group in groups), fillvalue="nothing"):
+                if ours != jobs:
+                    raise StateMismatch(
+                        f"group {index} of this worker's optimizers has {ours} where the job's has {jobs}, so one "
+                        "parameter would get another's moments\n"
+                        "hint: give the optimizer the same parameters in the same order in every process. "
+                        "If its groups are made from sets, use sorted()"
+                    )
+
+
+class _Extra:
+    """A part of `extra_state`, without the copy of the weights that `torch_ema` keeps from its last evaluation."""
+
+    def __init__(self, part: Stateful) -> None:
+        self._part = part
+
+    def state_dict(self) -> Any:
+        return _without_collected(self._part.state_dict())
+
+    def load_state_dict(self, state: Any) -> None:
+        self._part.load_state_dict(state)
+
+
+def _without_collected(tree: Any) -> Any:
+    if type(tree) is not dict:
+        return tree
+    if "shadow_params" in tree and "collected_params" in tree:
+        return tree | {"collected_params": None}
+    return {key: _without_collected(value) for key, value in tree.items()}
+
+
+def check_is_real(name: str, parameter: torch.Tensor) -> None:
+    if parameter.is_complex():
+        raise UnsupportedType(
+            f"the parameter {name} is complex, and only real gradients can be averaged\n"
+            "hint: store torch.view_as_real() of it as the parameter, and call torch.view_as_complex() in forward"
+        )
 
 
 def _check_can_step(

@@ -13,8 +13,13 @@ CHANGED = "torch/changed"
 """One flag a buffer: some worker's forward pass changed it."""
 
 
-def tensor_like(model: torch.Tensor, result: Array) -> torch.Tensor:
+def gradient_type(parameter: torch.Tensor) -> torch.dtype:
+    """From PyTorch 2.10 on, it may differ from the parameter's own."""
+    return getattr(parameter, "grad_dtype", None) or parameter.dtype
+
+
+def tensor_like(model: torch.Tensor, result: Array, dtype: torch.dtype | None = None) -> torch.Tensor:
     """A copy of a result, which is read-only and short-lived, with the type, strides and device of `model`."""
-    staged = torch.empty_like(model, device="cpu")
+    staged = torch.empty_like(model, dtype=dtype, device="cpu")
     np.copyto(from_torch(staged, "result"), result, casting="unsafe")
     return staged.to(model.device)

@@ -1,0 +1,17 @@
+# 505: A scheduler that `join` was not given began again after a restart
+
+**Status:** fixed.
+
+**How it showed.** A scheduler for epochs was stepped in `on_apply`, as the adapter's own hint advised. After a restart it was at its first
+epoch, and nothing said so.
+
+**Cause.** Only what `join` is given is saved, and an optimizer does not know its schedulers.
+
+**Fix.** `join` asks the garbage collector for the schedulers of its optimizers, and refuses one that no saved part holds or shows in its
+`state_dict`. The hint now names `extra_state`. A scheduler that is no `LRScheduler`, or that is created after `join`, is not found this
+way.
+
+**Test.** `tests/test_torch_saved_state.py::test_a_scheduler_that_the_state_leaves_out_is_refused`, which fails without the fix. Scenario
+505 passes.
+
+**Cost.** One pass over the process's objects in `join`. A scheduler that is created and never used must be deleted or passed on.

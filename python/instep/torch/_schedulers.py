@@ -1,0 +1,82 @@
+"""Steps the schedulers, and refuses one that would begin again on every worker that loads the state."""
+
+import gc
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import torch
+from torch.optim.lr_scheduler import LRScheduler, OneCycleLR
+
+from .._errors import UsageError
+from .._replica import Stateful
+from ._attributes import contents
+from ._guard import leaves
+
+_MARK = 0x1257E9_5C4ED
+"""A value of `last_epoch` that no state holds by chance."""
+
+
+def step_scheduler(scheduler: LRScheduler) -> None:
+    """Steps it, but holds a `OneCycleLR` at its last rate.
+
+    PyTorch raises an error past `total_steps`, and no worker could then apply that step. A job gets there when its
+    samples last longer than planned, because it has had fewer workers for a while.
+    """
+    try:
+        scheduler.step()
+    except ValueError:
+        if not any(cycle.last_epoch > cycle.total_steps for cycle in _cycles(scheduler)):
+            raise
+    for cycle in _cycles(scheduler):
+        if cycle.last_epoch >= cycle.total_steps:
+            for group in cycle.optimizer.param_groups:
+                # Linear annealing overshoots to a negative rate.
+                if group["lr"] < 0:
+                    group["lr"] *= 0
+                    group["lr"] += group["min_lr"]
+
+
+def _cycles(scheduler: Any) -> list[Any]:
+    if isinstance(scheduler, OneCycleLR):
+        return [scheduler]
+    return [cycle for inner in getattr(scheduler, "_schedulers", ()) for cycle in _cycles(inner)]
+
+
+def check_all_are_saved(
+    optimizers: Sequence[torch.optim.Optimizer], holders: Sequence[object], parts: Mapping[str, Stateful]
+) -> None:
+    """Raises `UsageError` if the program has a scheduler for one of the optimizers that the state leaves out."""
+    if _unsaved(optimizers, holders, parts) is None:
+        return
+    # The program may have dropped it.
+    gc.collect()
+    if name := _unsaved(optimizers, holders, parts):
+        raise UsageError(
+            f"the optimizer has a {name} that was not given to join(), so it would begin again after a restart\n"
+            "hint: pass it as scheduler=, to have it stepped in every step. Or pass it in extra_state=, and step it "
+            "in on_apply=. If it is not used, delete it"
+        )
+
+
+def _unsaved(
+    optimizers: Sequence[torch.optim.Optimizer], holders: Sequence[object], parts: Mapping[str, Stateful]
+) -> str | None:
+    held = {id(value) for holder in holders for _, value in contents("", holder)}
+    # An optimizer does not know its schedulers, so only the garbage collector can list them.
+    for each in gc.get_objects():
+        is_ours = issubclass(type(each), LRScheduler) and getattr(each, "optimizer", None) in optimizers
+        if is_ours and id(each) not in held and not _shows_in(parts, each):
+            return type(each).__name__
+    return None
+
+
+def _shows_in(parts: Mapping[str, Stateful], scheduler: Any) -> bool:
+    """Whether a part saves the scheduler without holding it, as through a global variable."""
+    if not hasattr(scheduler, "last_epoch"):
+        return False
+    last_epoch, scheduler.last_epoch = scheduler.last_epoch, _MARK
+    try:
+        trees = [part.state_dict() for part in parts.values()]
+        return any(isinstance(leaf, int) and leaf == _MARK for _, leaf in leaves("", trees))
+    finally:
+        scheduler.last_epoch = last_epoch
