@@ -84,6 +84,7 @@ impl<R: Replica> Job<R> {
         let pushed = unsafe { self.process.link.voice.arena.push(&mut submissions.queued, place, &signature) };
         pushed.ok_or_else(|| Error::Misuse("too many tensors in one step".into()))?;
         let key = Key::of(&signature);
+        self.machine.note_submission(key);
         signature.clear();
         submissions.scratch = signature;
         Ok(Handle { offer, key })

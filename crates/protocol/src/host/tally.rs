@@ -95,6 +95,10 @@ impl Tally {
         self.contradictory
     }
 
+    pub fn has_repeated(&self, seat: usize) -> bool {
+        self.repeats.iter().any(|(by, _)| *by == seat)
+    }
+
     /// Whether every seat has submitted every tensor, once.
     pub fn is_uniform(&self) -> bool {
         !self.contradictory && self.counts.iter().all(|count| *count == self.slots.len())

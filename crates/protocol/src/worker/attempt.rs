@@ -1,5 +1,6 @@
 //! The worker's part in one attempt: submitting, waiting for results, and learning the outcome.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -46,6 +47,9 @@ pub struct LocalAttempt<B> {
     outcome: Option<Outcome<B>>,
     /// A call of the user's has failed with the attempt's mismatch.
     raised: bool,
+    submitted: BTreeSet<Key>,
+    /// A tensor was submitted twice, so the attempt will be aborted. Until then, its result is that of the first.
+    has_repeat: bool,
 }
 
 impl<B> LocalAttempt<B> {
@@ -118,6 +122,8 @@ impl<B> Worker<B> {
             phase: Phase::Computing,
             outcome,
             raised: false,
+            submitted: BTreeSet::new(),
+            has_repeat: false,
         };
         self.replica.audit(process, attempt.start.duty)?;
         process.begin_attempt(&attempt);
@@ -211,7 +217,17 @@ impl<B> Worker<B> {
         Ok(())
     }
 
-    /// Waits for the result of one tensor, which ties the step. It is ready once the process has that result.
+    /// The user has submitted the tensor with this key.
+    pub fn note_submission(&mut self, key: Key) {
+        if let Some(attempt) = &mut self.attempt {
+            attempt.has_repeat |= !attempt.submitted.insert(key);
+            // The agent must hear of the next wait, even if the last was for the same key.
+            attempt.phase = Phase::Computing;
+        }
+    }
+
+    /// Waits for the result of one tensor, which ties the step. It is ready once the process has that result. After a
+    /// repeated submission, it waits for the attempt to be aborted.
     pub fn poll_result<P: Process<Buffer = B>>(&mut self, process: &mut P, key: Key) -> Result<Poll<()>, P::Error> {
         let attempt = self.update_attempt(process)?;
         attempt.tied = true;
@@ -220,7 +236,7 @@ impl<B> Worker<B> {
             Some(Outcome::Aborted(refusal)) => return Err(Error::Refused(refusal.clone()).into()),
             Some(Outcome::Forgotten) => return Err(Error::Refused(Refusal::ByJob).into()),
             Some(Outcome::Agreed { .. }) => return Err(Error::NoAttempt.into()),
-            None if process.has_result(key) => return Ok(Poll::Ready(())),
+            None if process.has_result(key) && !attempt.has_repeat => return Ok(Poll::Ready(())),
             None => {}
         }
         if attempt.phase != Phase::Waiting(key) {

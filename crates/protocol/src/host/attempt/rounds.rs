@@ -154,8 +154,10 @@ impl Attempt {
             return;
         }
         let result = ToWorker::Result { attempt: self.id, round: self.buffer(round) };
-        for seat in &mut self.seats {
-            if matches!(seat.posture, Posture::Waiting(key) if self.tally.round_of(key) == Some(round)) {
+        for (index, seat) in self.seats.iter_mut().enumerate() {
+            let is_awaited = matches!(seat.posture, Posture::Waiting(key) if self.tally.round_of(key) == Some(round));
+            // A member that has submitted a tensor twice waits on, for the mismatch.
+            if is_awaited && !self.tally.has_repeated(index) {
                 seat.posture = Posture::Computing;
                 cx.tell(seat.serial, result.clone());
             }
