@@ -90,8 +90,9 @@ class Job:
         """Waits until every step that this worker has applied is committed, and gives their receipts to `on_commit`.
 
         Returns:
-            `False` if steps that it had applied were given up since the last flush, or are still in its state. The
-            state is then not the job's until the loop has loaded it again. Otherwise `True`.
+            `False` if steps that it had applied were given up since the last flush, or are still in its state, or
+            if `join` has returned without the job's state. The state is then not the job's until the loop has loaded
+            it. Otherwise `True`.
         """
         is_saved = self._native.flush()
         self._callbacks.report_resizes()

@@ -74,6 +74,13 @@ impl<R: Replica> Job<R> {
             _embedded: embedded,
         };
         job.wait_until("the job's state", Worker::poll_join)?;
+        if !job.machine.has_loaded() {
+            tell_user(&format!(
+                "warning: worker {} has not loaded the job's state, and has only its own initial one\n\
+                 hint: publish the state only if the loop ends as \"finished\"",
+                job.process.name
+            ));
+        }
         Ok(job)
     }
 
@@ -93,7 +100,7 @@ impl<R: Replica> Job<R> {
     }
 
     /// Waits until every step that this worker has applied is committed. Returns `false` if some have been given up
-    /// since the last flush, or are still in the state. `next_step` loads the state again.
+    /// since the last flush, or are still in the state, or if no state of the job's was ever loaded. `next_step` loads it.
     pub fn flush(&mut self) -> Result<bool, Error> {
         self.check_is_open()?;
         self.wait_with_receipts("its steps to be saved", Worker::poll_flush)

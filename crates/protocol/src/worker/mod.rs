@@ -165,14 +165,14 @@ impl<B> Worker<B> {
     }
 
     /// Waits until everything in the worker's state is committed or given up. Returns `false` if a step that it had
-    /// applied has been given up since the last flush, or is still in its state.
+    /// applied has been given up since the last flush, or is still in its state, or if the state has never been the job's.
     pub fn poll_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
         self.replica.set_may_be_borrowed(true);
         if self.poll_committed(process)?.is_pending() {
             return Ok(Poll::Pending);
         }
         self.replica.handle_flushed();
-        Ok(Poll::Ready(!self.receipts.take_has_lost_steps() && !self.replica.is_given_up()))
+        Ok(Poll::Ready(!self.receipts.take_has_lost_steps() && !self.replica.is_given_up() && self.has_loaded()))
     }
 
     fn poll_committed<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
@@ -197,6 +197,11 @@ impl<B> Worker<B> {
             self.handle_anytime(process, message)?;
         }
         Ok(if self.receipts.is_empty() && self.replica.is_wrong() { Poll::Ready(()) } else { Poll::Pending })
+    }
+
+    /// Whether the user's own initial state has been replaced by one of the job's.
+    pub fn has_loaded(&self) -> bool {
+        !self.replica.is_initial()
     }
 
     /// The last step in the worker's state.

@@ -41,6 +41,17 @@ fn a_loop_that_goes_further_than_the_finished_job_waits_for_its_state() {
 }
 
 #[test]
+fn a_flush_does_not_vouch_for_a_state_that_was_never_loaded() {
+    for message in [missed_end(false), ToWorker::End(Ending::Preempted)] {
+        let mut script = Script::default();
+        script.hear([message]);
+        assert_eq!(script.worker.poll_join(&mut script.process), Ok(Poll::Ready(())));
+        assert_eq!(script.next_step(Some(9)), Ok(Next::Ended(Rest::Left)));
+        assert_eq!(script.worker.poll_flush(&mut script.process), Ok(Poll::Ready(false)));
+    }
+}
+
+#[test]
 fn a_state_that_arrives_after_all_is_used() {
     let mut script = Script::default();
     assert_eq!(script.hear([missed_end(false), committed(8), load(8, false)]).next_step(Some(9)), Ok(Next::Pending));
