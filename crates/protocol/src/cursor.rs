@@ -73,10 +73,28 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// How many samples the member of this rank should get.
-    pub fn quota(&self, batch: u64, rank: u64, members: u64) -> u64 {
-        self.global_batch.map_or(batch, |total| total / members + u64::from(rank < total % members))
+    /// How many samples each member gets in a step, given the members' batches in rank order and the samples that are
+    /// `left`. A last step that is short is shared as evenly as the batches allow.
+    pub fn quotas(&self, batches: &[u64], left: Option<u64>) -> Vec<u64> {
+        let members = batches.len() as u64;
+        let share = |total: u64, rank: u64| total / members + u64::from(rank < total % members);
+        let full = |(batch, rank): (&u64, u64)| self.global_batch.map_or(*batch, |total| share(total, rank));
+        let mut quotas: Vec<u64> = batches.iter().zip(0..).map(full).collect();
+        let Some(mut left) = left.filter(|left| *left < total(&quotas)) else { return quotas };
+        // What a small batch can't take, and what is left by rounding, goes to the larger batches and the lower ranks.
+        let mut ranks: Vec<usize> = (0..quotas.len()).rev().collect();
+        ranks.sort_by_key(|rank| quotas[*rank]);
+        for (rank, unserved) in ranks.into_iter().zip((1..=members).rev()) {
+            quotas[rank] = quotas[rank].min(left / unserved);
+            left -= quotas[rank];
+        }
+        quotas
     }
+}
+
+/// The sum of some counts of samples.
+pub fn total(counts: &[u64]) -> u64 {
+    counts.iter().copied().fold(0, u64::saturating_add)
 }
 
 /// The consumed samples are exactly `0..next` less `owed`.
@@ -90,6 +108,18 @@ pub struct Cursor {
 impl Cursor {
     pub fn is_exhausted(&self, pace: Pace) -> bool {
         self.owed.is_empty() && pace.limit.is_some_and(|limit| self.next >= limit)
+    }
+
+    /// How many samples are not consumed yet, if the job has a limit.
+    pub fn left(&self, pace: Pace) -> Option<u64> {
+        Some(pace.limit?.saturating_sub(self.next).saturating_add(self.owed.len()))
+    }
+
+    /// The most members that the next step can have if each is to get a sample. A global batch is the user's own choice,
+    /// and limits nothing before the last step.
+    pub fn most_members(&self, pace: Pace) -> usize {
+        let is_limiting = |left: &u64| *left > 0 && pace.global_batch.is_none_or(|batch| *left <= batch);
+        self.left(pace).filter(is_limiting).and_then(|left| usize::try_from(left).ok()).unwrap_or(usize::MAX)
     }
 
     /// Consumes the first `count` samples that are left, or all of them if there are fewer.
@@ -132,7 +162,9 @@ impl Deal {
     /// Deals to members in rank order, each given as its batch and what it held in the attempt before, if that was
     /// at the same step. A member keeps a hand that is still the right size, so that its gradients can be carried.
     pub fn new(cursor: &Cursor, pace: Pace, members: &[(u64, Option<&Samples>)]) -> Self {
-        let quota = |rank: usize| pace.quota(members[rank].0, rank as u64, members.len() as u64);
+        let batches: Vec<u64> = members.iter().map(|(batch, _)| *batch).collect();
+        let quotas = pace.quotas(&batches, cursor.left(pace));
+        let quota = |rank: usize| quotas[rank];
         let kept = |rank: usize| members[rank].1.filter(|hand| hand.len() == quota(rank));
         let mut after = cursor.clone();
         after.consume(&(0..members.len()).filter_map(kept).flat_map(|hand| hand.0.iter().cloned()).collect());
@@ -165,6 +197,17 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_short_step_leaves_nobody_without_a_sample_while_there_are_enough(
+            batches in proptest::collection::vec(1..9u64, 1..9),
+            left in 1..80u64,
+        ) {
+            let quotas = Pace::default().quotas(&batches, Some(left));
+            prop_assert_eq!(total(&quotas), left.min(total(&batches)));
+            prop_assert!(quotas.iter().zip(&batches).all(|(quota, batch)| quota <= batch));
+            prop_assert!(left < batches.len() as u64 || !quotas.contains(&0));
+        }
+
         #[test]
         fn every_sample_is_consumed_once_whoever_is_lost(
             global_batch in proptest::option::of(1..20u64),

@@ -110,6 +110,8 @@ pub struct AttemptStart {
     pub duty: Duty,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],
+    /// The same for a last step that has fewer samples.
+    pub short_seat: [u64; 3],
 }
 
 /// Which slices of its state after `step` a worker copies, and what it hashes to prove the snapshot.

@@ -187,7 +187,18 @@ impl Record {
     }
 
     pub fn can_step(&self) -> bool {
-        !self.is_over() && self.deal.hands.len() >= self.limits.min_workers.max(1) as usize
+        let members = self.deal.hands.len();
+        !self.is_over() && members >= self.min_members() && members <= self.cursor.most_members(self.pace)
+    }
+
+    /// The fewest members that the next step needs: `--min-workers`, unless fewer samples than that are left.
+    pub fn min_members(&self) -> usize {
+        (self.limits.min_workers.max(1) as usize).min(self.cursor.most_members(self.pace))
+    }
+
+    /// The most members that it may have: `--max-workers`, unless fewer samples than that are left.
+    pub fn max_members(&self) -> usize {
+        (self.limits.max_workers as usize).min(self.cursor.most_members(self.pace))
     }
 
     /// An agreed step that is pending or still in the log.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use instep_protocol::cursor::Pace;
+use instep_protocol::cursor::{Pace, total};
 use instep_protocol::local::Introduction;
 use instep_protocol::message::Rest;
 use instep_protocol::worker::{Next, TimeWaited, Worker};
@@ -153,7 +153,12 @@ impl<R: Replica> Job<R> {
     pub fn upcoming(&self, k: usize) -> Vec<Samples> {
         let Some(start) = &self.process.last_start else { return Vec::new() };
         let mut cursor = start.after.clone();
-        (0..k).map(|_| start.seat.map(|count| cursor.take(count, self.pace))).map(|[_, ours, _]| ours).collect()
+        let mut deal = || {
+            let is_short = cursor.left(self.pace).is_some_and(|left| left < total(&start.seat));
+            let counts = if is_short { start.short_seat } else { start.seat };
+            counts.map(|count| cursor.take(count, self.pace))
+        };
+        (0..k).map(|_| deal()).map(|[_, ours, _]| ours).collect()
     }
 
     /// Leaves for other work. The job goes on, and `next_step` catches up with it.

@@ -31,7 +31,7 @@ impl Aborts {
         self.counts.retain(|worker, _| self.agreed == record.agreed && record.membership.contains(*worker));
         let has_failed = |count: &u32| *count >= REMOVED_AT;
         let staying = record.membership.len() - self.counts.values().filter(|count| has_failed(count)).count();
-        if staying + spares < record.limits.min_workers.max(1) as usize {
+        if staying + spares < record.min_members() {
             return Vec::new();
         }
         self.counts.extract_if(.., |_, count| has_failed(count)).map(|(worker, _)| worker).collect()

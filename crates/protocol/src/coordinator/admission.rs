@@ -117,6 +117,7 @@ impl Admission {
         if self.asked.is_some_and(|at| !cx.record.can_step() || cx.since(at) >= patience) {
             self.add_operators(cx, &mut proposal);
         }
+        add_surplus(cx, &mut proposal);
         if !cx.record.can_step() && has_gathered(cx, is_data_lost) {
             self.add_joins(cx, liveness, &mut proposal, |_| true);
         }
@@ -161,7 +162,7 @@ impl Admission {
         }
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         proposal.because("no member's host can save a step");
-        if membership.len() >= cx.record.limits.max_workers as usize {
+        if membership.len() >= cx.record.max_members() {
             proposal.leave.extend(membership.workers().last());
         }
         self.add_joins(cx, liveness, &mut proposal, can_write);
@@ -172,7 +173,7 @@ impl Admission {
     fn relieve_stall(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
         let stall = liveness.first_step_stall(cx)?;
         let membership = &cx.record.membership;
-        let is_full = membership.len() >= cx.record.limits.max_workers as usize;
+        let is_full = membership.len() >= cx.record.max_members();
         let wait = if is_full { SWAP_AFTER } else { ADMIT_AFTER };
         if stall.lasted < wait.max(Liveness::lateness(cx)) * (1 << self.swaps.min(8)) {
             return None;
@@ -241,8 +242,8 @@ impl Admission {
         follows: impl Fn(&HostInfo) -> bool,
     ) {
         let record = &cx.record;
-        let staying = record.membership.len() - proposal.leave.len();
-        let mut room = (proposal.limits.unwrap_or(record.limits).max_workers as usize).saturating_sub(staying);
+        let mut count = record.membership.len() - proposal.leave.len();
+        let most = proposal.limits.unwrap_or(record.limits).max_workers as usize;
         let mut pace = (!record.membership.is_empty()).then_some(record.pace);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = record.stopped || proposal.stop || record.cursor.is_exhausted(roster.pace);
@@ -255,9 +256,9 @@ impl Admission {
                 let worker = WorkerId { host: peer.info().id, serial: member.serial };
                 !liveness.is_barred(cx.now, worker) && !record.membership.contains(worker)
             });
-            members.truncate(room);
+            members.truncate(most.min(record.cursor.most_members(roster.pace)).saturating_sub(count));
             if !members.is_empty() {
-                room -= members.len();
+                count += members.len();
                 pace = Some(roster.pace);
                 proposal.because(format!("{} joined from {}", members.len(), peer.info().name));
                 proposal.join.push(Crew { host: peer.info().clone(), members });
@@ -266,6 +267,27 @@ impl Admission {
             }
         }
     }
+}
+
+/// If fewer samples than members are left, the surplus members sit the last step out as spares. Those that stay are
+/// spread over the hosts, since a host without a member has to fetch the step's results afterwards.
+fn add_surplus(cx: &Context, proposal: &mut Proposal) {
+    let record = &cx.record;
+    let most = record.cursor.most_members(record.pace);
+    if record.is_over() || record.membership.len() - proposal.leave.len() <= most {
+        return;
+    }
+    let mut members = Vec::new();
+    for crew in &record.membership.crews {
+        let is_silent = !cx.fleet.is_heard(cx.now, crew.host.id);
+        for (index, worker) in crew.workers().filter(|worker| !proposal.leave.contains(worker)).enumerate() {
+            members.push(((is_silent, record.newcomers.contains(&worker), index), worker));
+        }
+    }
+    members.sort_by_key(|(precedence, _)| *precedence);
+    proposal
+        .because(format!("{} became spares, since the samples that are left suffice for {most}", members.len() - most));
+    proposal.leave.extend(members.into_iter().skip(most).map(|(_, worker)| worker));
 }
 
 /// The hosts that follow the next attempt without being members of it.

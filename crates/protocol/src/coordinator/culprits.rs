@@ -60,7 +60,7 @@ impl Culprits {
         let only_newcomers = has_veterans && culprits.is_subset(&record.newcomers);
         let named_hosts: BTreeSet<HostId> = self.named.iter().map(|worker| worker.host).collect();
         let spares = spares.filter(|spare| !named_hosts.contains(&spare.host)).count();
-        let are_needed = others + spares < record.limits.min_workers as usize;
+        let are_needed = others + spares < record.min_members();
         let has_moved = self.note_sides(record, &mismatch) && !only_newcomers;
         if !only_newcomers || are_needed {
             self.in_a_row += 1;

@@ -158,7 +158,7 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
             return None;
         }
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
-        let (members, least) = (record.membership.len(), record.limits.min_workers);
+        let (members, least) = (record.membership.len(), record.min_members());
         if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
             return Some(trouble);
         }

@@ -284,7 +284,7 @@ impl Liveness {
         };
         let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
         let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
-        let spare = members.len().saturating_sub(proposal.leave.len() + record.limits.min_workers as usize);
+        let spare = members.len().saturating_sub(proposal.leave.len() + record.min_members());
         // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
         let began_apart = record.step(record.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
         let may_go =
@@ -377,7 +377,7 @@ impl Liveness {
         });
         // If the job can't go on without them, removing them gains nothing, and `status` would no longer name them.
         let staying = record.membership.len().saturating_sub(proposal.leave.len() + stuck.len());
-        if stuck.is_empty() || staying + self.ready_learners(cx).count() < record.limits.min_workers as usize {
+        if stuck.is_empty() || staying + self.ready_learners(cx).count() < record.min_members() {
             return;
         }
         for straggler in stuck {

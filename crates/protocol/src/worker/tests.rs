@@ -215,6 +215,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         after: Cursor::default(),
         duty: SHARE,
         seat: [0, 2, 2],
+        short_seat: [0, 2, 2],
     }
 }
 

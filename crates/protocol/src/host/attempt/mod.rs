@@ -10,6 +10,7 @@ use super::tally::Tally;
 use super::{Action, Context, Team};
 use crate::audit::{Audit, Duty, Hashes};
 use crate::catalogue::Catalogue;
+use crate::cursor::total;
 use crate::local::{ARENA_TENSORS, AttemptStart, Finish};
 use crate::message::{Cadence, Closing, Progress, Report, Stage, ToLeader, Trouble};
 use crate::mismatch::{Conduct, Posture, Tenure};
@@ -135,12 +136,10 @@ impl Attempt {
     pub fn opening(&self, cx: &Context, seat: usize) -> AttemptStart {
         let (record, Seat { rank, duty, .. }) = (&cx.record, &self.seats[seat]);
         let members = record.membership.crews.iter().flat_map(|crew| &crew.members);
-        let mut deal = [0; 3];
-        for (other, member) in members.enumerate() {
-            let samples = &mut deal[(other.cmp(rank) as i8 + 1) as usize];
-            *samples =
-                record.pace.quota(member.batch, other as u64, record.deal.hands.len() as u64).saturating_add(*samples);
-        }
+        let batches: Vec<u64> = members.map(|member| member.batch).collect();
+        let around = |quotas: Vec<u64>| [total(&quotas[..*rank]), quotas[*rank], total(&quotas[rank + 1..])];
+        let full = around(record.pace.quotas(&batches, None));
+        let left_at_last = record.deal.after.left(record.pace).and_then(|left| left.checked_rem(total(&full)));
         AttemptStart {
             attempt: self.id,
             step: self.step,
@@ -151,7 +150,8 @@ impl Attempt {
             total_samples: record.deal.total(),
             after: record.deal.after.clone(),
             duty: *duty,
-            seat: deal,
+            seat: full,
+            short_seat: around(record.pace.quotas(&batches, left_at_last)),
         }
     }
 

@@ -188,7 +188,7 @@ impl Snapshots {
     pub fn found(&mut self, cx: &mut Context) {
         let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
         if self.may_order(cx)
-            && present >= cx.record.limits.min_workers as usize
+            && present >= cx.record.min_members()
             && let Some((sources, bytes)) = Sources::of_founder(cx)
         {
             self.state_bytes = bytes;

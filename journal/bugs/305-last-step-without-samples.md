@@ -1,0 +1,17 @@
+# 305: A worker was offered the last step without samples
+
+**Status:** fixed.
+
+**How it showed.** Four workers ran the README's loop with `batch=8` and `samples=100`. Rank 0 got the last four samples, and the others none. Their
+mean over nothing was NaN, and the job finished with a model that was all NaN.
+
+**Cause.** The samples were handed out in rank order, a full batch at a time.
+
+**Fix.** A short last step is shared as evenly as the batches allow, with `global_batch` too, and `job.upcoming` predicts that. If fewer samples than members
+are left, no attempt runs until an ordinary change of epoch has made the surplus members spares. They replay the step and finish with the others. The members that
+stay are spread over the hosts. `--min-workers` counts only up to the number of samples that are left. So every member still contributes to every collective.
+
+**Test.** `tests/test_last_step.py`, whose test of the sharing fails without the fix. Scenario 305 passes.
+
+**Cost.** At most one more epoch at the end of a job. A host that has no member in that step fetches its results afterwards. The last step may run with fewer
+members than `--min-workers`. The agent's message that opens an attempt has a new field.

@@ -1,0 +1,39 @@
+"""The last step of `samples` may be short, and still gives a sample to every worker that takes part in it."""
+
+import pytest
+
+import instep
+from harness import log
+
+
+def consume(**pace):
+    state = {"samples": 0}
+
+    def apply(update):
+        state["samples"] += int(update["samples"])
+
+    with instep.join(state, apply, **pace) as job:
+        for step in job.steps():
+            log("offered", worker=job.worker, step=step.number, samples=step.samples, next=job.upcoming(1)[0])
+            step.submit("samples", len(step.samples), "sum")
+            if receipt := step.commit():
+                log("receipt", step=receipt.step, samples=receipt.samples)
+    log("ended", outcome=job.outcome, samples=state["samples"])
+
+
+@pytest.mark.parametrize("pace", [{"batch": 8}, {"global_batch": 32}], ids=["batch", "global_batch"])
+@pytest.mark.parametrize(("samples", "last"), [(102, [1, 1, 2, 2]), (98, [1, 1]), (97, [1])])
+def test_a_short_last_step_is_shared_evenly_and_surplus_members_sit_it_out(cluster, pace, samples, last):
+    cluster.coordinator(min_workers=4)
+    cluster.finish(*(cluster.host(consume, 2, {"samples": samples} | pace) for _ in range(2)))
+    receipts = cluster.events("receipt")
+    assert sorted(sample for receipt in receipts for sample in receipt.samples) == list(range(samples))
+    assert sorted(len(receipt.samples) for receipt in receipts if receipt.step == 4) == last
+    assert all(offer.samples for offer in cluster.events("offered"))
+    assert [(end.outcome, end.samples) for end in cluster.events("ended")] == [("finished", samples)] * 4
+
+
+def test_upcoming_predicts_a_short_last_step(cluster):
+    cluster.finish(cluster.host(consume, 4, {"batch": 8, "samples": 102}))
+    predicted = {offer.worker: offer.next for offer in cluster.events("offered", step=3)}
+    assert predicted == {offer.worker: offer.samples for offer in cluster.events("offered", step=4)}
