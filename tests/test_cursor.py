@@ -52,7 +52,8 @@ def test_finite_samples_end_the_job_with_each_consumed_once(cluster, pace):
 def test_fewer_samples_than_workers_take_one_step(cluster):
     cluster.run(train, hosts=2, workers=2, args={"batch": 1, "samples": 3})
     chronicle.check(cluster)
-    assert sorted(receipt.samples for receipt in cluster.events("receipt")) == [[], [0], [1], [2]]
+    assert sorted(receipt.samples for receipt in cluster.events("receipt")) == [[0], [1], [2]]
+    assert [(end.outcome, end.step) for end in cluster.events("ended")] == [("finished", 1)] * 4
 
 
 def test_a_job_whose_samples_are_used_up_does_nothing_more_until_it_is_given_more(cluster):
