@@ -8,8 +8,9 @@ export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 # A test is a cluster of several processes, and a starved one loses members.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 OWN_CORES_JOBS ?= $(shell echo $$(( $$(nproc) < 8 ? 1 : $$(nproc) / 8 )))
+SCENARIO_JOBS ?= $(shell echo $$(( $(TEST_JOBS) < 5 ? $(TEST_JOBS) : 5 )))
 
-.PHONY: build demo wheel test lint format test-rust test-python tools clean
+.PHONY: build demo wheel test lint format test-rust test-python test-scenarios attacks tools network-tools clean
 .NOTPARALLEL:
 
 build: .venv/run.installed
@@ -26,7 +27,7 @@ demo: build tools
 wheel: .venv/created
 	$(BIN)/pip wheel --no-deps --wheel-dir dist .
 
-test: lint test-rust test-python
+test: lint test-rust test-python test-scenarios
 
 lint: .venv/run.installed .venv/lint.installed .venv/test.installed
 	cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 || rustup component add rustfmt clippy
@@ -44,10 +45,19 @@ format: .venv/lint.installed
 test-rust: tools
 	cargo test --workspace --exclude instep-python
 
-test-python: build tools s3-server .venv/test.installed
-	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone and not own_cores'
+test-python: build tools network-tools s3-server .venv/test.installed
+	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal -m 'not alone and not own_cores and not scenario'
 	$(BIN)/pytest -n $(OWN_CORES_JOBS) --dist worksteal -m own_cores --share-out-cores
-	$(BIN)/pytest -m alone
+	$(BIN)/pytest -m 'alone and not scenario'
+
+# The scenarios whose bugs are open. Pytest exits with 5 if there is none to select.
+test-scenarios: build tools network-tools s3-server .venv/test.installed
+	$(BIN)/pytest -rsx tests/test_open_scenarios.py -n $(SCENARIO_JOBS) --dist worksteal -m 'not alone' || [ $$? = 5 ]
+	$(BIN)/pytest -rsx tests/test_open_scenarios.py -m alone || [ $$? = 5 ]
+
+# Every scenario, in about 20 minutes. For example ARGS='304 305', or ARGS=--control.
+attacks: build tools network-tools s3-server .venv/test.installed
+	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
 .PHONY: bench
 # For example ARGS=--quick. benchmarks/peers/README.md has the rest.
@@ -62,6 +72,9 @@ planted: tools
 
 tools:
 	scripts/install-tools.sh
+
+network-tools:
+	scripts/install-network-tools.sh
 
 .PHONY: s3-server
 # Not optimized, so that it shares what `test-rust` has built.

@@ -1,0 +1,61 @@
+"""Runs the scenarios in this folder against the `instep` that is installed beside this Python.
+
+    .venv/bin/python tests/attacks/run.py           all of them
+    .venv/bin/python tests/attacks/run.py 3 16      only these
+
+Each scenario opens by saying what it does and what counts as right. Some need etcd or s3_server, on PATH or in
+./.tools/bin (`make tools s3-server`), PyTorch, or `cc`. A scenario that cannot be set up counts as failed.
+"""
+
+import argparse
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+FOLDER = Path(__file__).resolve().parent
+SCENARIOS = dict(sorted((int(path.name.split("_")[0]), path) for path in FOLDER.glob("[0-9]*_*.py")))
+LIMIT_S = 600
+
+
+def run(path, flags):
+    """Returns whether the scenario passed, and what to print."""
+    began = time.monotonic()
+    command = [sys.executable, "-B", path, *flags]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            output = process.communicate(timeout=LIMIT_S)[0]
+        except subprocess.TimeoutExpired:
+            process.terminate()
+            output = process.communicate()[0] + f"it did not end in {LIMIT_S} s"
+    verdict = {0: "passed", 1: "FAILED"}.get(process.returncode, "NOT SET UP")
+    said = "; ".join(reversed(output.splitlines()))
+    return process.returncode == 0, f"{path.stem:<44} {verdict:<10} {time.monotonic() - began:3.0f} s  {said}"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("numbers", nargs="*", type=int, metavar="NUMBER", help="the scenarios to run (default: all)")
+    parser.add_argument("--control", action="store_true", help="leave out each scenario's trigger; all should pass")
+    parser.add_argument("--keep", action="store_true", help="keep the logs and disks, and say where they are")
+    parser.add_argument("--jobs", type=int, default=5, metavar="N", help="how many to run at once (default: 5)")
+    arguments = parser.parse_args()
+    if unknown := set(arguments.numbers) - set(SCENARIOS):
+        parser.error(f"there is no scenario {min(unknown)}")
+    if not Path(sys.executable).with_name("instep").exists():
+        parser.error(f"there is no `instep` beside {sys.executable}")
+
+    paths = [SCENARIOS[number] for number in arguments.numbers or SCENARIOS]
+    flags = ["--control"] * arguments.control + ["--keep"] * arguments.keep
+    passed = 0
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        for good, line in pool.map(lambda path: run(path, flags), paths):
+            passed += good
+            print(line, flush=True)
+    print(f"{passed} passed, {len(paths) - passed} failed")
+    return int(passed < len(paths))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
