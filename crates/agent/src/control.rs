@@ -73,7 +73,7 @@ impl Control {
     ) -> Result<Self, Error> {
         let (desk, events) = Desk::new();
         let (me, security) = (host.id, options.security.clone());
-        let heap = Heap::create().map_err(failed_to("map shared memory (is `ulimit -v` set?)"))?;
+        let heap = Heap::create().map_err(failed_to("map shared memory (is `ulimit -v` or `ulimit -f` set?)"))?;
         let shelf = Arc::new(Shelf::new(heap));
         let (plane, inbox) = Plane::new(me, security.clone(), desk.clone());
         data.spawn(plane.run());

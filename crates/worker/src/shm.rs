@@ -8,21 +8,42 @@
 //! Nothing here can stop another process from writing bytes while we read them. So they are only ever read as plain
 //! bytes, for which any value is valid, and whatever is parsed is first copied out.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, PoisonError};
 
 use instep_protocol::local::ARENA_TENSORS;
 use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
+use rustix::process::Resource;
 
 const LARGEST_PAGE: usize = 64 << 10;
 pub const HEAP_BYTES: u64 = 1 << 40;
 /// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
 const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
 pub const SLICES: Range<u64> = ARENA_TENSORS.end..2 * ARENA_TENSORS.end;
+
+/// Mappings are placed upwards from here, far from the addresses that anything else is given. The kernel would place
+/// them downwards, and the part of each that outlives it would then leave a gap that is just too small for the next.
+const LOWEST_ADDRESS: usize = 1 << 44;
+/// The start and the end of each mapping of this process, or of the part that has outlived it.
+static ADDRESSES_IN_USE: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+
+/// The lowest address at which `len` bytes fit among those in use.
+fn first_gap(in_use: &BTreeMap<usize, usize>, len: usize) -> usize {
+    let mut candidate = LOWEST_ADDRESS;
+    for (&start, &end) in in_use.range(LOWEST_ADDRESS..) {
+        if start.saturating_sub(candidate) >= len {
+            break;
+        }
+        candidate = end.next_multiple_of(LARGEST_PAGE);
+    }
+    candidate
+}
 
 #[derive(Debug)]
 pub struct Mapping {
@@ -40,6 +61,14 @@ unsafe impl Sync for Mapping {}
 
 impl Mapping {
     pub fn create(name: &str, len: u64) -> io::Result<Self> {
+        // Beyond the limit, the kernel would end the process with SIGXFSZ.
+        if let Some(limit) = rustix::process::getrlimit(Resource::Fsize).current.filter(|limit| *limit < len) {
+            return Err(io::Error::other(format!(
+                "shared memory is a sparse file of {} GiB, and the limit on the size of files is {limit} bytes\n\
+                 hint: lift it with `ulimit -f unlimited`; the file takes no room on any disk",
+                len >> 30
+            )));
+        }
         let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         rustix::fs::ftruncate(&file, len)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
@@ -49,13 +78,16 @@ impl Mapping {
     pub fn open(file: OwnedFd, writable: bool) -> io::Result<Self> {
         let len = rustix::fs::fstat(&file)?.st_size as u64;
         let access = if writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::READ };
-        // SAFETY: the kernel picks the address, so nothing of ours is replaced, and the advice changes no contents.
+        let mut in_use = ADDRESSES_IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+        let hint = std::ptr::without_provenance_mut(first_gap(&in_use, len as usize));
+        // SAFETY: the address is only a hint, so nothing of ours is replaced, and the advice changes no contents.
         let base = unsafe {
-            let base = rustix::mm::mmap(std::ptr::null_mut(), len as usize, access, MapFlags::SHARED, &file, 0)?;
+            let base = rustix::mm::mmap(hint, len as usize, access, MapFlags::SHARED, &file, 0)?;
             // A core dump would fill in every hole.
             rustix::mm::madvise(base, len as usize, Advice::LinuxDontDump).ok();
             base
         };
+        in_use.insert(base.addr(), base.addr() + len as usize);
         Ok(Self {
             file,
             base: NonNull::new(base.cast()).ok_or(io::ErrorKind::OutOfMemory)?,
@@ -112,6 +144,12 @@ impl Drop for Mapping {
         let kept = (*self.lent.get_mut() as usize).next_multiple_of(LARGEST_PAGE).min(self.len as usize);
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        let mut in_use = ADDRESSES_IN_USE.lock().unwrap_or_else(PoisonError::into_inner);
+        let start = self.base.addr().get();
+        in_use.remove(&start);
+        if kept > 0 {
+            in_use.insert(start, start + kept);
+        }
         // SAFETY: it is our mapping, and every slice of it borrows from `self` or lies in the part that is replaced,
         // in one go. Either call fails, harmlessly, if its part is empty.
         unsafe {
@@ -219,4 +257,18 @@ pub fn split_submission(queue: &[u8]) -> Option<(u64, &[u8], &[u8])> {
     let (len, rest) = rest.split_first_chunk()?;
     let (signature, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
     Some((u64::from_le_bytes(*place), signature, rest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_can_take_part_in_a_thousand_jobs_one_after_another() {
+        for _ in 0..1000 {
+            let (heap, arena) = (Mapping::create("test", HEAP_BYTES).unwrap(), Arena::create().unwrap());
+            heap.lend(0, 100);
+            arena.memory().lend(ARENA_TENSORS.start, 100);
+        }
+    }
 }
