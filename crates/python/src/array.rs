@@ -36,7 +36,7 @@ const EXTENSION: u8 = 0;
 const BUILT_IN_TYPES: c_int = 24;
 
 /// The first six are in the order of [`DType`].
-static ELEMENTS: [Element; 13] = [
+static ELEMENTS: [Element; 19] = [
     element(["F16", "float16"], b'f', 2, Some(DType::F16)),
     element(["BF16", "bfloat16"], EXTENSION, 2, Some(DType::Bf16)),
     element(["F32", "float32"], b'f', 4, Some(DType::F32)),
@@ -50,6 +50,12 @@ static ELEMENTS: [Element; 13] = [
     element(["U16", "uint16"], b'u', 2, None),
     element(["U8", "uint8"], b'u', 1, None),
     element(["BOOL", "bool"], b'b', 1, None),
+    element(["C64", "complex64"], b'c', 8, None),
+    element(["F8_E4M3", "float8_e4m3fn"], EXTENSION, 1, None),
+    element(["F8_E5M2", "float8_e5m2"], EXTENSION, 1, None),
+    element(["F8_E4M3FNUZ", "float8_e4m3fnuz"], EXTENSION, 1, None),
+    element(["F8_E5M2FNUZ", "float8_e5m2fnuz"], EXTENSION, 1, None),
+    element(["F8_E8M0", "float8_e8m0fnu"], EXTENSION, 1, None),
 ];
 
 impl Element {
@@ -69,11 +75,11 @@ impl Element {
             let (kind, size) = (descr.kind(), descr.itemsize());
             return ELEMENTS.iter().find(|element| element.kind == kind && element.size == size);
         }
-        let bf16 = Self::of(DType::Bf16);
-        bf16.descr(descr.py()).is_ok_and(|known| known.num() == descr.num()).then_some(bf16)
+        let mut extensions = ELEMENTS.iter().filter(|element| element.kind == EXTENSION);
+        extensions.find(|element| element.descr(descr.py()).is_ok_and(|known| known.num() == descr.num()))
     }
 
-    /// Imports `ml_dtypes` at the first bfloat16, so that other jobs start without it.
+    /// Imports `ml_dtypes` at the first of its types, so that other jobs start without it.
     pub fn descr<'py>(&self, py: Python<'py>) -> PyResult<&Bound<'py, PyArrayDescr>> {
         let descr = self.descr.get_or_try_init(py, || {
             if self.kind == EXTENSION {
@@ -149,6 +155,22 @@ pub unsafe fn view<'py>(
     data: *const [u8],
     writable: bool,
 ) -> PyResult<Bound<'py, PyUntypedArray>> {
+    // SAFETY: the caller's promise is the same.
+    unsafe { view_with_owner(&py.None().into_bound(py), element, shape, data, writable) }
+}
+
+/// A [`view`] that keeps `owner` alive, as does every slice of it. `owner` must not have the buffer protocol.
+///
+/// # Safety
+/// As for [`view`].
+pub unsafe fn view_with_owner<'py>(
+    owner: &Bound<'py, PyAny>,
+    element: &Element,
+    shape: &[u64],
+    data: *const [u8],
+    writable: bool,
+) -> PyResult<Bound<'py, PyUntypedArray>> {
+    let py = owner.py();
     if shape.iter().fold(element.size as u64, |bytes, &extent| bytes.saturating_mul(extent)) != data.len() as u64 {
         return Err(misuse(format!("{} bytes are not {}{shape:?}", data.len(), element.numpy)));
     }
@@ -169,7 +191,7 @@ pub unsafe fn view<'py>(
             ptr::null_mut(),
         );
         let array: Bound<'py, PyUntypedArray> = Bound::from_owned_ptr_or_err(py, array)?.cast_into_unchecked();
-        PY_ARRAY_API.PyArray_SetBaseObject(py, array.as_array_ptr(), py.None().into_ptr());
+        PY_ARRAY_API.PyArray_SetBaseObject(py, array.as_array_ptr(), owner.clone().into_ptr());
         Ok(array)
     }
 }

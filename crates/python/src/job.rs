@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use instep_worker::{Batch, Ending, Error, Handle, Op, Options, Rank, Refusal, Reserved, Samples, StepNumber};
+use instep_worker::{Batch, Ending, Error, Handle, Lease, Op, Options, Rank, Refusal, Reserved, Samples, StepNumber};
 use numpy::{PyArrayDescr, PyUntypedArray, PyUntypedArrayMethods};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyBaseException;
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyList;
+use pyo3::types::{PyList, PyRange};
 
 use crate::array::{self, Element, Pinned};
 use crate::error::{self, exception, misuse};
@@ -24,6 +24,16 @@ use crate::replica::PythonReplica;
 
 /// Taking the interpreter lock back can cost milliseconds, so it is kept during copies smaller than this.
 const LONG_COPY_BYTES: usize = 1 << 20;
+
+/// The most sample positions that one call makes lists of. As Python's integers they take 5 GB.
+const MOST_POSITIONS: u64 = 1 << 27;
+const MOST_UPCOMING_STEPS: usize = 1 << 20;
+
+/// The base of a buffer's array. While anything refers to it, no later step uses that memory.
+#[pyclass(frozen, module = "instep._native")]
+struct BufferOwner {
+    _lease: Lease,
+}
 
 type Worker = instep_worker::Job<PythonReplica>;
 
@@ -43,6 +53,7 @@ struct Session {
     ticket: u64,
     /// `advance` or `commit` has returned.
     finished: bool,
+    /// The user has aborted the step, or has been told that it is refused.
     aborted: bool,
     handles: Vec<Handle>,
     buffers: Vec<Option<Reserved>>,
@@ -168,6 +179,9 @@ impl Job {
         on_commit: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let py = replica.py();
+        if !batch_is_global && batch.min(samples.unwrap_or(batch)) > MOST_POSITIONS {
+            return Err(misuse(format!("batch is {batch}; a worker can have at most {MOST_POSITIONS} samples a step")));
+        }
         let mut options = Options::new(if batch_is_global { Batch::Global(batch) } else { Batch::PerWorker(batch) });
         options.samples = samples;
         options.timeout = Duration::try_from_secs_f64(timeout).map_err(|error| misuse(format!("timeout: {error}")))?;
@@ -213,11 +227,18 @@ impl Job {
     }
 
     /// The ticket, number and samples of the next step.
-    fn next_step(&self, py: Python<'_>, until: Option<u64>) -> PyResult<Option<(u64, u64, Vec<u64>)>> {
+    fn next_step(&self, py: Python<'_>, until: Option<u64>) -> PyResult<Option<(u64, u64, Py<PyList>)>> {
         self.session.with(py, |session| {
             session.retire_ticket();
             let offer = self.between_steps(py, session, |worker| worker.next_step(until.map(StepNumber)))?;
-            Ok(offer.map(|offer| (session.ticket, offer.number.0, positions(&offer.samples))))
+            let Some(offer) = offer else { return Ok(None) };
+            if offer.samples.len() > MOST_POSITIONS {
+                return Err(misuse(format!(
+                    "global_batch gives this worker {} samples; it can have at most {MOST_POSITIONS} a step",
+                    offer.samples.len()
+                )));
+            }
+            Ok(Some((session.ticket, offer.number.0, positions(py, &offer.samples)?)))
         })
     }
 
@@ -264,8 +285,10 @@ impl Job {
         let (dtype, op) = (array::combinable(name, descr)?, operation(op, 0)?);
         self.in_step(py, ticket, |session| {
             let (reserved, data) = session.wait(py, |worker| worker.reserve(name, dtype, &shape, op))?;
+            let data = std::ptr::from_mut(data);
+            let owner = Bound::new(py, BufferOwner { _lease: session.worker.lease(&reserved) })?;
             // SAFETY: the worker gave us this memory to write, and keeps it mapped while the process lives.
-            let view = unsafe { array::view(py, Element::of(dtype), &shape, std::ptr::from_mut(data), true) }?;
+            let view = unsafe { array::view_with_owner(&owner, Element::of(dtype), &shape, data, true) }?;
             session.buffers.push(Some(reserved));
             Ok((session.buffers.len() - 1, view))
         })
@@ -285,7 +308,9 @@ impl Job {
         self.in_step(py, ticket, |session| {
             let handle = *session.handles.get(handle).ok_or_else(|| misuse("no such handle"))?;
             let worker = &mut session.worker;
-            let result = py.detach(|| worker.wait(handle)).map_err(|error| self.step_error(py, ticket, error))?;
+            let result = py.detach(|| worker.wait(handle));
+            session.aborted |= matches!(result, Err(Error::Refused(_) | Error::Mismatch(_)));
+            let result = result.map_err(|error| self.step_error(py, ticket, error))?;
             // SAFETY: the view is read-only, and is gone before the result's borrow ends.
             let view = unsafe { array::view(py, Element::of(result.dtype), &result.shape, result.data, false) }?;
             view.call_method0(intern!(py, "copy"))
@@ -320,8 +345,18 @@ impl Job {
         self.refusal.lock().take_if(|(refused, _)| *refused == ticket).map(|(_, reason)| reason)
     }
 
-    fn upcoming(&self, py: Python<'_>, steps: usize) -> PyResult<Vec<Vec<u64>>> {
-        self.session.with(py, |session| Ok(session.worker.upcoming(steps).iter().map(positions).collect()))
+    fn upcoming(&self, py: Python<'_>, steps: usize) -> PyResult<Vec<Py<PyList>>> {
+        if steps > MOST_UPCOMING_STEPS {
+            return Err(misuse(format!("k is {steps}; `upcoming` looks at most {MOST_UPCOMING_STEPS} steps ahead")));
+        }
+        let upcoming = self.session.with(py, |session| Ok(session.worker.upcoming(steps)))?;
+        let count = upcoming.iter().map(Samples::len).fold(0, u64::saturating_add);
+        if count > MOST_POSITIONS {
+            return Err(misuse(format!(
+                "k is {steps}, which makes {count} samples; at most {MOST_POSITIONS} are listed"
+            )));
+        }
+        upcoming.iter().map(|samples| positions(py, samples)).collect()
     }
 
     fn step_aside(&self, py: Python<'_>) -> PyResult<()> {
@@ -342,8 +377,13 @@ impl Job {
     }
 }
 
-fn positions(samples: &Samples) -> Vec<u64> {
-    samples.iter().collect()
+/// Python makes the list, so that a lack of memory is a `MemoryError` and doesn't abort the process.
+fn positions(py: Python<'_>, samples: &Samples) -> PyResult<Py<PyList>> {
+    let list = PyList::empty(py);
+    for range in samples.ranges() {
+        list.call_method1(intern!(py, "extend"), (py.get_type::<PyRange>().call1((range.start, range.end))?,))?;
+    }
+    Ok(list.unbind())
 }
 
 fn operation(name: &str, root: u32) -> PyResult<Op> {

@@ -13,6 +13,7 @@ mod image;
 mod job;
 mod link;
 mod notice;
+mod places;
 mod process;
 pub mod shm;
 mod step;
@@ -30,6 +31,7 @@ pub use self::embedded::private_directory;
 pub use self::image::{Array, Image};
 pub use self::job::Job;
 pub use self::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Reception, socket_address};
+pub use self::places::Lease;
 pub use self::step::{Handle, Reserved};
 
 /// One write, so that the lines of many workers don't mingle. Unlike `eprintln!`, it doesn't panic on a full disk.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use instep_protocol::audit::{Duty, Hashes};
-use instep_protocol::local::{ARENA_TENSORS, AttemptStart, Chore, Span, ToAgent};
+use instep_protocol::local::{AttemptStart, Chore, Span, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::tensor::{Key, Signature};
 use instep_protocol::worker::{AuditTask, LocalAttempt, Process, Snapshot, StepResults};
@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::chores::Guarded;
 use crate::link::{Link, Pinned};
 use crate::notice::Notice;
+use crate::places::Places;
 use crate::shm::Mapping;
 use crate::{Error, Image, Replica, Tensor, Update, tell_user};
 
@@ -38,7 +39,7 @@ pub(crate) struct RealProcess<R> {
 pub(crate) struct Submissions {
     /// Counts the steps that the user was offered, so that a handle of an earlier one is recognised.
     pub offer: u64,
-    pub next_place: u64,
+    pub places: Places,
     /// The length of the queue in bytes.
     pub queued: u64,
     /// Room to encode a signature in, which saves an allocation for each tensor.
@@ -179,7 +180,7 @@ impl<R: Replica> Process for RealProcess<R> {
         self.link.voice.arena.begin(attempt.start().attempt.hash);
         self.last_start = Some(attempt.start().clone());
         self.submissions.offer += 1;
-        self.submissions.next_place = ARENA_TENSORS.start;
+        self.submissions.places.begin_step();
         self.submissions.queued = 0;
     }
 

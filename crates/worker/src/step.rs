@@ -1,14 +1,14 @@
 //! The user's calls inside a step: submitting tensors into shared memory, waiting for results, and committing.
 
+use std::ops::Range;
+
 use instep_protocol::local::{ARENA_TENSORS, AttemptStart};
 use instep_protocol::tensor::{Key, Signature};
 use instep_protocol::worker::{self, Worker};
 
 use crate::shm;
-use crate::{DType, Error, Job, Membership, Op, Receipt, Refusal, Replica, Tensor};
+use crate::{DType, Error, Job, Lease, Membership, Op, Receipt, Refusal, Replica, Tensor};
 
-/// Tensors start on a cache line of their own.
-const TENSOR_ALIGN: u64 = 64;
 const LONGEST_NAME: usize = 4096;
 
 /// Stands for a submitted tensor's result.
@@ -22,7 +22,7 @@ pub struct Handle {
 #[derive(Debug)]
 pub struct Reserved {
     offer: u64,
-    place: u64,
+    range: Range<u64>,
     signature: Vec<u8>,
 }
 
@@ -58,11 +58,16 @@ impl<R: Replica> Job<R> {
         self.machine.prepare_submission(&mut self.process, name, op)?;
         let submissions = &mut self.process.submissions;
         let signature = Signature { name, dtype, op, shape: shape.into() };
-        let (place, bytes) = (submissions.next_place, signature.bytes());
-        let end = place.checked_add(bytes).filter(|end| *end <= ARENA_TENSORS.end);
-        let end = end
-            .ok_or_else(|| Error::Misuse(format!("{name:?} takes the step beyond {} GiB", ARENA_TENSORS.end >> 30)))?;
-        submissions.next_place = end.next_multiple_of(TENSOR_ALIGN);
+        let bytes = signature.bytes();
+        let Some(range) = submissions.places.take(bytes) else {
+            let (most, leased) = (ARENA_TENSORS.end >> 30, submissions.places.leased_bytes() >> 30);
+            let mut message = format!("{name:?} takes the step beyond {most} GiB");
+            if leased > 0 {
+                message += &format!(", of which {leased} GiB are buffers that the program still refers to");
+            }
+            return Err(Error::Misuse(message));
+        };
+        let place = range.start;
         let signature = postcard::to_extend(&signature, std::mem::take(&mut submissions.scratch))
             .map_err(|error| Error::System(error.to_string()))?;
         let memory = self.process.link.voice.arena.memory();
@@ -70,18 +75,24 @@ impl<R: Replica> Job<R> {
         memory.lend(place, bytes);
         // SAFETY: the arena is writable, these bytes were not lent before in this step, and `self` stays borrowed.
         let room = unsafe { memory.get_mut(place, bytes) };
-        Ok((Reserved { offer: submissions.offer, place, signature }, room))
+        Ok((Reserved { offer: submissions.offer, range, signature }, room))
+    }
+
+    /// For a front that lets the user keep pointers into a reserved tensor. Later steps leave its memory alone for as
+    /// long as the lease lives.
+    pub fn lease(&mut self, reserved: &Reserved) -> Lease {
+        self.process.submissions.places.lease(reserved.range.clone())
     }
 
     /// Submits a tensor that was written in place.
     pub fn publish(&mut self, reserved: Reserved) -> Result<Handle, Error> {
-        let Reserved { offer, place, mut signature } = reserved;
+        let Reserved { offer, range, mut signature } = reserved;
         let submissions = &mut self.process.submissions;
         if offer != submissions.offer || self.machine.attempt().is_none_or(|attempt| attempt.is_closed()) {
             return Err(worker::Error::NoAttempt.into());
         }
         // SAFETY: only the thread that has the job mutably pushes.
-        let pushed = unsafe { self.process.link.voice.arena.push(&mut submissions.queued, place, &signature) };
+        let pushed = unsafe { self.process.link.voice.arena.push(&mut submissions.queued, range.start, &signature) };
         pushed.ok_or_else(|| Error::Misuse("too many tensors in one step".into()))?;
         let key = Key::of(&signature);
         self.machine.note_submission(key);
