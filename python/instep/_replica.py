@@ -5,9 +5,11 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
 from . import _native, _state
+from ._classes import Classes
 from ._context import ApplyContext
 from ._errors import StateMismatch, UnsupportedType
-from ._tensors import Array
+from ._origins import Origins
+from ._tensors import Array, Layout
 
 
 class Stateful(Protocol):
@@ -31,7 +33,8 @@ class Replica:
     """One worker's copy of the state."""
 
     new_update = Update
-    portable = staticmethod(_state.portable)
+    _origins: Origins
+    """Known once the state has been read, which `join` does first."""
 
     def __init__(
         self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object], *, borrows_state: bool
@@ -51,13 +54,26 @@ class Replica:
         self.has_own_guard = getattr(state, "_instep_has_guard", False)
         """An adapter raises an error if its state is borrowed during a flush, or when the loop ends."""
         self.applied = 0
+        self._classes = Classes()
+        self.describe_class = self._classes.describe
 
     def current(self) -> Any:
         return self._state if isinstance(self._state, dict) else self._state.state_dict()
 
+    def portable(self, value: Any, name: str) -> tuple[str, Array, Array | Layout | None]:
+        return _state.portable(value, name, self._classes)
+
+    def note_read(self, state: Any) -> str:
+        """Called when a state has been flattened. Returns its `"kept"` as JSON, or nothing."""
+        if not self._classes.has_joined:
+            self._classes.has_joined = True
+            # An adapter copies what it is given into the program's own tensors, whichever memory that is in.
+            self._origins = Origins(state, follows_apply=not hasattr(self._state, "_instep_owners"))
+        return self._origins.kept_json
+
     def apply(self, update: Update) -> None:
         self.applied = update.step - 1
-        with self._context.entered():
+        with self._context.entered(), self._origins.watching(self.current):
             self._apply(update)
         self.applied = update.step
 
@@ -69,6 +85,14 @@ class Replica:
         in_place = isinstance(self._state, dict)
         by_name = dict(zip(names, arrays, strict=True))
         with self._context.entered():
-            restored = _state.restore(tree, sharing, by_name, self.current(), reuse_containers=in_place)
+            restored = _state.restore(
+                tree,
+                sharing,
+                by_name,
+                self.current(),
+                classes=self._classes,
+                origins=self._origins,
+                reuse_containers=in_place,
+            )
             if not isinstance(self._state, dict):
                 self._state.load_state_dict(restored)

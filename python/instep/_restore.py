@@ -1,17 +1,18 @@
-"""Restores a state's arrays in place wherever they fit, so that they share memory exactly as the job's do.
+"""Restores a state's arrays in place wherever they fit, so that they lie in memory exactly as the job's do.
 
-crates/python/src/sharing.rs writes the description of the sharing.
+crates/python/src/sharing.rs writes the description of their strides and of the memory that they share.
 """
 
 import bisect
 import json
+import sys
 from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from ._errors import StateMismatch
-from ._tensors import Array, Layout, from_torch, is_torch, numpy_dtype, to_torch
+from ._tensors import Array, Layout, from_torch, is_torch, numpy_dtype, overlapping, to_torch
 
 
 @dataclass(slots=True)
@@ -23,11 +24,23 @@ class Entry:
     """`numpy`, `torch`, `scalar` or `bytes`."""
     saved: Array
     old: Any
+    priority: int = 0
+    """How strong its claim to the old memory is: see `Origins.priority`."""
+    may_keep_memory: bool = True
+    array_class: type = np.ndarray
+    device: Any = "cpu"
+    """Where a new tensor goes."""
 
     def old_layout(self) -> Layout | None:
-        """Where the old value lies, if it is of the saved kind, type and shape."""
-        is_array = is_torch(self.old) if self.kind == "torch" else isinstance(self.old, np.ndarray)
-        if is_array and self.old.shape == self.saved.shape and numpy_dtype(self.old.dtype) == self.saved.dtype:
+        """Where the old value lies, if it is of the saved kind, type and shape, and may be kept."""
+        old_class = np.ndarray if type(self.old) is np.memmap else type(self.old)
+        is_array = is_torch(self.old) if self.kind == "torch" else old_class is self.array_class
+        if (
+            is_array
+            and self.may_keep_memory
+            and self.old.shape == self.saved.shape
+            and numpy_dtype(self.old.dtype) == self.saved.dtype
+        ):
             return Layout.of(self.old)
         return None
 
@@ -59,8 +72,8 @@ class Entry:
     def wrap(self, array: Array) -> Any:
         """A new value of this entry's kind."""
         if self.kind == "torch":
-            return to_torch(array, self.old.device if is_torch(self.old) else "cpu")
-        return array
+            return to_torch(array, self.device)
+        return array if self.array_class is np.ndarray else array.view(self.array_class)
 
 
 @dataclass(slots=True)
@@ -97,16 +110,59 @@ class _Claims:
 
 def restore_arrays(entries: list[Entry], sharing: str) -> list[Any]:
     """Returns each entry's value: the old one, refilled, or else a new one."""
-    claims = _Claims()
-    shared: dict[int, Any] = {}
+    groups = []
     for group in json.loads(sharing or "[]"):
         members = []
         for index, offset, strides in group:
             saved = entries[index].saved
             layout = Layout("", offset, saved.itemsize, tuple(zip(saved.shape, strides, strict=True)))
             members.append(_Member(index, entries[index], layout))
-        shared |= _restore_group(members, claims)
-    return [shared[index] if index in shared else _restore_alone(entry, claims) for index, entry in enumerate(entries)]
+        groups.append(members)
+    # An allocation is one block of the job's memory: a group, or an array that is in none.
+    group_at = {members[0].index: members for members in groups}
+    allocation_of = {member.index: members[0].index for members in groups for member in members}
+    allocations = [allocation_of.get(index, index) for index in range(len(entries))]
+    priorities: dict[int, int] = {}
+    for allocation, entry in zip(allocations, entries, strict=True):
+        priorities[allocation] = max(priorities.get(allocation, 0), entry.priority)
+    _settle_ties(entries, allocations, priorities)
+    _choose_devices(entries)
+
+    claims = _Claims()
+    values: dict[int, Any] = {}
+    for allocation in sorted(priorities, key=lambda allocation: -priorities[allocation]):
+        if allocation in group_at:
+            values |= _restore_group(group_at[allocation], claims)
+        else:
+            values[allocation] = _restore_alone(entries[allocation], claims)
+    return [values[index] for index in range(len(entries))]
+
+
+def _settle_ties(entries: list[Entry], allocations: list[int], priorities: dict[int, int]) -> None:
+    """If entries that are apart in the job have equal claims to the same memory, none keeps it."""
+    for priority in set(priorities.values()):
+        rivals = (index for index, allocation in enumerate(allocations) if priorities[allocation] == priority)
+        layouts = {index: layout for index in rivals if (layout := entries[index].old_layout())}
+        for run in overlapping(layouts):
+            if len({allocations[index] for index in run}) > 1:
+                for index in run:
+                    entries[index].may_keep_memory = False
+
+
+def _choose_devices(entries: list[Entry]) -> None:
+    """A snapshot names no device, so that a job can move to other hardware.
+
+    A new tensor goes where the old one was. One that `apply` made late goes to the accelerator of the others, if they
+    use only one. Counts without an axis and the bytes of a generator's state stay in host memory, as in PyTorch.
+    """
+    accelerators = {entry.old.device for entry in entries if entry.is_on_accelerator()}
+    for entry in entries:
+        if entry.kind != "torch":
+            continue
+        if is_torch(entry.old):
+            entry.device = entry.old.device
+        elif len(accelerators) == 1 and entry.saved.ndim > 0 and entry.saved.dtype != np.uint8:
+            entry.device = next(iter(accelerators))
 
 
 def _restore_alone(entry: Entry, claims: _Claims) -> Any:
@@ -117,7 +173,7 @@ def _restore_alone(entry: Entry, claims: _Claims) -> Any:
     old = entry.old_layout()
     if old is not None and entry.saved.nbytes == 0:
         return entry.old
-    fits = old is not None and not old.may_overlap_itself() and claims.take(old.device, old.start, old.end)
+    fits = old is not None and old.is_contiguous() and claims.take(old.device, old.start, old.end)
     if fits and (entry.write_old() or entry.old_is_right()):
         return entry.old
     return entry.wrap(entry.saved.copy())
@@ -132,8 +188,10 @@ def _restore_group(members: list[_Member], claims: _Claims) -> dict[int, Any]:
         if all(member.entry.old_is_right() for member in unwritten):
             return {member.index: member.entry.old for member in members}
 
-    # The sharing was made by `apply`, so this worker's arrays don't have it yet.
-    if any(member.entry.is_on_accelerator() for member in members):
+    # The strides or the sharing were made by `apply`, so this worker's arrays don't have them yet.
+    if any(str(member.entry.device) != "cpu" for member in members):
+        if len(members) == 1 and not members[0].layout.may_overlap_itself():
+            return {members[0].index: _new_on_accelerator(members[0])}
         names = ", ".join(f'"{member.entry.name}"' for member in members)
         raise StateMismatch(
             f"{names} share memory in the job's state but not in this worker's, and are on an accelerator, where "
@@ -154,7 +212,8 @@ def _restore_group(members: list[_Member], claims: _Claims) -> dict[int, Any]:
 
 def _reusable_memory(members: list[_Member], size: int, claims: _Claims) -> Array | None:
     """The bytes of an old array that holds all the others, such as a flat buffer, which the user may refer to."""
-    for member in members:
+    # If several would do, the program is likeliest to use the one to which it has the most references.
+    for member in sorted(members, key=lambda it: (it.entry.priority, sys.getrefcount(it.entry.old)), reverse=True):
         base = member.old_base()
         if base is None or member.entry.saved.nbytes != size:
             continue
@@ -162,6 +221,12 @@ def _reusable_memory(members: list[_Member], size: int, claims: _Claims) -> Arra
         if old.flags.forc and old.flags.writeable and claims.take(base[0], base[1], base[1] + size):
             return np.asarray(old).ravel(order="K").view(np.uint8)
     return None
+
+
+def _new_on_accelerator(member: _Member) -> Any:
+    saved = to_torch(member.entry.saved.copy())
+    strides = [max(1, stride // member.layout.itemsize) for _, stride in member.layout.axes]
+    return saved.new_empty_strided(saved.shape, strides, device=member.entry.device).copy_(saved)
 
 
 def _new_memory(members: list[_Member], size: int) -> Array:

@@ -1,9 +1,9 @@
 """Other libraries' tensors as NumPy arrays, and back. PyTorch is used only if the user has imported it."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,7 @@ from ._errors import UnsupportedType
 
 Array = NDArray[Any]
 Convert = Callable[[Array], Any]
+K = TypeVar("K")
 
 _INTEGER_OF_SIZE = {1: "int8", 2: "int16"}
 
@@ -61,6 +62,37 @@ class Layout(NamedTuple):
             inner_bytes += (extent - 1) * stride
         return False
 
+    def is_contiguous(self) -> bool:
+        """Whether the elements lie end to end in C order."""
+        inner_bytes = self.itemsize
+        for extent, stride in reversed(self.axes):
+            if extent > 1 and stride != inner_bytes:
+                return False
+            inner_bytes *= extent
+        return True
+
+
+def overlapping(layouts: Mapping[K, Layout]) -> list[list[K]]:
+    """Each run of two or more arrays whose address ranges overlap."""
+    filled = [key for key, layout in layouts.items() if all(extent for extent, _ in layout.axes)]
+    runs: list[list[K]] = []
+    reach = ("", 0)
+    for key in sorted(filled, key=lambda key: (layouts[key].device, layouts[key].start)):
+        layout = layouts[key]
+        if (layout.device, layout.start) >= reach:
+            runs.append([])
+        runs[-1].append(key)
+        reach = max(reach, (layout.device, layout.end))
+    return [run for run in runs if len(run) > 1]
+
+
+def check_not_masked(array: Array, what: str) -> None:
+    if type(array) is not np.ndarray and isinstance(array, np.ma.MaskedArray):
+        raise UnsupportedType(
+            f"{what} is a masked array, whose mask would be lost\n"
+            "hint: use its `filled()`, and keep the mask in an array of its own"
+        )
+
 
 def numpy_dtype(dtype: Any) -> np.dtype[Any]:
     """The NumPy type for a PyTorch type or a name, bfloat16 and the 8-bit floats included."""
@@ -101,6 +133,7 @@ def to_torch(array: Array, device: Any = "cpu") -> Any:
 def to_numpy(tensor: Any, name: str) -> tuple[Array, Convert | None]:
     """The tensor as an array, and what turns a result back into the same kind of thing."""
     if isinstance(tensor, np.ndarray):
+        check_not_masked(tensor, f'"{name}"')
         return (tensor if tensor.dtype.isnative else tensor.astype(tensor.dtype.newbyteorder())), None
     if is_torch(tensor):
         return from_torch(tensor, name), partial(to_torch, device=tensor.device)

@@ -3,10 +3,14 @@
 //! In the tree, `None`, booleans, integers, finite floats, strings and lists are themselves. The rest are
 //! `{"dict": [[key, value], ...]}` sorted by key, `{"tuple": [...]}`, `{"float": "inf"}`, and `{"array": kind}`,
 //! which stands for the next array of the list. `python/instep/_state.py` reads it back.
+//!
+//! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and a list is then `{"list": [...]}`. The
+//! outermost node has no class, and may have a `"kept"` (`python/instep/_origins.py`).
 
 use std::fmt::Write;
 
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 use rustc_hash::FxHashSet;
@@ -18,11 +22,16 @@ use crate::sharing::{self, Layout};
 /// Deeper than any real state, and shallow enough that a container that holds itself can't overflow the stack.
 const MAX_DEPTH: usize = 64;
 
+/// The key that a safetensors file has for its own use, so no array may have it as its name.
+const RESERVED_NAME: &str = "__metadata__";
+
 pub struct Leaf {
     /// The keys that lead to the array, joined by slashes.
     pub name: String,
     pub element: &'static Element,
     pub array: Pinned,
+    /// Where the user's own array begins, if in host memory. `array` may be a copy.
+    pub address: Option<usize>,
 }
 
 #[derive(Default)]
@@ -40,11 +49,22 @@ enum Original<'py> {
     OnAccelerator(Layout),
 }
 
-/// `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
-/// [`Original`] unless it is immutable. Or else it raises.
-pub fn flatten(state: &Bound<'_, PyAny>, portable: &Bound<'_, PyAny>) -> PyResult<Flat> {
-    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable };
-    walk.value(state, 0)?;
+/// Flattens the present state of an `instep._replica.Replica`.
+///
+/// Its `portable(value, name)` turns whatever is not a plain NumPy array into its node, such an array, and its
+/// [`Original`] unless it is immutable. Its `describe_class(value, name)` gives the class of a container. Either may raise.
+pub fn flatten(replica: &Bound<'_, PyAny>) -> PyResult<Flat> {
+    let py = replica.py();
+    let state = replica.call_method0(intern!(py, "current"))?;
+    let portable = &replica.getattr(intern!(py, "portable"))?;
+    let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
+    let mut walk = Walk { flat: Flat::default(), path: String::new(), layouts: Vec::new(), portable, describe_class };
+    walk.value(&state, 0)?;
+    let kept: String = replica.call_method1(intern!(py, "note_read"), (&state,))?.extract()?;
+    if !kept.is_empty() && state.is_instance_of::<PyDict>() {
+        walk.flat.tree.pop();
+        walk.flat.tree.extend([r#","kept":"#, &kept, "}"]);
+    }
     make_names_unique(&mut walk.flat.leaves);
     walk.flat.sharing = sharing::describe(walk.layouts);
     Ok(walk.flat)
@@ -53,6 +73,7 @@ pub fn flatten(state: &Bound<'_, PyAny>, portable: &Bound<'_, PyAny>) -> PyResul
 /// The keys `1` and `"1"`, or `"a/b"` and `"a"` then `"b"`, lead to one name.
 fn make_names_unique(leaves: &mut [Leaf]) {
     let mut seen = FxHashSet::with_capacity_and_hasher(leaves.len(), Default::default());
+    seen.insert(RESERVED_NAME);
     for leaf in leaves {
         while seen.contains(leaf.name.as_str()) {
             leaf.name.push('\'');
@@ -67,6 +88,7 @@ struct Walk<'a, 'py> {
     /// With the index of the leaf.
     layouts: Vec<(usize, Layout)>,
     portable: &'a Bound<'py, PyAny>,
+    describe_class: &'a Bound<'py, PyAny>,
 }
 
 impl<'py> Walk<'_, 'py> {
@@ -74,19 +96,24 @@ impl<'py> Walk<'_, 'py> {
         if depth > MAX_DEPTH {
             return Err(misuse(format!("the state is nested over {MAX_DEPTH} deep; does it contain itself?")));
         }
-        if let Ok(array) = value.cast::<PyUntypedArray>()
+        if let Ok(array) = value.cast_exact::<PyUntypedArray>()
             && let Some(element) = Element::described_by(&array.dtype())
         {
-            self.layouts.push((self.flat.leaves.len(), Layout::of(array)));
-            self.array(r#"{"array":"numpy"}"#, element, array)
+            self.array(r#"{"array":"numpy"}"#, element, array, Some(Layout::of(array)))
         } else if scalar(value, &mut self.flat.tree)? {
             Ok(())
         } else if let Ok(dict) = value.cast::<PyDict>() {
-            self.dict(dict, depth)
+            self.dict(dict, depth)?;
+            self.end_node(value, depth > 0 && !value.is_exact_instance_of::<PyDict>())
         } else if let Ok(list) = value.cast::<PyList>() {
-            self.sequence("[", list.iter(), "]", depth)
+            if depth == 0 || value.is_exact_instance_of::<PyList>() {
+                return self.sequence("[", list.iter(), depth);
+            }
+            self.sequence(r#"{"list":["#, list.iter(), depth)?;
+            self.end_node(value, true)
         } else if let Ok(tuple) = value.cast::<PyTuple>() {
-            self.sequence(r#"{"tuple":["#, tuple.iter(), "]}", depth)
+            self.sequence(r#"{"tuple":["#, tuple.iter(), depth)?;
+            self.end_node(value, !value.is_exact_instance_of::<PyTuple>())
         } else {
             let (node, array, original): (String, Bound<'py, PyUntypedArray>, Option<Original<'py>>) =
                 self.portable.call1((value, &self.path))?.extract()?;
@@ -96,14 +123,31 @@ impl<'py> Walk<'_, 'py> {
                 Original::InHostMemory(array) => Layout::of(&array),
                 Original::OnAccelerator(layout) => layout,
             });
-            self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
-            self.array(&node, element, &array)
+            self.array(&node, element, &array, layout)
         }
     }
 
-    fn array(&mut self, node: &str, element: &'static Element, array: &Bound<'py, PyUntypedArray>) -> PyResult<()> {
+    fn array(
+        &mut self,
+        node: &str,
+        element: &'static Element,
+        array: &Bound<'py, PyUntypedArray>,
+        layout: Option<Layout>,
+    ) -> PyResult<()> {
+        let address = layout.as_ref().and_then(Layout::host_address);
+        self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
         self.flat.tree.push_str(node);
-        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array: Pinned::new(array)? });
+        self.flat.leaves.push(Leaf { name: self.path.clone(), element, array: Pinned::new(array)?, address });
+        Ok(())
+    }
+
+    /// Closes the node of a container whose items have been written.
+    fn end_node(&mut self, container: &Bound<'py, PyAny>, has_class: bool) -> PyResult<()> {
+        if has_class {
+            let class: String = self.describe_class.call1((container, &self.path))?.extract()?;
+            self.flat.tree.extend([r#","class":"#, &class]);
+        }
+        self.flat.tree.push('}');
         Ok(())
     }
 
@@ -127,17 +171,11 @@ impl<'py> Walk<'_, 'py> {
             self.child(key.trim_matches('"'), &value, depth)?;
             self.flat.tree.push(']');
         }
-        self.flat.tree.push_str("]}");
+        self.flat.tree.push(']');
         Ok(())
     }
 
-    fn sequence(
-        &mut self,
-        open: &str,
-        items: impl Iterator<Item = Bound<'py, PyAny>>,
-        close: &str,
-        depth: usize,
-    ) -> PyResult<()> {
+    fn sequence(&mut self, open: &str, items: impl Iterator<Item = Bound<'py, PyAny>>, depth: usize) -> PyResult<()> {
         self.flat.tree.push_str(open);
         for (index, item) in items.enumerate() {
             if index > 0 {
@@ -145,7 +183,7 @@ impl<'py> Walk<'_, 'py> {
             }
             self.child(&index.to_string(), &item, depth)?;
         }
-        self.flat.tree.push_str(close);
+        self.flat.tree.push(']');
         Ok(())
     }
 

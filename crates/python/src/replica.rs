@@ -19,8 +19,8 @@ pub struct PythonReplica {
     meta: String,
     sharing: String,
     leaves: Vec<Leaf>,
-    /// Results that the last `apply` kept a reference to. Their memory is about to be reused.
-    kept: Vec<Range<usize>>,
+    /// Spans every result that an `apply` has kept a reference to. Results lie in one mapping, which holds nothing else.
+    kept: Option<Range<usize>>,
 }
 
 impl PythonReplica {
@@ -32,21 +32,20 @@ impl PythonReplica {
             meta: String::new(),
             sharing: String::new(),
             leaves: Vec::new(),
-            kept: Vec::new(),
+            kept: None,
         })
     }
 
     fn flatten(&mut self, py: Python<'_>) -> PyResult<()> {
-        let object = self.object.bind(py);
-        let flat = flatten(&object.call_method0(intern!(py, "current"))?, &object.getattr(intern!(py, "portable"))?)?;
+        let flat = flatten(self.object.bind(py))?;
         (self.meta, self.sharing, self.leaves) = (flat.tree, flat.sharing, flat.leaves);
         Ok(())
     }
 
     /// A slice of a result in the state would change under the user's feet, and differently on each worker.
-    fn check_for_kept_results(&mut self) -> PyResult<()> {
-        let kept = std::mem::take(&mut self.kept);
-        let borrows = |leaf: &&Leaf| kept.iter().any(|range| range.contains(&(leaf.array.bytes().as_ptr() as usize)));
+    fn check_for_kept_results(&self) -> PyResult<()> {
+        let Some(kept) = &self.kept else { return Ok(()) };
+        let borrows = |leaf: &&Leaf| leaf.address.is_some_and(|address| kept.contains(&address));
         match self.leaves.iter().find(borrows) {
             Some(Leaf { name, .. }) => Err(misuse(format!(
                 "{name:?} in the state shares memory with an update, which is valid only during `apply`; store a copy"
@@ -63,7 +62,7 @@ impl Replica for PythonReplica {
     }
 
     fn view(&self) -> Image<'_> {
-        let arrays = self.leaves.iter().map(|Leaf { name, element, array }| Array {
+        let arrays = self.leaves.iter().map(|Leaf { name, element, array, .. }| Array {
             name,
             dtype: element.safetensors,
             shape: array.shape.clone(),
@@ -83,7 +82,6 @@ impl Replica for PythonReplica {
     fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError> {
         Python::attach(|py| {
             self.leaves.clear();
-            self.kept.clear();
             let mut views = Vec::new();
             for Array { name, dtype, shape, data } in &image.arrays {
                 let element = Element::named(dtype)
@@ -107,7 +105,9 @@ impl Replica for PythonReplica {
             let results =
                 object.call_method1(intern!(py, "new_update"), (update.step.0, update.epoch.0, update.replayed))?;
             let apply = || object.call_method1(intern!(py, "apply"), (&results,)).map(drop);
-            self.kept = results.cast::<Results>().map_err(PyErr::from)?.get().lend(py, &update.tensors, apply)?;
+            let kept = results.cast::<Results>().map_err(PyErr::from)?.get().lend(py, &update.tensors, apply)?;
+            let kept = kept.into_iter().filter(|range| !range.is_empty()).chain(self.kept.take());
+            self.kept = kept.reduce(|all, range| all.start.min(range.start)..all.end.max(range.end));
             Ok(())
         })
     }

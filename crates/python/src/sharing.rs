@@ -1,6 +1,7 @@
 //! Finds the arrays of a state that share memory, such as tied weights, or a flat buffer and views into it.
 //!
 //! A write to one of them changes the others, so how they overlap is as much a part of the state as their values.
+//! So are the strides of an array that is not in C order, since sums and products round differently in each order.
 //! `python/instep/_restore.py` reads the description back.
 
 use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
@@ -45,6 +46,11 @@ impl Layout {
         }
     }
 
+    /// The address of the first element, if there is one and it is in host memory.
+    pub fn host_address(&self) -> Option<usize> {
+        (self.device.is_empty() && !self.is_empty()).then_some(self.address as usize)
+    }
+
     fn is_empty(&self) -> bool {
         self.itemsize == 0 || self.axes.iter().any(|axis| axis.extent == 0)
     }
@@ -60,26 +66,25 @@ impl Layout {
         last + self.itemsize
     }
 
-    /// Whether two of its own elements may be the same memory, as in a broadcast or a sliding window.
-    fn may_overlap_itself(&self) -> bool {
-        let mut axes: SmallVec<[Axis; 4]> = self.axes.iter().copied().filter(|axis| axis.extent > 1).collect();
-        axes.sort_unstable_by_key(|axis| axis.stride.abs());
+    /// Whether the elements lie end to end in C order.
+    fn is_contiguous(&self) -> bool {
         let mut inner_bytes = self.itemsize;
-        for axis in axes {
-            if axis.stride.abs() < inner_bytes {
-                return true;
+        for axis in self.axes.iter().rev() {
+            if axis.extent > 1 && axis.stride != inner_bytes {
+                return false;
             }
-            inner_bytes += (axis.extent - 1) * axis.stride.abs();
+            inner_bytes *= axis.extent;
         }
-        false
+        true
     }
 }
 
-/// Describes how arrays share memory, given each one's index in the state. The text is empty if none do.
+/// Describes how arrays lie in memory, given each one's index in the state. The text is empty if all are in C order and
+/// none share memory.
 ///
 /// Otherwise it is a JSON list of groups. A group lists `[index, offset, strides]` for each of its arrays, in bytes
 /// from the group's lowest address. Arrays whose address ranges overlap lie in one allocation, so these numbers are the
-/// same in every process.
+/// same in every process. An array that shares nothing and is not in C order is a group of one.
 pub fn describe(mut arrays: Vec<(usize, Layout)>) -> String {
     arrays.retain(|(_, layout)| !layout.is_empty());
     arrays.sort_by_cached_key(|(_, layout)| (layout.device.clone(), layout.start()));
@@ -94,7 +99,7 @@ pub fn describe(mut arrays: Vec<(usize, Layout)>) -> String {
             end = end.max(next.end());
             count += 1;
         }
-        if count > 1 || first.may_overlap_itself() {
+        if count > 1 || !first.is_contiguous() {
             let member = |(index, layout): &(usize, Layout)| {
                 let strides: Vec<i64> = layout.axes.iter().map(|axis| axis.stride).collect();
                 (*index, layout.address - first.start(), strides)

@@ -147,7 +147,7 @@ impl<R: Replica> Guarded<R> {
             None => Ok(()),
             Some(inequality) => Err(Error::StateMismatch(format!(
                 "after loading the job's snapshot, this worker's state is not the job's: {inequality}\n\
-                 hint: `load_state_dict` must bring back exactly what `state_dict` gave, shared memory included"
+                 hint: `load_state_dict` must bring back exactly what `state_dict` gave, with its classes, strides and shared memory"
             ))),
         }
     }

@@ -14,7 +14,7 @@ use crate::Shape;
 pub struct Image<'a> {
     /// Whatever is not an array, such as nesting and scalars. Equal states must have equal text.
     pub meta: &'a str,
-    /// How the arrays share memory, in any notation. Empty if they don't. It counts as part of the model.
+    /// The arrays' strides and how they share memory, in any notation. Empty if all are plain. It counts as part of the model.
     pub sharing: &'a str,
     pub arrays: Vec<Array<'a>>,
 }
@@ -63,7 +63,10 @@ impl<'a> Image<'a> {
             });
         let lacking = || jobs.arrays.iter().find(|theirs| self.arrays.iter().all(|ours| ours.name != theirs.name));
         let theirs = || lacking().map(|theirs| format!("the job has {:?}, and this worker doesn't", theirs.name));
-        let sharing = || (self.sharing != jobs.sharing).then(|| "its arrays share memory in another way".into());
+        let sharing = || {
+            (self.sharing != jobs.sharing)
+                .then(|| "its arrays share memory in another way, or have other strides".into())
+        };
         ours.or_else(theirs).or_else(sharing).unwrap_or_else(|| "its arrays differ".into())
     }
 

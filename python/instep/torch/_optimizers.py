@@ -58,23 +58,40 @@ def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> N
 def _as_saved(loaded: Any, saved: Any, parameter: torch.nn.Parameter) -> Any:
     """Undoes what PyTorch does to an entry of the state that it loads, at any depth.
 
-    It casts each tensor to the parameter's type, and keeps the strides that it is given. Either would round the next
-    step differently from a worker that never loaded anything. It also garbles strings, and drops a deque's limit.
+    It casts each tensor to the parameter's type, which would round the next step differently from a worker that never
+    loaded anything. It also garbles strings, drops a deque's limit, and makes a plain dict of a Counter.
     """
     if isinstance(saved, torch.Tensor) and isinstance(loaded, torch.Tensor):
-        model = parameter if saved.shape == parameter.shape else saved
-        rebuilt = torch.empty_like(model, dtype=saved.dtype, device=loaded.device)
-        # The saved tensor itself is kept if it can be, since it may share memory with another.
-        fits = (rebuilt.stride(), rebuilt.device) == (saved.stride(), saved.device)
-        return saved if fits else rebuilt.copy_(saved)
+        return _on_device(saved, loaded.device, parameter)
     if isinstance(saved, dict) and isinstance(loaded, dict):
-        loaded.update({key: _as_saved(loaded[key], saved[key], parameter) for key in saved if key in loaded})
-    elif isinstance(saved, list | tuple | deque) and type(loaded) is type(saved) and len(loaded) == len(saved):
+        values = {key: _as_saved(it, saved[key], parameter) if key in saved else it for key, it in loaded.items()}
+        target = loaded if type(loaded) is type(saved) else saved
+        # The `update` of a Counter would count.
+        for key, value in values.items():
+            target[key] = value
+        return target
+    if isinstance(saved, list | tuple | deque) and type(loaded) is type(saved) and len(loaded) == len(saved):
         items = [_as_saved(*pair, parameter) for pair in zip(loaded, saved, strict=True)]
         return deque(items, saved.maxlen) if isinstance(saved, deque) else type(saved)(items)
-    elif isinstance(saved, str) and isinstance(loaded, str):
+    if isinstance(saved, str) and isinstance(loaded, str):
         return saved
     return loaded
+
+
+def _on_device(saved: torch.Tensor, device: torch.device, parameter: torch.Tensor) -> torch.Tensor:
+    """The saved tensor with its own strides, which are part of the state.
+
+    The stride of an axis of length one is not, and fused kernels want that to be the parameter's.
+    """
+    is_like_parameter = saved.shape == parameter.shape and all(
+        extent == 1 or ours == theirs
+        for extent, ours, theirs in zip(saved.shape, saved.stride(), parameter.stride(), strict=True)
+    )
+    strides = parameter.stride() if is_like_parameter else saved.stride()
+    # The saved tensor itself is kept if it can be, since it may share memory with another.
+    if saved.device == device:
+        return saved if saved.stride() == strides else saved.as_strided(saved.shape, strides)
+    return saved.new_empty_strided(saved.shape, strides, device=device).copy_(saved)
 
 
 def _in_place(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> contextlib.AbstractContextManager[object]:

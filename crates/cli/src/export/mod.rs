@@ -197,6 +197,14 @@ async fn read(fetcher: &Fetcher, manifest: &Manifest) -> Result<Vec<u8>, String>
     Ok(state.into_inner())
 }
 
+/// The arrays whose nodes in a Python worker's tree have a type of their own: see `python/instep/_state.py`.
+fn saved_as_bytes<'a>(image: &Image<'a>) -> Vec<&'a str> {
+    // Quotes inside the tree's strings are escaped, so only an array's node has this text.
+    let nodes = image.meta.split(r#"{"array":""#).skip(1);
+    let has_own_type = |node: &str| node.split_once('"').is_some_and(|(_kind, rest)| rest.starts_with(r#","dtype":"#));
+    nodes.zip(&image.arrays).filter(|(node, _)| has_own_type(node)).map(|(_, array)| array.name).collect()
+}
+
 /// Replaces `out` only with a file that is whole and synced.
 fn write(out: &Path, manifest: &Manifest, state: &[u8]) -> anyhow::Result<()> {
     let image = Image::parse(state).context("the snapshot is in a form that this version doesn't know")?;
@@ -207,6 +215,11 @@ fn write(out: &Path, manifest: &Manifest, state: &[u8]) -> anyhow::Result<()> {
         let shape = array.shape.iter().map(|&extent| extent as usize).collect();
         let earlier = tensors.insert(array.name, TensorView::new(dtype, shape, array.data)?);
         ensure!(earlier.is_none(), "the state has two arrays named {:?}", array.name);
+    }
+    let as_bytes = saved_as_bytes(&image);
+    if !as_bytes.is_empty() {
+        eprintln!("warning: safetensors lacks the types of {as_bytes:?}, so each is written as U8 with one more axis");
+        eprintln!("hint: the file's `meta` has their NumPy types");
     }
     let owed: Vec<_> = manifest.cursor.owed.ranges().iter().map(|range| [range.start, range.end]).collect();
     let metadata = HashMap::from([

@@ -1,0 +1,20 @@
+# 301: An array in Fortran order came back in C order
+
+**Status:** fixed.
+
+**How it showed.** `apply` stored `w[:, kept]`. After a restart NumPy's sums rounded differently, no replay had the
+saved hashes, and committed steps could never be reached again.
+
+**Cause.** A snapshot had an array's values and not its strides, unless the array shared memory with another.
+
+**Fix.** An array that is not in C order is described as a group of one in the state's description of shared memory, so
+its exact strides are hashed, saved and restored. That covers gaps and negative strides, which the order of the axes
+alone would not, and PyTorch's tensors. The adapter no longer gives an optimizer's tensor the strides of its parameter.
+
+**Test.** `tests/test_exact_restore.py::test_a_resumed_job_ends_like_a_plain_loop` (`strides`, `torch_strides`) and
+`test_an_optimizers_tensor_keeps_strides_that_are_not_the_parameters`, which fail without the fix. Scenario 301 passes.
+
+**Cost.** Strides count as part of the model. A joiner or a resumed program whose arrays begin with other strides than
+the job's did, as after a switch to `channels_last`, now gets `StateMismatch`; so does a `load_state_dict` that changes
+them. Replacing such an array in silence would leave the program's own references behind. The saved state of a job with
+such arrays has changed.

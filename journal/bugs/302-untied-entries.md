@@ -1,0 +1,21 @@
+# 302: Of two entries that once shared memory, the first by name kept it
+
+**Status:** fixed. In the reverse case, where `apply` ties two entries and the program refers to both old arrays by
+names of its own, the choice is still a guess.
+
+**How it showed.** An average began as the weights themselves, and `apply` replaced it. After a resume the program's `w`
+was the average, and the job finished with weights that had stopped changing.
+
+**Cause.** A snapshot did not say which of the two was still the program's array.
+
+**Fix.** The state records which of the entries that began with shared memory `apply` has never replaced
+(`_origins.py`). Those claim their memory first, then entries that lie where they lay at this worker's `join`. If two
+claims are equal, neither entry keeps the memory. Only what `apply` replaces counts, so a loop that moves the state
+between steps changes no hash. When `apply` has tied two entries, they get the memory of the old array to which the
+program has more references.
+
+**Test.** `tests/test_exact_restore.py::test_a_resumed_job_ends_like_a_plain_loop` (`untied`, `tied_later`), which fails
+without the fix. Scenario 302 passes.
+
+**Cost.** While two or more such entries are left, each `apply` looks them up twice, which for an object means two calls
+of `state_dict`. The PyTorch adapter doesn't pay that. The saved tree of such a state has a new key, `kept`.

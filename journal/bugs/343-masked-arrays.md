@@ -1,0 +1,16 @@
+# 343: A masked array's mask was dropped
+
+**Status:** fixed.
+
+**How it showed.** A masked outlier counted in a sum. A mask in the state was neither hashed nor saved, so a resumed job
+trained pruned weights again.
+
+**Cause.** Any subclass of `ndarray` was taken for the plain array under it.
+
+**Fix.** A masked array is an `UnsupportedType` that names it, in the state and in every call that submits. Other
+subclasses in the state [keep their class](345-classes-of-containers.md).
+
+**Test.** `tests/test_exact_restore.py::test_a_masked_array_is_refused`, which fails without the fix. Scenario 343
+passes.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# 346: complex64 and float8 were exported as uint8, and the key `__metadata__` spoiled the file
+
+**Status:** fixed.
+
+**How it showed.** `instep export` exited with 0. A reader got bytes in place of numbers, or could not open the file.
+
+**Cause.** The library's table of types lacked those that safetensors has added. An array's name could be the one that
+the format reserves.
+
+**Fix.** complex64 and five 8-bit floats are saved under their own types. An array named `__metadata__` gets a `'`, like
+any other whose name is taken. The export warns of the arrays that it still has to write as bytes, such as complex128.
+
+**Test.** `tests/test_exact_restore.py::test_an_export_has_each_arrays_own_type_or_says_that_it_lacks_it`, which fails
+without the fix. Scenario 346 passes.
+
+**Cost.** The saved form of such arrays has changed.

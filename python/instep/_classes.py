@@ -1,0 +1,121 @@
+"""The classes of a state's containers and arrays, which decide what `apply` does with them.
+
+A subclass of dict, list, tuple or ndarray is saved with a description of its class. Nothing is imported or unpickled to
+restore it, so it must be a class that every worker can make:
+
+| class | made from |
+| --- | --- |
+| a namedtuple | the program's class of that name and those fields, or else a new one |
+| `Counter`, `OrderedDict`, `defaultdict` of a built-in type, `torch.Size`, `matrix`, `recarray` | its name |
+| any other | the object that the state had in the same place at `join` |
+"""
+
+import collections
+import copy
+import json
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from ._errors import StateMismatch, UnsupportedType
+
+Description = dict[str, Any]
+
+_FACTORIES = {repr(None): None} | {kind.__name__: kind for kind in (bool, int, float, str, tuple, list, dict)}
+_STANDARD = {kind.__name__: kind for kind in (collections.Counter, collections.OrderedDict, np.matrix, np.recarray)}
+
+
+class Classes:
+    def __init__(self) -> None:
+        self.has_joined = False
+        self._at_join: dict[str, Any] = {}
+        """By description: an empty dict or list to copy, or the class of a tuple or an array."""
+
+    def describe(self, value: Any, name: str) -> str:
+        """The JSON that describes the class of the entry `name`. Raises if a later worker could not make one."""
+        description = _identity(value)
+        kind = type(value)
+        if "fields" in description or "factory" in description or kind is _standard(kind.__qualname__):
+            return json.dumps(description)
+        text = json.dumps(description | {"at": name})
+        if not self.has_joined:
+            self._at_join[text] = _emptied(value) if isinstance(value, dict | list) else kind
+        elif text not in self._at_join:
+            raise UnsupportedType(
+                f'"{name}" in the state has become a {kind.__name__}, which a worker that loads the state can\'t make\n'
+                "hint: put one there before join(), or use a plain dict, list, tuple or array"
+            )
+        return text
+
+    def empty(self, description: Description) -> Any:
+        """An empty dict or list of that class."""
+        if "factory" in description:
+            return collections.defaultdict(_FACTORIES[description["factory"]])
+        found = self.find(description)
+        return copy.copy(found) if "at" in description else found()
+
+    def tuple_of(self, description: Description, values: list[Any], old: Any) -> Any:
+        """A tuple of that class."""
+        kind = type(old) if has_class(old, tuple, description) else self.find(description)
+        return kind._make(values) if "fields" in description else kind(values)
+
+    def find(self, description: Description) -> Any:
+        """The class, or for a dict or a list of the program's own class, an empty one."""
+        if "fields" in description:
+            return _namedtuple(description)
+        found = self._at_join.get(json.dumps(description)) if "at" in description else _standard(description["name"])
+        if found is None:
+            where = f' as "{description["at"]}"' if "at" in description else ""
+            raise StateMismatch(f"the job's state has a {description['name']}{where}, and this worker's had none")
+        return found
+
+
+def has_class(value: Any, base: type, description: Description | None) -> bool:
+    """Whether `value` has the described subclass of `base`, or without a description, `base` itself."""
+    if description is None:
+        return type(value) is base
+    return isinstance(value, base) and _identity(value) == {key: it for key, it in description.items() if key != "at"}
+
+
+def _identity(value: Any) -> Description:
+    """It has no module's name, since a program may be renamed between two runs."""
+    kind = type(value)
+    description: Description = {"name": kind.__qualname__}
+    if isinstance(value, tuple) and hasattr(kind, "_make") and hasattr(kind, "_fields"):
+        description["fields"] = list(kind._fields)
+    if kind is collections.defaultdict:
+        for name, factory in _FACTORIES.items():
+            if value.default_factory is factory:
+                description["factory"] = name
+    return description
+
+
+def _standard(name: str) -> Any:
+    return getattr(sys.modules.get("torch"), "Size", None) if name == "Size" else _STANDARD.get(name)
+
+
+def _emptied(container: Any) -> Any:
+    empty = copy.copy(container)
+    empty.clear()
+    return empty
+
+
+def _namedtuple(description: Description) -> Any:
+    name, fields = description["name"], tuple(description["fields"])
+    for kind in _subclasses(tuple):
+        if kind.__qualname__ == name and getattr(kind, "_fields", None) == fields:
+            return kind
+    # `apply` makes the class when it first needs it.
+    made = collections.namedtuple(name.rpartition(".")[2], fields, rename=True)  # type: ignore[misc]
+    made.__qualname__ = name
+    return made
+
+
+def _subclasses(base: type) -> Iterator[type]:
+    """The newest come first, and a class before its base: `class Moments(namedtuple("Moments", ...))` is common."""
+    direct: list[type] = base.__subclasses__()
+    for kind in reversed(direct):
+        yield from _subclasses(kind)
+        yield kind

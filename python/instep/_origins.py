@@ -1,0 +1,87 @@
+"""Which arrays of a state are still the ones that the program gave to `join`.
+
+The program may refer to those by names of its own, so a load must leave them their memory. That is in doubt when two
+entries share memory in the worker that loads and not in the job, as an average of the weights does that began as the
+weights themselves. So the state records which of the entries that began with shared memory `apply` has never replaced.
+"""
+
+import contextlib
+import json
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from ._tensors import Layout, is_torch, overlapping
+
+Path = tuple[str, ...]
+"""The keys and indices that lead to an entry."""
+
+
+class Origins:
+    def __init__(self, state: Any, *, follows_apply: bool) -> None:
+        self._at_join = {path: Layout.of(array) for path, array in _arrays(state, ())}
+        runs = overlapping(self._at_join) if follows_apply and isinstance(state, dict) else []
+        self._set_kept({path for run in runs for path in run})
+
+    def _set_kept(self, paths: set[Path]) -> None:
+        self._kept = paths
+        self.kept_json = json.dumps(sorted(paths)) if paths else ""
+        """The entries that shared memory when the job began, and that `apply` has never replaced."""
+
+    def load(self, tree: Any) -> None:
+        """Takes over what the job's state records."""
+        self._set_kept(set(map(tuple, tree.get("kept", []))) if isinstance(tree, dict) else set())
+
+    def priority(self, path: Path, old: Any) -> int:
+        """Of two entries that want the same memory, the one with the higher number keeps it."""
+        if path in self._kept:
+            return 2
+        return int(_is_array(old) and Layout.of(old) == self._at_join.get(path))
+
+    @contextlib.contextmanager
+    def watching(self, current: Callable[[], Any]) -> Iterator[None]:
+        """Notes what `apply` replaces. Nothing that the loop does counts, since it may differ among workers."""
+        if len(self._kept) < 2:
+            yield
+            return
+        # They are held meanwhile, so that no new array can get one of their addresses.
+        before = _find_all(current(), self._kept)
+        layouts = {path: Layout.of(array) for path, array in before.items()}
+        yield
+        kept = {
+            path for path, array in _find_all(current(), self._kept).items() if Layout.of(array) == layouts.get(path)
+        }
+        if kept != self._kept:
+            self._set_kept(kept)
+
+
+def _is_array(value: Any) -> bool:
+    return isinstance(value, np.ndarray) or is_torch(value)
+
+
+def _children(value: Any) -> Iterator[tuple[str, Any]]:
+    items = value.items() if isinstance(value, dict) else enumerate(value) if isinstance(value, list | tuple) else ()
+    return ((str(key), child) for key, child in items)
+
+
+def _arrays(value: Any, path: Path) -> Iterator[tuple[Path, Any]]:
+    if _is_array(value):
+        yield path, value
+    for key, child in _children(value):
+        yield from _arrays(child, (*path, key))
+
+
+def _find_all(state: Any, paths: set[Path]) -> dict[Path, Any]:
+    """The arrays at those paths. A tensor is detached, so that it keeps its memory even if its `data` is replaced."""
+    containers: dict[Path, dict[str, Any]] = {}
+    found = {}
+    for path in paths:
+        value = state
+        for depth, key in enumerate(path):
+            if path[:depth] not in containers:
+                containers[path[:depth]] = dict(_children(value))
+            value = containers[path[:depth]].get(key)
+        if _is_array(value):
+            found[path] = value.detach() if is_torch(value) else value
+    return found
