@@ -3,6 +3,8 @@
 import operator
 from typing import Any
 
+from . import _native
+
 
 class Error(Exception):
     """The base of all of instep's errors."""
@@ -75,6 +77,12 @@ class UsageError(Error, ValueError):
 
 class UnsupportedType(UsageError, TypeError):
     """A value of a type that can't be combined or saved."""
+
+
+def changed_state(message: str) -> UsageError:
+    """The error for a loop that has changed the state. A worker that fails with it is not restarted."""
+    _native.note_changed_state()
+    return UsageError(message)
 
 
 def whole_number(name: str, value: Any, least: int = 0) -> int:

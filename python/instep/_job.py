@@ -83,7 +83,11 @@ class Job:
             if offer is None:
                 return
             step = Step(self._native, *offer, self._callbacks)
-            yield step
+            try:
+                yield step
+            except GeneratorExit:
+                _native.note_loop_left()
+                raise
             step._collect_refusal()
 
     def flush(self) -> bool:

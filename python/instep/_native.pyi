@@ -17,6 +17,9 @@ S = TypeVar("S")
 
 __version__: str
 
+def note_changed_state() -> None: ...
+def note_loop_left() -> None: ...
+
 class Results:
     def __new__(cls: type[S], step: int, epoch: int, replayed: bool) -> S: ...
     @property

@@ -17,13 +17,14 @@ use instep_worker::heap::Heap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
+use crate::child::AttachedWorker;
 use crate::desk::{Desk, Event};
 use crate::disk_writer::DiskWriter;
 use crate::exchange::Plane;
 use crate::fetch::Fetcher;
 use crate::gate::Gate;
 use crate::inbox::{Inbox, Input};
-use crate::launcher::Tiding;
+use crate::launcher::{JobStage, Tiding};
 use crate::locals::Local;
 use crate::restarts::{Health, HealthCheck, RestartPolicy};
 use crate::saver::{Piece, Uploader};
@@ -43,7 +44,8 @@ pub struct Control {
     restart_policy: Option<RestartPolicy>,
     /// The launched workers that have yet to prove healthy, each with the number of its launch.
     unproven: BTreeMap<Serial, (u32, HealthCheck)>,
-    job_ended: bool,
+    /// What the launcher was last told.
+    job_stage: JobStage,
     scratch: Vec<u8>,
     /// The attempt that this host has a part in.
     open: Option<(AttemptId, Step)>,
@@ -103,7 +105,7 @@ impl Control {
                 crate::Source::Attach { .. } | crate::Source::Absent => None,
             },
             unproven: BTreeMap::new(),
-            job_ended: false,
+            job_stage: JobStage::Other,
             scratch: Vec::new(),
             open: None,
             slices: BTreeMap::new(),
@@ -117,6 +119,10 @@ impl Control {
             security,
             data,
         })
+    }
+
+    pub fn heap(&self) -> Arc<Heap> {
+        self.shelf.heap.clone()
     }
 
     pub fn desk(&self) -> Desk {
@@ -133,12 +139,16 @@ impl Control {
         tokio::pin!(timer);
         loop {
             tokio::select! {
-                Some(event) = self.events.recv() => self.handle(event),
+                Some(event) = self.events.recv() => match event {
+                    Event::Shutdown => return,
+                    event => self.handle(event),
+                },
                 () = &mut timer => {
                     self.tick();
                     timer.as_mut().reset(tokio::time::Instant::now() + self.machine.tick_every());
                 }
             }
+            self.report_job_stage();
             while let Some(action) = self.machine.poll() {
                 self.perform(action);
             }
@@ -158,11 +168,20 @@ impl Control {
         }
         self.machine.handle_moved(self.traffic.moved());
         self.machine.handle_tick(now - self.origin);
-        let job_ended = self.machine.record().finished || self.machine.record().is_over();
-        if job_ended && !self.job_ended {
-            self.tidings.send(Tiding::JobEnded).ok();
+    }
+
+    fn report_job_stage(&mut self) {
+        let record = self.machine.record();
+        let stage = if record.finished || record.is_over() {
+            JobStage::Ended(record.agreed)
+        } else if record.job.is_some() && record.commit.snapshot.is_none() {
+            JobStage::WithoutState
+        } else {
+            JobStage::Other
+        };
+        if std::mem::replace(&mut self.job_stage, stage) != stage {
+            self.tidings.send(Tiding::Job(stage)).ok();
         }
-        self.job_ended = job_ended;
     }
 
     /// Tells the launcher when a worker has proved healthy.
@@ -188,7 +207,10 @@ impl Control {
     }
 
     fn forget(&mut self, serial: Serial) {
-        if self.locals.remove(&serial).is_some() {
+        if let Some(local) = self.locals.remove(&serial) {
+            if local.status.has_changed_state() && self.restart_policy.is_some() {
+                self.machine.handle_changed_state();
+            }
             self.unproven.remove(&serial);
             self.machine.handle_gone(serial);
             self.tidings.send(Tiding::Detached).ok();
@@ -214,18 +236,20 @@ impl Control {
             }
             Event::Rejected(link, why) => tracing::warn!("coordinator {link} turns this host away: {why}"),
             Event::Attached(serial, introduction, local) => {
+                let worker = AttachedWorker::new(serial, local.pid, local.status.clone());
                 self.locals.insert(serial, local);
                 if let (Some(launch), Some(policy)) = (introduction.launch, self.restart_policy) {
                     self.unproven.insert(serial, (launch, HealthCheck::new(policy)));
                 }
                 self.machine.handle_attached(now, serial, introduction);
-                self.tidings.send(Tiding::Attached(introduction.launch)).ok();
+                self.tidings.send(Tiding::Attached(introduction.launch, worker)).ok();
             }
             Event::Worker(serial, message) => {
                 self.read_queue(serial, Some(&message));
                 self.machine.handle_worker(now, serial, message);
             }
             Event::Gone(serial) => self.forget(serial),
+            Event::Exited(serial) => drop(self.tidings.send(Tiding::Exited(serial))),
             Event::Shard { attempt, round, shard, hash } => self.machine.handle_shard(attempt, round, shard, hash),
             Event::PeerTrouble(attempt, peer) => self.machine.handle_peer_trouble(attempt, peer),
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
@@ -246,8 +270,10 @@ impl Control {
                 self.machine.handle_copy_fetched(id, outcome);
             }
             Event::Starting(count) => self.machine.handle_starting(count),
+            Event::FirstSlot(launch) => self.machine.handle_first_slot(launch),
             Event::Notice => self.machine.handle_notice(),
             Event::Departing => self.machine.handle_departing(),
+            Event::Shutdown => {}
         }
     }
 

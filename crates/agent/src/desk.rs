@@ -24,6 +24,8 @@ pub enum Event {
     Attached(Serial, Introduction, Local),
     Worker(Serial, ToAgent),
     Gone(Serial),
+    /// The process of a worker that is gone has ended too.
+    Exited(Serial),
     Shard {
         attempt: AttemptId,
         round: u32,
@@ -40,8 +42,11 @@ pub enum Event {
     Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
+    FirstSlot(u32),
     Notice,
     Departing,
+    /// The host's run is over, and the control loop ends.
+    Shutdown,
 }
 
 #[derive(Clone)]

@@ -11,6 +11,7 @@ use instep_protocol::{HostId, WorkerId, encode};
 use instep_worker::Reception;
 use instep_worker::heap::Heap;
 use instep_worker::shm::Arena;
+use instep_worker::status::StatusPage;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::process::{Pid, PidfdFlags};
 use tokio::io::unix::AsyncFd;
@@ -74,8 +75,11 @@ fn check_user(stream: &UnixStream) -> io::Result<()> {
 async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -> io::Result<()> {
     let peer = stream.peer_cred()?;
     let arena = Arc::new(Arena::create()?);
-    let (files, mut space) =
-        ([heap.file(), arena.memory().file()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let status = Arc::new(StatusPage::create()?);
+    let (files, mut space) = (
+        [heap.file(), arena.memory().file(), status.file()],
+        [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))],
+    );
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&files));
     rustix::net::sendmsg(&stream, &[IoSlice::new(&encode(&Reception::of(worker)))], &mut control, SendFlags::NOSIGNAL)?;
@@ -95,7 +99,7 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -
     let (mut reader, writer) = instep_net::framed(read, write);
     let (introduction, _) = reader.recv::<Introduction>().await.map_err(io::Error::other)?;
     let (outbox, queue) = Outbox::channel();
-    desk.post(Event::Attached(worker.serial, introduction, Local::new(outbox, arena.clone(), pid)));
+    desk.post(Event::Attached(worker.serial, introduction, Local::new(outbox, arena.clone(), status, pid)));
     let listen = async {
         while let Ok((message, _)) = reader.recv().await {
             desk.post(Event::Worker(worker.serial, message));
@@ -109,6 +113,11 @@ async fn serve(stream: UnixStream, worker: WorkerId, heap: &Heap, desk: &Desk) -
     }
     desk.post(Event::Gone(worker.serial));
     tokio::spawn(bury(arena));
+    drop(reader);
+    if let Some(process) = process.filter(|_| introduction.launch.is_some()) {
+        process.readable().await.ok();
+    }
+    desk.post(Event::Exited(worker.serial));
     Ok(())
 }
 

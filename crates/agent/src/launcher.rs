@@ -1,10 +1,11 @@
 //! Starting the host's workers, restarting those that fail, and answering signals.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::process::ExitStatus;
 use std::time::Duration;
 
+use instep_protocol::{Serial, Step};
 use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
 use rustix::process::{Pid, Signal};
 use tokio::io::AsyncReadExt;
@@ -12,8 +13,9 @@ use tokio::process::Command;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
+use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, Verdict};
 use crate::desk::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
 
@@ -22,29 +24,33 @@ pub enum Outcome {
     Succeeded,
     /// A worker failed more often than it may be restarted, or its state kept drifting.
     Failed,
+    /// A worker failed after its loop had changed the state. Running the same program again would hide that.
+    ChangedState,
     Interrupted,
 }
 
 /// What the control thread tells the launcher.
 pub enum Tiding {
-    Attached(Option<u32>),
+    /// With the number of the launch that it says it comes from.
+    Attached(Option<u32>, AttachedWorker),
     Detached,
+    /// The process of a worker that has detached has ended.
+    Exited(Serial),
     /// The worker of this launch has taken part in committed steps for long enough.
     Healthy(u32),
-    /// The job has finished or was stopped.
-    JobEnded,
+    Job(JobStage),
     /// The worker of this launch has drifted too often. It is not restarted, and the run has failed.
     GivenUp(Option<u32>),
     Exit(Option<String>),
 }
 
-struct Child {
-    pid: Option<Pid>,
-    slot: u32,
-    /// Restarts of its slot since a worker there was last healthy.
-    restarts: u32,
-    attached: bool,
-    given_up: bool,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobStage {
+    /// The job is new, and no worker has given it a state yet.
+    WithoutState,
+    /// The job has finished at this step, or was stopped there. A further loop can resume one that has finished.
+    Ended(Step),
+    Other,
 }
 
 /// A restart that is waiting out its delay.
@@ -57,17 +63,44 @@ struct PendingRestart {
 struct Brood<'a> {
     options: &'a Options,
     socket: &'a str,
+    desk: &'a Desk,
     /// By launch.
     children: BTreeMap<u32, Child>,
     exits: JoinSet<(u32, std::io::Result<ExitStatus>)>,
     launches: u32,
     pending: Vec<PendingRestart>,
+    /// The slots from which a worker has ever attached.
+    joined_slots: BTreeSet<u32>,
+    /// Workers whose wrapper passed on the agent's socket and not the launch. Each excuses a child that seems not to join.
+    anonymous_workers: u32,
+    /// The workers have been told to leave, and none is restarted.
+    is_leaving: bool,
+    outcome: Outcome,
 }
 
-impl Brood<'_> {
+impl<'a> Brood<'a> {
+    fn new(options: &'a Options, socket: &'a str, desk: &'a Desk) -> Self {
+        Self {
+            options,
+            socket,
+            desk,
+            children: BTreeMap::new(),
+            exits: JoinSet::new(),
+            launches: 0,
+            pending: Vec::new(),
+            joined_slots: BTreeSet::new(),
+            anonymous_workers: 0,
+            is_leaving: false,
+            outcome: Outcome::Succeeded,
+        }
+    }
+
     fn launch(&mut self, command: &[OsString], slot: u32, restarts: u32) -> Result<(), Error> {
         self.launches += 1;
         let launch = self.launches;
+        if slot == 0 {
+            self.desk.post(Event::FirstSlot(launch));
+        }
         let mut process = Command::new(&command[0]);
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
         process.env("LOCAL_RANK", slot.to_string()).env("LOCAL_WORLD_SIZE", self.options.workers.to_string());
@@ -75,16 +108,95 @@ impl Brood<'_> {
         unsafe { process.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let mut child = process.spawn().map_err(failed_to(format!("start {}", command[0].display())))?;
         let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
-        self.children.insert(launch, Child { pid, slot, restarts, attached: false, given_up: false });
+        self.children.insert(launch, Child::new(pid, slot, restarts));
         self.exits.spawn(async move { (launch, child.wait().await) });
         Ok(())
     }
 
-    fn launch_due(&mut self) -> Result<(), Error> {
-        let Source::Launch { command, .. } = &self.options.source else { return Ok(()) };
+    fn launch_due(&mut self) {
+        let Source::Launch { command, .. } = &self.options.source else { return };
         let now = Instant::now();
         let due: Vec<_> = self.pending.extract_if(.., |restart| restart.due <= now).collect();
-        due.into_iter().try_for_each(|restart| self.launch(command, restart.slot, restart.restarts))
+        for PendingRestart { slot, restarts, .. } in due {
+            if let Err(error) = self.launch(command, slot, restarts) {
+                self.restart_or_fail(slot, restarts, &format!("worker {slot} failed: {error}"));
+            }
+        }
+    }
+
+    fn restart_or_fail(&mut self, slot: u32, restarts: u32, failure: &str) {
+        let Source::Launch { policy, .. } = &self.options.source else { return };
+        let Some(delay) = policy.delay(restarts).filter(|_| !self.is_leaving) else { return self.fail(failure) };
+        let (restarts, most) = (restarts + 1, policy.max_restarts);
+        let when = if delay.is_zero() { String::new() } else { format!(" in {} s", delay.as_secs()) };
+        tracing::warn!("{failure}; restart {restarts} of {most}{when}");
+        self.pending.push(PendingRestart { due: Instant::now() + delay, slot, restarts });
+    }
+
+    fn fail(&mut self, why: &str) {
+        tracing::error!("{why}");
+        if self.outcome == Outcome::Succeeded {
+            self.outcome = Outcome::Failed;
+        }
+    }
+
+    /// Takes the workers out at the next step boundary.
+    fn leave(&mut self) {
+        self.is_leaving = true;
+        for PendingRestart { slot, .. } in std::mem::take(&mut self.pending) {
+            self.fail(&format!("worker {slot} is not restarted, since this host is leaving"));
+        }
+        self.desk.post(Event::Notice);
+    }
+
+    fn handle_attached(&mut self, launch: Option<u32>, worker: AttachedWorker) {
+        let Some(launch) = launch else { return self.anonymous_workers += 1 };
+        if let Some(child) = self.children.get_mut(&launch) {
+            self.joined_slots.insert(child.slot);
+            child.handle_attached(worker);
+        } else if launch <= self.launches {
+            tracing::warn!("killing a worker whose script ended before it joined; its slot may have another by now");
+            worker.kill();
+        }
+    }
+
+    /// Acts on each launch that has ended.
+    fn settle(&mut self) {
+        let verdicts =
+            self.children.iter().filter_map(|(launch, child)| Some((*launch, child.verdict(self.is_leaving)?)));
+        for (launch, verdict) in verdicts.collect::<Vec<_>>() {
+            let Some(child) = self.children.remove(&launch) else { continue };
+            let worker = format!("worker {} (pid {})", child.slot, Pid::as_raw(child.pid));
+            match verdict {
+                Verdict::NeverJoined if self.anonymous_workers > 0 => self.anonymous_workers -= 1,
+                Verdict::NeverJoined if !self.joined_slots.contains(&child.slot) => self.fail(&format!(
+                    "{worker} has exited without joining this job, so nothing that it trained is averaged or saved. If \
+                     it is started through sudo, a container or the like, pass on {AGENT_VARIABLE}, {LAUNCH_VARIABLE} \
+                     and LOCAL_RANK; a script must wait for the program that it starts"
+                )),
+                Verdict::Done | Verdict::NeverJoined => tracing::debug!("{worker} is done"),
+                Verdict::ChangedState => {
+                    tracing::error!(
+                        "{worker} failed because its loop changed the state. Another worker would train on without \
+                         that change, so it is not restarted, and this host leaves the job. Mend the program"
+                    );
+                    self.outcome = Outcome::ChangedState;
+                    self.leave();
+                }
+                Verdict::Failed(how) if child.given_up => self.fail(&format!("{worker} {how}")),
+                Verdict::Failed(how) => self.restart_or_fail(child.slot, child.restarts, &format!("{worker} {how}")),
+            }
+        }
+    }
+
+    /// Only the worker of slot 0 may give a new job its state, so without it the others would wait in vain.
+    fn leave_if_founder_is_lost(&mut self) {
+        let running = self.children.values().map(|child| child.slot);
+        let lowest = running.chain(self.pending.iter().map(|restart| restart.slot)).min();
+        if lowest.is_some_and(|slot| slot > 0) && !self.is_leaving {
+            self.fail("a new job takes its first state from worker 0, which has ended, so this host leaves");
+            self.leave();
+        }
     }
 
     /// Ctrl-C at a terminal has reached the workers too, so they get a moment before we pass it on.
@@ -96,9 +208,7 @@ impl Brood<'_> {
                 }
             };
             timeout(Duration::from_secs(patience), all_exited).await.ok();
-            for pid in self.children.values().filter_map(|child| child.pid) {
-                rustix::process::kill_process(pid, signal).ok();
-            }
+            self.children.values().for_each(|child| child.signal(signal));
         }
     }
 }
@@ -118,87 +228,96 @@ pub async fn supervise(
     }
     let listen = |kind| signal(kind).map_err(failed_to("listen for signals"));
     let (mut terminate, mut interrupt) = (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
-    let mut brood =
-        Brood { options, socket, children: BTreeMap::new(), exits: JoinSet::new(), launches: 0, pending: Vec::new() };
+    let mut brood = Brood::new(options, socket, desk);
     desk.post(Event::Starting(options.workers));
     if let Source::Launch { command, .. } = &options.source {
         (0..options.workers).try_for_each(|slot| brood.launch(command, slot, 0))?;
     }
     let orphaned = orphaned(matches!(options.source, Source::Attach { ephemeral: true, .. }));
     tokio::pin!(orphaned);
-    let (mut outcome, mut noticed, mut attached, mut ever_attached) = (Outcome::Succeeded, false, 0u32, 0);
+    let (mut stage, mut attached, mut ever_attached) = (JobStage::Other, 0u32, 0);
+    let mut hang_checks = interval(HANG_CHECK);
+    hang_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let next_restart = brood.pending.iter().map(|restart| restart.due).min();
         tokio::select! {
             // What was said of a worker must be known before its exit is handled.
             biased;
             tiding = tidings.recv() => match tiding {
-                Some(Tiding::Attached(launch)) => {
+                Some(Tiding::Attached(launch, worker)) => {
                     (attached, ever_attached) = (attached + 1, ever_attached + 1);
-                    launch.and_then(|launch| brood.children.get_mut(&launch)).into_iter().for_each(|child| child.attached = true);
+                    brood.handle_attached(launch, worker);
                 }
                 Some(Tiding::Detached) => attached -= 1,
+                Some(Tiding::Exited(serial)) => brood.children.values_mut().for_each(|child| child.handle_worker_exited(serial)),
                 Some(Tiding::Healthy(launch)) => {
                     if let Some(child) = brood.children.get_mut(&launch) {
                         child.restarts = 0;
                     }
                 }
-                // The other hosts are about to leave, and take along the state that a restarted worker would load.
-                Some(Tiding::JobEnded) => brood.pending.iter_mut().for_each(|restart| restart.due = Instant::now()),
+                Some(Tiding::Job(new_stage)) => {
+                    stage = new_stage;
+                    // The other hosts are about to leave, and take along the state that a restarted worker would load.
+                    if matches!(stage, JobStage::Ended(_)) {
+                        brood.pending.iter_mut().for_each(|restart| restart.due = Instant::now());
+                    }
+                }
                 Some(Tiding::GivenUp(launch)) => {
-                    tracing::error!("a worker's state has drifted from the job's again and again, so this run has failed");
-                    outcome = Outcome::Failed;
+                    brood.fail("a worker's state has drifted from the job's again and again, so this run has failed");
                     if let Some(child) = launch.and_then(|launch| brood.children.get_mut(&launch)) {
                         child.given_up = true;
                     }
                 }
-                Some(Tiding::Exit(None)) => return Ok(outcome),
+                Some(Tiding::Exit(None)) => return Ok(brood.outcome),
                 Some(Tiding::Exit(Some(why))) => return Err(Error::TurnedAway(why)),
                 None => return Ok(Outcome::Failed),
             },
             Some(Ok((launch, status))) = brood.exits.join_next() => {
-                let (Some(child), Source::Launch { policy, .. }) = (brood.children.remove(&launch), &options.source) else { continue };
                 let status = status.map_err(failed_to("wait for a worker"))?;
-                let (pid, slot) = (Pid::as_raw(child.pid), child.slot);
-                if status.success() {
-                    tracing::debug!("worker {slot} (pid {pid}) is done");
-                } else if let Some(delay) = policy.delay(child.restarts).filter(|_| !noticed && !child.given_up) {
-                    let (restarts, most) = (child.restarts + 1, policy.max_restarts);
-                    let when = if delay.is_zero() { String::new() } else { format!(" in {} s", delay.as_secs()) };
-                    tracing::warn!("worker {slot} (pid {pid}) failed with {status}; restart {restarts} of {most}{when}");
-                    brood.pending.push(PendingRestart { due: Instant::now() + delay, slot, restarts });
-                } else {
-                    tracing::error!("worker {slot} (pid {pid}) failed with {status}");
-                    outcome = Outcome::Failed;
+                if let Some(child) = brood.children.get_mut(&launch) {
+                    child.exit = Some(status);
+                }
+            }
+            _ = hang_checks.tick() => {
+                let ending = match stage {
+                    _ if brood.is_leaving => Some(HostEnding::Notice),
+                    JobStage::Ended(last) => Some(HostEnding::JobEnded(last)),
+                    JobStage::WithoutState | JobStage::Other => None,
+                };
+                brood.children.values_mut().for_each(|child| child.kill_if_hung(ending));
+                if brood.is_leaving && brood.anonymous_workers == 0 {
+                    brood.children.values_mut().for_each(Child::kill_if_late_to_join);
                 }
             }
             () = sleep_until(next_restart.unwrap_or_else(Instant::now)), if next_restart.is_some() => {}
             _ = terminate.recv() => {
                 tracing::info!("got notice; leaving at the next step boundary");
-                noticed = true;
-                if !brood.pending.is_empty() {
-                    brood.pending.clear();
-                    outcome = Outcome::Failed;
-                }
-                desk.post(Event::Notice);
+                brood.leave();
             }
             _ = interrupt.recv() => {
                 brood.interrupt().await;
                 return Ok(Outcome::Interrupted);
             }
-            () = &mut orphaned => return Ok(outcome),
+            () = &mut orphaned => return Ok(brood.outcome),
         }
-        brood.launch_due()?;
+        brood.settle();
+        brood.launch_due();
+        if stage == JobStage::WithoutState {
+            brood.leave_if_founder_is_lost();
+        }
         let (starting, done) = match options.source {
             Source::Launch { .. } => {
-                let starting = brood.children.values().filter(|child| !child.attached).count();
-                (starting as u32, brood.children.is_empty() && brood.pending.is_empty())
+                let starting = brood.children.values().filter(|child| !child.has_attached()).count();
+                (
+                    (starting as u32).saturating_sub(brood.anonymous_workers),
+                    brood.children.is_empty() && brood.pending.is_empty(),
+                )
             }
             Source::Attach { .. } | Source::Absent => {
-                (options.workers.saturating_sub(ever_attached), noticed && attached == 0)
+                (options.workers.saturating_sub(ever_attached), brood.is_leaving && attached == 0)
             }
         };
-        desk.post(Event::Starting(if noticed { 0 } else { starting }));
+        desk.post(Event::Starting(if brood.is_leaving { 0 } else { starting }));
         if done {
             desk.post(Event::Departing);
         }

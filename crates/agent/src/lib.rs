@@ -4,6 +4,7 @@
 //! coordinators and the workers' sockets, and never touches a tensor or a disk, so heartbeats don't queue. The data
 //! threads sum, exchange and fetch. Four more write to the disk.
 
+mod child;
 mod control;
 mod coordinators;
 mod desk;
@@ -27,11 +28,14 @@ mod traffic;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use instep_net::{Listener, Security};
 use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
 use instep_storage::Disk;
+use instep_worker::heap::Heap;
 use tokio::runtime;
 use tokio::sync::mpsc;
 
@@ -39,6 +43,9 @@ use self::control::Control;
 pub use self::launcher::Outcome;
 pub use self::message::{Errand, Purpose, ToPeer};
 pub use self::restarts::RestartPolicy;
+
+/// The longest that the exit waits for the agent's threads to let go of shared memory.
+const SHUTDOWN_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Options {
     pub coordinators: Vec<String>,
@@ -98,18 +105,32 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     let door = door::open(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
     let (tidings, heard) = mpsc::unbounded_channel();
     let control = Control::new(host, &options, disk, listener, data.handle().clone(), tidings)?;
-    let desk = control.desk();
+    let (desk, heap) = (control.desk(), control.heap());
     let (coordinators, security) = (options.coordinators.clone(), options.security.clone());
     let thread = std::thread::Builder::new().name("instep-control".into());
     let control_runtime = single_threaded()?;
-    thread
+    let control_thread = thread
         .spawn(move || control_runtime.block_on(control.run(door, coordinators, security)))
         .map_err(failed_to("start threads"))?;
 
     // Children die with the thread that started them, so that is this one, which lasts.
     let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &desk, heard));
     data.shutdown_background();
+    let are_workers_gone = matches!(outcome, Ok(Outcome::Succeeded | Outcome::Failed | Outcome::ChangedState));
+    if are_workers_gone && matches!(options.source, Source::Launch { .. }) {
+        desk.post(desk::Event::Shutdown);
+        free_shared_memory(heap, &control_thread);
+    }
     outcome
+}
+
+/// Empties the heap, but only once no thread can read it: a write that is still going on must never save zeros.
+fn free_shared_memory(heap: Arc<Heap>, control_thread: &JoinHandle<()>) {
+    let deadline = Instant::now() + SHUTDOWN_WAIT;
+    while (Arc::strong_count(&heap) > 1 || !control_thread.is_finished()) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    Arc::into_inner(heap).into_iter().for_each(Heap::discard);
 }
 
 /// The blocking pool's threads come and go, and each would get an arena of its own, which never shrinks.

@@ -12,6 +12,7 @@ use instep_protocol::piece::Buffer;
 use instep_protocol::{AttemptId, Serial};
 use instep_worker::heap::Region;
 use instep_worker::shm::{Arena, split_submission};
+use instep_worker::status::StatusPage;
 use rustix::process::{Pid, Signal};
 
 use crate::shelf::Shelf;
@@ -22,7 +23,8 @@ const OVERDUE: Duration = Duration::from_millis(130);
 pub struct Local {
     outbox: Outbox,
     pub arena: Arc<Arena>,
-    pid: Option<Pid>,
+    pub status: Arc<StatusPage>,
+    pub pid: Option<Pid>,
     /// Regions that were named to it, each with its message's number. A paused worker may wake up and read them.
     pins: VecDeque<(u64, Arc<Region>)>,
     sent: u64,
@@ -32,9 +34,9 @@ pub struct Local {
 }
 
 impl Local {
-    pub fn new(outbox: Outbox, arena: Arc<Arena>, pid: Option<Pid>) -> Self {
+    pub fn new(outbox: Outbox, arena: Arc<Arena>, status: Arc<StatusPage>, pid: Option<Pid>) -> Self {
         let (pins, read) = Default::default();
-        Self { outbox, arena, pid, pins, sent: 0, read, beat: (0, Instant::now()) }
+        Self { outbox, arena, status, pid, pins, sent: 0, read, beat: (0, Instant::now()) }
     }
 
     pub fn tell(&mut self, shelf: &Shelf, message: ToWorker<Buffer>) {

@@ -102,6 +102,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(match outcome? {
         Outcome::Succeeded => ExitCode::SUCCESS,
         Outcome::Failed => ExitCode::FAILURE,
+        Outcome::ChangedState => ExitCode::from(3),
         Outcome::Interrupted => ExitCode::from(130),
     })
 }

@@ -15,9 +15,21 @@ mod step;
 
 use pyo3::prelude::*;
 
+#[pyfunction]
+fn note_changed_state() {
+    instep_worker::status::note_changed_state();
+}
+
+#[pyfunction]
+fn note_loop_left() {
+    instep_worker::status::note_loop_left();
+}
+
 #[pymodule(gil_used = true)]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
+    module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
     module.add_class::<job::Job>()?;
     module.add_class::<step::Submitter>()?;
     module.add_class::<step::Handle>()?;

@@ -42,6 +42,11 @@ impl Heap {
         Ok(Arc::new(Self { memory, read_only, free, warm: AtomicU64::new(WARM.1), sweeper }))
     }
 
+    /// Gives all the memory back, which children that a worker has forked would otherwise keep. No worker may be left.
+    pub fn discard(self) {
+        self.memory.discard(0, HEAP_BYTES);
+    }
+
     /// Says how large a step's results are.
     pub fn keep_warm(&self, step_bytes: u64) {
         let warm = ((step_bytes as f64 * WARM.0) as u64).clamp(WARM.1, HEAP_BYTES);

@@ -15,6 +15,7 @@ use crate::embedded::Embedded;
 use crate::link::{AGENT_VARIABLE, LAUNCH_VARIABLE, Link, Pinned};
 use crate::notice::Notice;
 use crate::process::RealProcess;
+use crate::status::LoopPhase;
 use crate::wait::{POLL, SPEAK, Wait};
 use crate::{Batch, Ending, Error, Offer, Options, Position, Replica, Samples, tell_user};
 
@@ -62,6 +63,7 @@ impl<R: Replica> Job<R> {
         let state_bytes = state.flat()?.bytes;
         let notice = Notice::listen();
         let (link, embedded) = connect(&mut options)?;
+        link.status.set_timeout(options.timeout);
         let launch = std::env::var(LAUNCH_VARIABLE).ok().and_then(|launch| launch.parse().ok());
         link.voice.say(&Introduction { pid: std::process::id(), batch, pace, state_bytes, launch })?;
         let mut job = Self {
@@ -119,6 +121,7 @@ impl<R: Replica> Job<R> {
     /// has ended, or this worker is to leave.
     pub fn next_step(&mut self, until: Option<Step>) -> Result<Option<Offer>, Error> {
         self.check_is_open()?;
+        self.process.link.status.set_phase(LoopPhase::Elsewhere);
         self.process.state.take_back();
         self.abandon()?;
         let mut wait = Wait::new("its next step");
@@ -136,6 +139,7 @@ impl<R: Replica> Job<R> {
                 Next::Pending => self.block(&mut wait)?,
                 Next::Step => {
                     self.process.state.lend()?;
+                    self.process.link.status.set_phase(LoopPhase::Computing);
                     let start = self.machine.attempt().map(|attempt| attempt.start());
                     return Ok(start.map(|start| Offer { number: start.step, samples: start.samples.clone() }));
                 }
@@ -163,6 +167,7 @@ impl<R: Replica> Job<R> {
 
     /// Leaves for other work. The job goes on, and `next_step` catches up with it.
     pub fn step_aside(&mut self) -> Result<(), Error> {
+        self.process.link.status.set_phase(LoopPhase::Elsewhere);
         self.abandon()?;
         self.flush()?;
         self.machine.rest(&mut self.process, Rest::Aside)
@@ -176,6 +181,9 @@ impl<R: Replica> Job<R> {
         } else {
             self.end_loop()
         };
+        if left.is_ok() {
+            self.process.link.status.note_left();
+        }
         self.process.link.close();
         left
     }
@@ -270,6 +278,7 @@ impl<R: Replica> Job<R> {
             self.process.link.release(&self.machine);
             if let Err(Error::Preempted(why)) = &polled {
                 tell_user(&format!("warning: {why}"));
+                self.process.link.status.note_left();
                 self.process.link.close();
             }
             match polled? {
@@ -292,6 +301,7 @@ impl<R: Replica> Job<R> {
 
     /// Waits a moment for messages.
     fn block(&mut self, wait: &mut Wait) -> Result<(), Error> {
+        self.process.link.status.note_activity();
         let began = Instant::now();
         let has_news = self.process.link.receive(&mut self.machine, POLL)?;
         let blocked = began.elapsed();

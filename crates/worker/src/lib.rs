@@ -16,6 +16,7 @@ mod notice;
 mod places;
 mod process;
 pub mod shm;
+pub mod status;
 mod step;
 mod wait;
 

@@ -17,6 +17,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::shm::{Arena, Mapping};
+use crate::status::{LoopPhase, StatusPage};
 use crate::{Error, tell_user};
 
 /// Names the agent's socket: a path, or `@` and an abstract name.
@@ -29,7 +30,7 @@ pub fn socket_address(name: &str) -> io::Result<SocketAddr> {
     name.strip_prefix('@').map_or_else(|| SocketAddr::from_pathname(name), SocketAddr::from_abstract_name)
 }
 
-/// The agent's first message, which brings the files of the heap and the arena along.
+/// The agent's first message, which brings the files of the heap, the arena and the status page along.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reception {
     version: String,
@@ -94,6 +95,7 @@ pub(crate) struct Link {
     pub voice: Arc<Voice>,
     pub worker: WorkerId,
     pub heap: Mapping,
+    pub status: Arc<StatusPage>,
     received: u64,
     unparsed: Vec<u8>,
     owner: u32,
@@ -113,7 +115,7 @@ impl Link {
         if rustix::net::sockopt::socket_peercred(&socket).map_err(gone)?.uid != rustix::process::geteuid() {
             return Err(Error::System("the agent's socket belongs to another user".into()));
         }
-        let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+        let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))]);
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let flags = RecvFlags::CMSG_CLOEXEC;
         let len =
@@ -122,19 +124,30 @@ impl Link {
             return Err(gone("it turned this worker away; its log says why"));
         };
         let reception = decode::<Reception>(&bytes[..len]).ok().filter(|got| got.version == env!("CARGO_PKG_VERSION"));
-        let (Some(reception), Some(heap), Some(arena)) = (reception, files.next(), files.next()) else {
+        let (Some(reception), Some(heap), Some(arena), Some(status)) =
+            (reception, files.next(), files.next(), files.next())
+        else {
             return Err(Error::System("the agent is of another version of instep".into()));
         };
         let unmappable = |error| Error::System(format!("can't map shared memory: {error}\nhint: is `ulimit -v` set?"));
         let heap = Mapping::open(heap, false).map_err(unmappable)?;
         let arena = Arena::open(arena).map_err(unmappable)?;
+        let status = StatusPage::open(status).map_err(unmappable)?;
         let voice = Arc::new(Voice { socket, writing: Mutex::new(()), arena, closed: AtomicBool::new(false) });
         let beating = voice.clone();
         let thread = std::thread::Builder::new().name("instep-beat".into()).stack_size(64 << 10);
         thread
             .spawn(move || beating.beat(die_with_agent))
             .map_err(|error| Error::System(format!("can't start a thread: {error}")))?;
-        Ok(Self { voice, worker: reception.worker, heap, received: 0, unparsed: Vec::new(), owner: std::process::id() })
+        Ok(Self {
+            voice,
+            worker: reception.worker,
+            heap,
+            status,
+            received: 0,
+            unparsed: Vec::new(),
+            owner: std::process::id(),
+        })
     }
 
     /// Whether the agent has sent something that `receive` has not fetched.
@@ -181,6 +194,7 @@ impl Link {
     pub fn close(&self) {
         // A forked child shares the socket, and must leave it alone.
         if std::process::id() == self.owner && !self.voice.closed.swap(true, Ordering::AcqRel) {
+            self.status.set_phase(LoopPhase::Elsewhere);
             self.voice.socket.shutdown(std::net::Shutdown::Both).ok();
         }
     }

@@ -100,6 +100,10 @@ impl Mapping {
         self.file.as_fd()
     }
 
+    pub(crate) fn base(&self) -> NonNull<u8> {
+        self.base
+    }
+
     /// `None` if out of bounds.
     pub fn get(&self, offset: u64, len: u64) -> Option<&[u8]> {
         offset.checked_add(len).filter(|end| *end <= self.len)?;
@@ -175,25 +179,42 @@ pub struct Header {
 }
 
 #[derive(Debug)]
-pub struct Arena(Mapping);
+pub struct Arena {
+    memory: Mapping,
+    /// The agent's, as opposed to the worker's view of it.
+    is_original: bool,
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        // Children that the worker has forked may keep the file long after its death.
+        if self.is_original {
+            self.memory.discard(0, SLICES.end);
+        }
+    }
+}
 
 impl Arena {
     pub fn create() -> io::Result<Self> {
-        Mapping::create("instep-arena", SLICES.end).map(Self)
+        Mapping::create("instep-arena", SLICES.end).map(|memory| Self { memory, is_original: true })
     }
 
     pub(crate) fn open(file: OwnedFd) -> io::Result<Self> {
         let mapping = Mapping::open(file, true)?;
-        if mapping.len == SLICES.end { Ok(Self(mapping)) } else { Err(io::ErrorKind::InvalidData.into()) }
+        if mapping.len == SLICES.end {
+            Ok(Self { memory: mapping, is_original: false })
+        } else {
+            Err(io::ErrorKind::InvalidData.into())
+        }
     }
 
     pub fn memory(&self) -> &Mapping {
-        &self.0
+        &self.memory
     }
 
     pub fn header(&self) -> &Header {
         // SAFETY: the mapping is page-aligned and longer than a header, whose fields are atomics valid at any value.
-        unsafe { self.0.base.cast().as_ref() }
+        unsafe { self.memory.base.cast().as_ref() }
     }
 
     /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
@@ -210,7 +231,7 @@ impl Arena {
         let len = 12 + signature.len() as u64;
         let at = Some(QUEUE.start + *queued).filter(|at| at + len <= QUEUE.end)?;
         // SAFETY: beyond `queued`, which nobody reads, and written by this thread alone.
-        let record = unsafe { self.0.get_mut(at, len) };
+        let record = unsafe { self.memory.get_mut(at, len) };
         record[..8].copy_from_slice(&place.to_le_bytes());
         record[8..12].copy_from_slice(&(signature.len() as u32).to_le_bytes());
         record[12..].copy_from_slice(signature);
@@ -225,7 +246,7 @@ impl Arena {
         if self.header().attempt.load(Ordering::Acquire) == attempt {
             let queued = self.header().queued.load(Ordering::Acquire);
             let news = queued.checked_sub(read).filter(|_| queued <= QUEUE.end - QUEUE.start)?;
-            into.extend_from_slice(self.0.get(QUEUE.start + read, news)?);
+            into.extend_from_slice(self.memory.get(QUEUE.start + read, news)?);
         }
         Some(())
     }

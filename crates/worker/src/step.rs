@@ -7,6 +7,7 @@ use instep_protocol::tensor::{Key, Signature};
 use instep_protocol::worker::{self, Worker};
 
 use crate::shm;
+use crate::status::LoopPhase;
 use crate::{DType, Error, Job, Lease, Membership, Op, Receipt, Refusal, Replica, Tensor};
 
 const LONGEST_NAME: usize = 4096;
@@ -112,6 +113,7 @@ impl<R: Replica> Job<R> {
 
     /// Waits for the verdict. If the step is committed, applies it and returns its receipt. Otherwise says why not.
     pub fn commit(&mut self) -> Result<Result<Receipt, Refusal>, Error> {
+        self.note_step_computed();
         let outcome = self.wait_with_receipts("the verdict on its step", Worker::poll_commit)?;
         Ok(outcome.map(|receipt| self.describe(receipt)))
     }
@@ -119,7 +121,14 @@ impl<R: Replica> Job<R> {
     /// Waits until the step is agreed, and applies it. Otherwise says why not. The step is not saved yet: its receipt
     /// goes to [`crate::Options::on_commit`] once it is.
     pub fn advance(&mut self) -> Result<Result<(), Refusal>, Error> {
+        self.note_step_computed();
         self.wait_with_receipts("the verdict on its step", Worker::poll_advance)
+    }
+
+    fn note_step_computed(&self) {
+        if let Some(attempt) = self.machine.attempt() {
+            self.process.link.status.set_phase(LoopPhase::AfterStep(attempt.start().step));
+        }
     }
 
     pub(crate) fn describe(&mut self, receipt: worker::Receipt) -> Receipt {

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from .._errors import UsageError
+from .._errors import changed_state
 from .._replica import Update
 from .._step import Step
 from .._tensors import Layout
@@ -105,7 +105,7 @@ class Buffers:
         changed = [name for name, value in values.items() if _differ(self._live(name), value)]
         for name in changed:
             if name not in self._statistics:
-                raise UsageError(
+                raise changed_state(
                     f"the buffer {name} was changed outside a step, where the next step would undo it\n"
                     "hint: change it before join(), inside a step or in on_apply=. To evaluate, call model.eval(), "
                     "or use `with job.evaluation():`, which puts the buffers back"
@@ -115,10 +115,10 @@ class Buffers:
     def check_step(self) -> None:
         """Raises `UsageError` if the buffers can't be submitted as the step has left them."""
         if _count_saved(self._model) != self._saved_count:
-            raise UsageError(f"a buffer was added to the model or removed since join()\n{_FINAL_SHAPE}")
+            raise changed_state(f"a buffer was added to the model or removed since join()\n{_FINAL_SHAPE}")
         for name, shadow in self._shadows.items():
             if (self._live(name).shape, self._live(name).dtype) != (shadow.shape, shadow.dtype):
-                raise UsageError(f"the buffer {name} has changed its shape or type since join()\n{_FINAL_SHAPE}")
+                raise changed_state(f"the buffer {name} has changed its shape or type since join()\n{_FINAL_SHAPE}")
 
     def submit(self, step: Step) -> None:
         if not self._shadows:

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
-from .._errors import UsageError
+from .._errors import changed_state
 from .._tensors import Array
 
 # How a step submits a change. The maximum over the workers is taken, and 0 is no change.
@@ -98,7 +98,7 @@ class Freezing:
     def check_between_steps(self) -> None:
         """Raises `UsageError` if a flag has changed since the step was submitted."""
         if changed := self._differing(self._expected):
-            raise UsageError(
+            raise changed_state(
                 f"requires_grad of {min(changed)} was changed between two steps, where a worker that catches up "
                 "would miss it\nhint: change it before advance(), which still applies the gradients that exist, or "
                 "at the top of the next step"

@@ -25,7 +25,7 @@ import numpy as np
 import torch
 from torch.amp.grad_scaler import GradScaler
 
-from .._errors import UsageError
+from .._errors import changed_state
 from .._replica import Stateful
 
 _SAMPLED_ELEMENTS = 16
@@ -242,7 +242,7 @@ def _checksum(parameter: torch.Tensor) -> int:
 
 
 def _complain(name: str) -> NoReturn:
-    raise UsageError(
+    raise changed_state(
         f"{name} was changed outside commit() or advance(), where a worker that catches up would miss it\n"
         "hint: give every optimizer and scheduler to join(), as lists if there are several, take their step() and the "
         "scaler's unscale_() out of the loop, and move other changes to on_apply=. What on_apply keeps from step to "

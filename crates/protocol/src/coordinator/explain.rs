@@ -162,6 +162,12 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
             return Some(trouble);
         }
+        let has_founder = cx.fleet.awake(cx.now).any(|(_, roster)| roster.founder.is_some());
+        if record.commit.snapshot.is_none() && present > 0 && !has_founder {
+            return Some(format!(
+                "workers: {present} have joined, and a new job takes its first state from one with LOCAL_RANK 0"
+            ));
+        }
         return Some(format!(
             "workers: {members} of at least {least} are members, {} are on their way{}",
             present.saturating_sub(members),

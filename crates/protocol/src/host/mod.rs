@@ -77,6 +77,10 @@ pub struct Host {
     crew: (Vec<Serial>, Epoch),
     /// Workers that have been launched and have not attached yet.
     starting: u32,
+    /// The latest launch of the worker with `LOCAL_RANK` 0, if this host starts its workers.
+    first_slot: Option<u32>,
+    /// When a worker last dropped out with an error that says that its loop changed the state.
+    changed_state_at: Option<Time>,
     leaving: bool,
     supply: Supply,
     saving: Option<Saving>,
@@ -116,6 +120,8 @@ impl Host {
             last_tenures: BTreeMap::new(),
             crew: Default::default(),
             starting: 0,
+            first_slot: None,
+            changed_state_at: None,
             leaving: false,
             supply: Supply::default(),
             saving: None,

@@ -12,7 +12,22 @@ use crate::message::{Rest, Roster};
 /// How long workers that have caught up wait for their host's others, so that they join in one epoch.
 const GATHERING: Duration = ms(2_000);
 
+/// How long a worker that has changed the state may take to exit, after which the launcher ends the host's run.
+const CHANGED_STATE_HOLD: Duration = ms(10_000);
+
 impl Host {
+    /// The worker with `LOCAL_RANK` 0 is about to be started as this launch. A program that comes from DDP reads its
+    /// checkpoint only there, so no other launched worker may give a new job its first state, however long that takes.
+    pub fn handle_first_slot(&mut self, launch: u32) {
+        self.first_slot = Some(launch);
+    }
+
+    /// A worker is dropping out with an error that says that its loop changed the state. A spare has not run that part
+    /// of the loop, and would train on without the change, so none is offered for a while.
+    pub fn handle_changed_state(&mut self) {
+        self.changed_state_at = Some(self.cx.now);
+    }
+
     pub(super) fn roster(&mut self) -> Roster {
         let (cx, crew) = (&self.cx, &self.crew.0);
         let active = |worker: &Worker| {
@@ -40,14 +55,20 @@ impl Host {
             self.starting + (learners().filter(|(_, worker)| !worker.candidate).count() + waking.count()) as u32;
         self.gathering = (!candidates.is_empty()).then(|| self.gathering.unwrap_or(cx.now));
         let gathering = coming > 0 && self.gathering.is_some_and(|since| cx.since(since) < GATHERING);
-        if gathering || !self.must_reach.is_empty() {
+        let is_held = self.changed_state_at.is_some_and(|at| cx.since(at) < CHANGED_STATE_HOLD);
+        if gathering || is_held || !self.must_reach.is_empty() {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
             worker.sent.is_some()
                 && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
         };
-        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && worker.sent.is_none());
+        let may_found = |worker: &Worker| {
+            let is_other_slot =
+                self.first_slot.zip(worker.introduction.launch).is_some_and(|(first, own)| own != first);
+            worker.sent.is_none() && !is_other_slot
+        };
+        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && may_found(worker));
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));

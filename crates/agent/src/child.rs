@@ -1,0 +1,210 @@
+//! One launch of the training program: the launcher's child, and the workers that have attached from it.
+//!
+//! The child is either the worker itself or a wrapper, such as a shell script. A wrapper can end before its worker,
+//! and can hide its worker's failure, so a launch has ended only when both have, and is judged by both.
+
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::time::Duration;
+
+use instep_protocol::{Serial, Step};
+use instep_worker::status::{LoopPhase, StatusPage};
+use rustix::process::{Pid, Signal};
+
+/// How often a host that is due to end looks for hung workers. Looks are counted, so a pause of the host counts once.
+pub const HANG_CHECK: Duration = Duration::from_secs(1);
+/// A worker with a shorter `timeout` still gets this long.
+const SHORTEST_HANG: Duration = Duration::from_secs(10);
+/// How long after a notice a program may take to join. It could only leave again.
+const LONGEST_START: Duration = Duration::from_secs(30);
+
+/// A process that has joined the job.
+pub struct AttachedWorker {
+    serial: Serial,
+    pid: Option<Pid>,
+    status: Arc<StatusPage>,
+    has_exited: bool,
+    /// Its activity at the last look, and for how long that has been the same.
+    activity: u64,
+    idle: Duration,
+}
+
+impl AttachedWorker {
+    pub fn new(serial: Serial, pid: Option<Pid>, status: Arc<StatusPage>) -> Self {
+        Self { serial, pid, status, has_exited: false, activity: 0, idle: Duration::ZERO }
+    }
+
+    pub fn kill(&self) {
+        self.pid.into_iter().for_each(kill_with_descendants);
+    }
+
+    fn look_for_hang(&mut self, ending: HostEnding) -> bool {
+        // Work after the job's last step may be what the program was run for.
+        let is_in_step = match (self.status.phase(), ending) {
+            (LoopPhase::Elsewhere, _) => false,
+            (LoopPhase::AfterStep(step), HostEnding::JobEnded(last)) => step < last,
+            _ => true,
+        };
+        let activity = self.status.activity();
+        let is_idle = std::mem::replace(&mut self.activity, activity) == activity && is_in_step;
+        self.idle = if is_idle { self.idle + HANG_CHECK } else { Duration::ZERO };
+        self.idle >= self.status.timeout().max(SHORTEST_HANG)
+    }
+}
+
+/// Why the host is waiting only for its workers to exit.
+#[derive(Clone, Copy, Debug)]
+pub enum HostEnding {
+    /// The job has finished at this step, or was stopped there.
+    JobEnded(Step),
+    Notice,
+}
+
+/// How a launch has ended.
+pub enum Verdict {
+    Done,
+    /// It has exited with 0, and no worker has attached from it.
+    NeverJoined,
+    /// It has failed after an error that says that its loop changed the state.
+    ChangedState,
+    /// The text completes "worker 3 ...".
+    Failed(String),
+}
+
+pub struct Child {
+    pub pid: Option<Pid>,
+    pub slot: u32,
+    /// Restarts of its slot since a worker there was last healthy.
+    pub restarts: u32,
+    pub given_up: bool,
+    pub exit: Option<ExitStatus>,
+    /// Oldest first. Of those that have exited, only the newest is kept.
+    workers: Vec<AttachedWorker>,
+    starting_since_notice: Duration,
+}
+
+impl Child {
+    pub fn new(pid: Option<Pid>, slot: u32, restarts: u32) -> Self {
+        let (workers, starting_since_notice) = Default::default();
+        Self { pid, slot, restarts, given_up: false, exit: None, workers, starting_since_notice }
+    }
+
+    pub fn has_attached(&self) -> bool {
+        !self.workers.is_empty()
+    }
+
+    pub fn handle_attached(&mut self, worker: AttachedWorker) {
+        // A script that restarts its worker by itself must not get round the rule on changes to the state.
+        if self
+            .workers
+            .last()
+            .is_some_and(|last| last.has_exited && last.status.has_changed_state() && !last.status.has_ended_well())
+        {
+            self.kill();
+            return worker.kill();
+        }
+        self.workers.retain(|earlier| !earlier.has_exited && earlier.pid != worker.pid);
+        self.workers.push(worker);
+    }
+
+    pub fn handle_worker_exited(&mut self, serial: Serial) {
+        self.workers.iter_mut().filter(|worker| worker.serial == serial).for_each(|worker| worker.has_exited = true);
+    }
+
+    /// `None` while the child, or a worker that it has started, is running.
+    pub fn verdict(&self, has_notice: bool) -> Option<Verdict> {
+        let exit = self.exit?;
+        if self.workers.iter().any(|worker| !worker.has_exited && worker.pid != self.pid) {
+            return None;
+        }
+        let failed = Verdict::Failed(format!("failed with {exit}"));
+        let Some(worker) = self.workers.last() else {
+            let was_ended_by_us = self.starting_since_notice >= LONGEST_START;
+            return Some(match exit.success() {
+                true if !has_notice => Verdict::NeverJoined,
+                false if !was_ended_by_us => failed,
+                _ => Verdict::Done,
+            });
+        };
+        let is_wrapped = worker.pid != self.pid;
+        // A notice to every process ends a shell at once, while its worker finishes the step.
+        let term = Signal::TERM.as_raw();
+        let has_died_of_notice = has_notice && (exit.signal() == Some(term) || exit.code() == Some(128 + term));
+        let is_child_fine = exit.success() || (is_wrapped && has_died_of_notice);
+        let is_worker_fine = !is_wrapped || worker.status.has_ended_well();
+        Some(if is_child_fine && is_worker_fine {
+            Verdict::Done
+        } else if worker.status.has_changed_state() {
+            Verdict::ChangedState
+        } else if is_child_fine {
+            let pid = Pid::as_raw(worker.pid);
+            Verdict::Failed(format!(
+                "ended with {exit}, but the process that had joined the job (pid {pid}) has failed"
+            ))
+        } else {
+            failed
+        })
+    }
+
+    /// To be called every [`HANG_CHECK`]. `None`: the host is not due to end, so nobody is kept waiting.
+    pub fn kill_if_hung(&mut self, ending: Option<HostEnding>) {
+        let slot = self.slot;
+        for worker in self.workers.iter_mut().filter(|worker| !worker.has_exited) {
+            match ending {
+                None => worker.idle = Duration::ZERO,
+                Some(ending) if worker.look_for_hang(ending) => {
+                    let (pid, seconds) = (Pid::as_raw(worker.pid), std::mem::take(&mut worker.idle).as_secs());
+                    tracing::warn!(
+                        "killing worker {slot} (pid {pid}): this host is due to end, and the worker has stayed in one \
+                         step for {seconds} s. Put long work in `with job.aside():`, or after the loop"
+                    );
+                    worker.kill();
+                }
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// To be called every [`HANG_CHECK`] after a notice.
+    pub fn kill_if_late_to_join(&mut self) {
+        let slot = self.slot;
+        if !self.has_attached() {
+            self.starting_since_notice += HANG_CHECK;
+            if self.starting_since_notice == LONGEST_START {
+                let (pid, seconds) = (Pid::as_raw(self.pid), LONGEST_START.as_secs());
+                tracing::warn!("killing worker {slot} (pid {pid}), which has not joined {seconds} s after the notice");
+                self.kill();
+            }
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        let child = self.pid.filter(|_| self.exit.is_none());
+        let wrapped = self.workers.iter().filter(|worker| !worker.has_exited && worker.pid != self.pid);
+        for pid in child.into_iter().chain(wrapped.filter_map(|worker| worker.pid)) {
+            rustix::process::kill_process(pid, signal).ok();
+        }
+    }
+
+    fn kill(&self) {
+        self.pid.filter(|_| self.exit.is_none()).into_iter().for_each(kill_with_descendants);
+    }
+}
+
+/// Workers share the host's process group, so their descendants are found by their parents.
+fn kill_with_descendants(root: Pid) {
+    let with_parent = |entry: std::fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
+        let parent = Pid::from_raw(stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()?)?;
+        Some((pid, parent))
+    };
+    let mut others: Vec<_> =
+        std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(with_parent).collect();
+    let mut doomed = vec![root];
+    while let Some(pid) = doomed.pop() {
+        rustix::process::kill_process(pid, Signal::KILL).ok();
+        doomed.extend(others.extract_if(.., |(_, parent)| *parent == pid).map(|(child, _)| child));
+    }
+}

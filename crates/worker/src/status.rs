@@ -1,0 +1,169 @@
+//! A page of shared memory in which a worker's process tells the launcher where it is, and how it has ended.
+//!
+//! Unlike the socket, it can be read while the process hangs, and written after the job is closed. Unlike an exit
+//! status, it gets past a shell script. Only the launcher acts on it, and no step depends on it.
+
+use std::io;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use instep_protocol::Step;
+
+use crate::shm::Mapping;
+
+const PAGE_BYTES: u64 = 4096;
+const ELSEWHERE: u64 = 0;
+const COMPUTING: u64 = 1;
+const AFTER_STEP: u64 = 2;
+
+/// The page of this process's latest `join`, and the process that made that call. A forked child leaves it alone.
+static LATEST: Mutex<Option<Arc<StatusPage>>> = Mutex::new(None);
+static OWNER: AtomicU32 = AtomicU32::new(0);
+
+/// Where a worker is in its loop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoopPhase {
+    /// It is outside the loop, is aside, or waits for its next step.
+    Elsewhere,
+    /// It has been offered a step, and has not called `advance` or `commit`.
+    Computing,
+    /// It has called one of them for this step, and has not asked for the next.
+    AfterStep(Step),
+}
+
+#[repr(C)]
+struct Fields {
+    phase: AtomicU64,
+    step: AtomicU64,
+    activity: AtomicU64,
+    timeout_seconds: AtomicU64,
+    has_changed_state: AtomicU64,
+    has_left: AtomicU64,
+    /// One more than the exit code, or zero if there is none.
+    exit_code: AtomicU64,
+}
+
+#[derive(Debug)]
+pub struct StatusPage(Mapping);
+
+impl StatusPage {
+    pub fn create() -> io::Result<Self> {
+        Mapping::create("worker-status", PAGE_BYTES).map(Self)
+    }
+
+    /// Maps the page in a worker, and keeps it until the process ends or joins again.
+    pub(crate) fn open(file: OwnedFd) -> io::Result<Arc<Self>> {
+        let mapping = Mapping::open(file, true)?;
+        mapping.get(0, PAGE_BYTES).ok_or(io::ErrorKind::InvalidData)?;
+        let page = Arc::new(Self(mapping));
+        *LATEST.lock().unwrap_or_else(PoisonError::into_inner) = Some(page.clone());
+        OWNER.store(std::process::id(), SeqCst);
+        #[cfg(target_env = "gnu")]
+        record_exit_code();
+        Ok(page)
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.0.file()
+    }
+
+    fn fields(&self) -> &Fields {
+        // SAFETY: the mapping is page-aligned and longer than the fields, which are atomics valid at any value.
+        unsafe { self.0.base().cast().as_ref() }
+    }
+
+    pub fn phase(&self) -> LoopPhase {
+        match self.fields().phase.load(SeqCst) {
+            COMPUTING => LoopPhase::Computing,
+            AFTER_STEP => LoopPhase::AfterStep(Step(self.fields().step.load(SeqCst))),
+            _ => LoopPhase::Elsewhere,
+        }
+    }
+
+    /// Changes with the phase, and all the time while the worker waits in this library.
+    pub fn activity(&self) -> u64 {
+        self.fields().activity.load(SeqCst)
+    }
+
+    /// The `timeout` of `join`, rounded up to seconds.
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.fields().timeout_seconds.load(SeqCst))
+    }
+
+    /// Whether [`note_changed_state`] was called since the worker was last offered a step.
+    pub fn has_changed_state(&self) -> bool {
+        self.fields().has_changed_state.load(SeqCst) != 0
+    }
+
+    /// For a process that has ended: whether its exit code was 0. If it had no time to record one, as after a signal
+    /// or `_exit`, whether it had left the job cleanly.
+    pub fn has_ended_well(&self) -> bool {
+        match self.fields().exit_code.load(SeqCst).checked_sub(1) {
+            Some(code) => code == 0,
+            None => self.fields().has_left.load(SeqCst) != 0,
+        }
+    }
+
+    pub(crate) fn set_phase(&self, phase: LoopPhase) {
+        let fields = self.fields();
+        self.note_activity();
+        match phase {
+            LoopPhase::Elsewhere => fields.phase.store(ELSEWHERE, SeqCst),
+            LoopPhase::Computing => {
+                fields.has_changed_state.store(0, SeqCst);
+                fields.phase.store(COMPUTING, SeqCst);
+            }
+            LoopPhase::AfterStep(step) => {
+                fields.step.store(step.0, SeqCst);
+                fields.phase.store(AFTER_STEP, SeqCst);
+            }
+        }
+    }
+
+    pub(crate) fn note_activity(&self) {
+        self.fields().activity.fetch_add(1, SeqCst);
+    }
+
+    pub(crate) fn set_timeout(&self, timeout: Duration) {
+        self.fields().timeout_seconds.store(timeout.as_secs_f64().ceil() as u64, SeqCst);
+    }
+
+    pub(crate) fn note_left(&self) {
+        self.fields().has_left.store(1, SeqCst);
+    }
+}
+
+/// To be called with any error that says that the loop has changed the state. If the process then fails, it is not
+/// restarted: a new one would load the state without the change, and train on as if the program had never made it.
+pub fn note_changed_state() {
+    with_latest(|page| page.fields().has_changed_state.store(1, SeqCst));
+}
+
+/// To be called when the program breaks out of its loop, so that long work after that is not taken for a hang.
+pub fn note_loop_left() {
+    with_latest(|page| page.set_phase(LoopPhase::Elsewhere));
+}
+
+fn with_latest(write: impl FnOnce(&StatusPage)) {
+    if OWNER.load(SeqCst) == std::process::id()
+        && let Some(page) = LATEST.lock().unwrap_or_else(PoisonError::into_inner).as_deref()
+    {
+        write(page);
+    }
+}
+
+#[cfg(target_env = "gnu")]
+fn record_exit_code() {
+    use libc::{c_int, c_void};
+    unsafe extern "C" {
+        fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+    }
+    extern "C" fn record(code: c_int, _: *mut c_void) {
+        with_latest(|page| page.fields().exit_code.store(u64::from(code as u8) + 1, SeqCst));
+    }
+    static REGISTER: std::sync::Once = std::sync::Once::new();
+    // SAFETY: the handler ignores its argument, and its code stays mapped, since Python never unloads a module.
+    REGISTER.call_once(|| _ = unsafe { on_exit(record, std::ptr::null_mut()) });
+}

@@ -1,0 +1,20 @@
+# 321: A hung worker kept `instep run` alive for ever
+
+**Status:** fixed.
+
+**How it showed.** One worker hung in a step, and the others finished the job. Or it hung before `join`, and the host got SIGTERM.
+The command never ended.
+
+**Cause.** The launcher waited for all its children, and never ended one.
+
+**Fix.** Each worker shows the launcher where it is in its loop. Once the job has ended, or after a notice, a worker that stays in
+one step for its `timeout`, and 10 s at least, is killed with its descendants, which counts as an ordinary failure. Work in
+`aside`, between loops, after a `break` and after the loop is spared. So is work after `advance` in the job's last step, unless
+there is a notice. A program that has not joined 30 s after a notice is killed too.
+
+**Test.** `tests/test_launcher.py::test_a_hung_worker_does_not_outlive_the_job` and
+`test_a_worker_that_hangs_before_it_joins_does_not_outlive_a_notice`, which fail without the fix.
+`test_long_work_outside_a_step_is_spared` guards the other side. Scenario 321 passes.
+
+**Cost.** Work in the loop's body that outlasts the job by more than `timeout` is cut short. A hang in one of the spared places,
+or before `join` without a notice, can't be told from work and is still waited for.

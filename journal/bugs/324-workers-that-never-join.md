@@ -1,0 +1,17 @@
+# 324: Workers that never joined made a successful run
+
+**Status:** fixed.
+
+**How it showed.** A wrapper dropped `INSTEP_AGENT`. Each worker trained alone in a temporary job, and `instep run` exited with 0
+and an empty directory.
+
+**Cause.** Exit status 0 was taken for success, whether or not the child had joined.
+
+**Fix.** A child that exits with 0 fails the run if no worker has ever attached from its slot, unless the host has had notice. The
+message names the variables to pass on.
+
+**Test.** `tests/test_launcher.py::test_a_program_that_never_joins_fails_the_run`, which fails without the fix. Scenario 324
+passes.
+
+**Cost.** A program that rightly exits before `join` now makes `instep run` exit with 1. The error comes only when the program has
+ended.
