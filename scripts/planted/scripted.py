@@ -170,7 +170,7 @@ SCRIPTED = [
     ),
     scripted(
         "step-carried-into-empty-store",
-        [Edit(FENCE, "known.filter(|_| keeps_store)", "known")],
+        [Edit(FENCE, "if !keeps_store {", "if false && !keeps_store {")],
         "a_new_store_commits_no_agreed_step_before_it_has_a_snapshot",
     ),
     scripted(

@@ -209,6 +209,12 @@ impl CommitRecord {
         (snapshot.owner.generation == self.id.generation).then_some(self.keep_from)
     }
 
+    /// Whether this term began with an agreed step that workers have applied, on top of a snapshot from before a change of
+    /// the store. What was checked when the step was agreed may then have been a store that the job no longer has.
+    pub fn inherits_unchecked(&self, step: &AgreedStep) -> bool {
+        step.finishes.advance && Some(step.step) <= self.lineage.current().kept && self.releases_before().is_none()
+    }
+
     /// Whether this is a fence in a store that the job has moved to from none, so that the hosts may not know of the
     /// store yet. The closing record of such a move has earlier witnesses, and the first record after a fence drops them.
     pub fn announces_store(&self) -> bool {

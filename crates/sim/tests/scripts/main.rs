@@ -7,6 +7,7 @@ mod failover;
 mod fallback;
 mod learners;
 mod lost_data;
+mod lost_store;
 mod membership;
 mod no_harm;
 mod notice;

@@ -352,7 +352,8 @@ impl Durability {
             let snapshot = snapshots.ready(cx, update.last_step(&cx.record.commit));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
-            let is_checked = cx.record.pending.iter().any(|step| step.finishes.commit);
+            let was_checked = |step: &Arc<AgreedStep>| !cx.record.commit.inherits_unchecked(step);
+            let is_checked = cx.record.pending.iter().any(|step| step.finishes.commit && was_checked(step));
             // A snapshot that took long is older than part of the committed log, and that part may be what is lost.
             let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.record.commit.step);
             let is_safe = || replaces_log || is_checked || Protection::of(cx).allows_commit(cx);

@@ -130,6 +130,9 @@ impl Recovery {
         store: Option<&str>,
     ) -> Result<Salvaged, Holdup> {
         let ours = self.answers.values().filter(|answer| self.is_on_history(cx, answer, chosen, answer.applied));
+        // A worker that has applied an agreed step drops its state unless the new term keeps that step.
+        let last_kept = self.held_steps(cx, chosen).last().map_or(chosen.step, |last| last.step);
+        let ours = ours.filter(|answer| answer.applied <= Some(last_kept));
         let in_memory = ours.filter_map(|answer| newest_in_memory(chosen, answer)).max();
         let mut best = Salvaged { record: chosen.clone(), kept: in_memory, is_unreplayable: false };
         if in_memory.is_some() && in_memory == chosen.state() {

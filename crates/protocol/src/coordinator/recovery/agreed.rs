@@ -2,6 +2,7 @@
 //!
 //! These are the only waits of recovery that a timer ends, and they can cost only steps that were never committed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::plan::wait;
@@ -11,6 +12,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::message::Holdup;
 use crate::record::Record;
+use crate::saved::AgreedStep;
 use crate::{AttemptId, DiskId, HostId};
 
 /// How long a coordinator that has just started gives running hosts to connect. They redial several times a second.
@@ -39,6 +41,12 @@ impl Recovery {
 
     pub(super) fn holders(&self, attempt: AttemptId) -> Vec<HostId> {
         self.answers.iter().filter(|(_, answer)| answer.held.contains(&attempt)).map(|(host, _)| *host).collect()
+    }
+
+    /// The agreed steps after `commit` that the hosts can still save.
+    pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
+        let is_held = |attempt| !self.holders(attempt).is_empty();
+        self.known_state(cx, commit).map(|known| resume::savable_steps(known, commit, is_held)).unwrap_or_default()
     }
 
     /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but

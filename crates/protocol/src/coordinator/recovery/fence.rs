@@ -46,7 +46,6 @@ impl Recovery {
         let is_cut =
             self.sightings.of(commit.job).any(|it| it.record.id == commit.id && it.record.state() > commit.state());
         let known = self.known_state(cx, &commit).filter(|_| !is_cut);
-        let is_held = |attempt| !self.holders(attempt).is_empty();
         // A store that is given up takes the snapshot along. No step may be committed until the new one has another.
         // So may a second history in the same store, whose leader has deleted whatever it did not need itself.
         let was_shared = commit.store.is_some()
@@ -55,8 +54,11 @@ impl Recovery {
             || (commit.store == store.as_deref().map(store_name)
                 && listing.is_none_or(|it| it.highest.is_some())
                 && !was_shared);
-        let continued = known.filter(|_| keeps_store);
-        let steps = continued.map(|known| resume::savable_steps(known, &commit, is_held)).unwrap_or_default();
+        let mut steps = if is_cut { Vec::new() } else { self.held_steps(cx, &commit) };
+        if !keeps_store {
+            // That snapshot must come from the workers, so the job goes on from the step that they have applied.
+            resume::drop_unapplied(&mut steps);
+        }
         let holders = steps.iter().map(|step| self.holders(step.attempt)).collect();
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
@@ -106,6 +108,8 @@ impl Recovery {
         let crews = &state.membership.crews;
         if crews.iter().all(|crew| cx.fleet.get(crew.host.id).is_none())
             || (is_new_generation && crews.iter().any(has_strayed))
+            // A snapshot needs every member, and those who wait for the commit of such a step could not give theirs.
+            || state.pending.iter().any(|step| step.finishes.commit && state.commit.inherits_unchecked(step))
         {
             resume::disband(&mut state);
         }

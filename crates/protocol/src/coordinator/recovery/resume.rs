@@ -30,6 +30,11 @@ pub fn savable_steps(
     steps.take_while(|step| shared.includes(Some(step.step)) && is_held(step.attempt)).cloned().collect()
 }
 
+/// Drops the last steps if every member was waiting for their commit, so that no worker has applied them.
+pub fn drop_unapplied(steps: &mut Vec<Arc<AgreedStep>>) {
+    steps.truncate(steps.iter().rposition(|step| step.finishes.advance).map_or(0, |last| last + 1));
+}
+
 /// Builds the state to go on with. `ledger` has the operator's settings, and `known` is the [`newest_state`].
 pub fn resume(
     ledger: &Record,

@@ -1,0 +1,44 @@
+//! Leaving a store that is lost, or that only seems to be, and what `status` says of one.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, DecisionKind};
+use instep_sim::script::{Request, Script, Setup, StoreContents, secs};
+
+/// The store is emptied while steps are agreed and not committed. Only the members have the state afterwards.
+fn lose_everything_saved(job: &mut Script) {
+    job.run_steps(3);
+    let records =
+        job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+    job.run_until("a step is agreed and not committed", |job| {
+        job.is_holding(records) && !job.ledger().pending.is_empty()
+    });
+    job.run_for(secs(1));
+    (0..4).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+    job.damage_store(|store| *store = StoreContents::default());
+    job.release(records);
+    job.run_until_waiting_for("instep store");
+}
+
+#[test]
+fn members_that_are_ahead_of_the_commits_keep_their_state_when_the_store_is_given_up() {
+    for (finish, mixes_finishes) in [(Finish::Advance, false), (Finish::Commit, false), (Finish::Advance, true)] {
+        for (place, min_workers) in [("the same store", 1), ("another store", 4), ("no store", 4)] {
+            Setup { hosts: 4, min_workers, store: true, finish, mixes_finishes, ..Setup::default() }.play(|job| {
+                lose_everything_saved(job);
+                let committed = job.ledger().commit.step;
+                let url = match place {
+                    "the same store" => Some(job.store_id().url()),
+                    "another store" => Some(job.new_store().url()),
+                    _ => None,
+                };
+                job.ask_what_changing_store_loses(url.clone());
+                let answer = job.decide(DecisionKind::Store(url), true);
+                assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
+                assert!(job.ledger().commit.step >= committed);
+                job.run_until_committed(committed.0 + 20);
+                job.settle();
+            });
+        }
+    }
+}
