@@ -100,6 +100,7 @@ impl Coordinator {
         let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());
         let is_whole = leader.is_some_and(|leader| leader.has_all_it_needs(cx));
         let is_store_failing = cx.own_store_trouble().is_some();
+        let is_store_lost = cx.config.store.as_ref().is_some_and(|url| cx.store_calls.is_lost(cx.now, url));
         let mut awaited = "the leader";
         let is_ours = |url: &str| Some(store_name(url)) == cx.record.commit.store;
         let answer = match (&decision.kind, cx.record.job, committed) {
@@ -143,7 +144,7 @@ impl Coordinator {
             // After a mere question the job must need no more hosts than before it.
             let why = "an operator has asked what can be recovered".into();
             cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
-        } else if leader.is_some() && decision.may_give_up_store() && is_store_failing && !is_carried_out {
+        } else if leader.is_some() && decision.may_give_up_store() && is_store_lost && !is_carried_out {
             // Only recovery can go on without a closing record, in another place or in the same one.
             cx.decisions.allow_giving_up_store();
             self.step_down("an operator has asked to go on without the store".into());

@@ -16,6 +16,8 @@ const SLOW: Duration = ms(1_000);
 const LOOKUP_RETRIES: Duration = ms(5_000);
 /// It is given up after [`SLOW`] already if the store has answered other requests in between so many of its errors.
 const LONE_ERRORS: u32 = 2;
+/// A store that asks to slow down is working, so it gets this long before an operator may give it up.
+const LONGEST_SLOW_DOWN: Duration = ms(60_000);
 
 #[derive(Clone, Debug)]
 struct Call {
@@ -40,6 +42,17 @@ impl Call {
         self.failure.as_ref().is_some_and(|(failure, _)| {
             now.saturating_sub(self.since) > if failure.kind == FailureKind::SlowDown { STALL } else { SLOW }
         })
+    }
+
+    /// Whether it has failed or been silent for so long that the store may be gone for good.
+    fn is_hopeless(&self, now: Time) -> bool {
+        let age = now.saturating_sub(self.since);
+        match self.failure.as_ref().map(|(failure, _)| failure.kind) {
+            None => now.saturating_sub(self.heard) > STALL,
+            Some(FailureKind::NoStore) => age > SLOW,
+            Some(FailureKind::Stalled | FailureKind::Other | FailureKind::Full) => age > STALL,
+            Some(FailureKind::SlowDown) => age > LONGEST_SLOW_DOWN,
+        }
     }
 
     /// A large object may rightly take long to read.
@@ -195,7 +208,7 @@ impl StoreCalls {
     }
 
     /// What is wrong with the store, if a request has been failing for a while, or it has been silent for unusually
-    /// long. A store that is only slow is not in trouble, so it is no reason to hand over or to give it up.
+    /// long. A store that is only slow is not in trouble, so it is no reason to hand over.
     pub fn trouble(&self, now: Time) -> Option<String> {
         self.trouble_with(now, |_| true)
     }
@@ -207,6 +220,14 @@ impl StoreCalls {
             |call: &&Call| call.slow_downs == 0 && now.saturating_sub(call.heard) > self.usual.patience();
         let failing = calls().find(|call| call.is_failing(now));
         Some(failing.or_else(|| calls().find(is_unanswered))?.describe("it doesn't answer"))
+    }
+
+    /// Whether an operator who accepts a loss may give this store up. That can cost every committed step, so a short
+    /// outage is not enough. Nor is any failure while objects are still being copied out of it, which may fill the line.
+    pub fn is_lost(&self, now: Time, url: &str) -> bool {
+        let is_copy = |call: &&Call| matches!(&call.request, StoreRequest::CopyObject { from, .. } if from == url);
+        self.calls.values().any(|call| call.url == url && call.is_hopeless(now))
+            && self.calls.values().filter(is_copy).all(|copy| copy.is_hopeless(now))
     }
 
     /// The request that has been failing for longest, or else the one that has waited longest, if that is a while.
@@ -243,6 +264,27 @@ mod tests {
             trouble.is_some()
         });
         assert_eq!(troubles, [true, false, false]);
+    }
+
+    #[test]
+    fn a_store_is_lost_only_after_a_long_failure_and_not_while_it_is_being_copied() {
+        use FailureKind::{NoStore, Other, SlowDown, Stalled};
+        let rows = [(None, 10), (Some(NoStore), 1), (Some(Other), 10), (Some(Stalled), 10), (Some(SlowDown), 60)];
+        for (kind, seconds) in rows {
+            let (mut calls, limit) = (StoreCalls::default(), ms(1_000) * seconds);
+            let id = begin(&mut calls, Time::ZERO);
+            if let Some(kind) = kind {
+                calls.handle(limit, id, StoreAnswer::Failed(Failure::new(kind, "")));
+            }
+            assert!(!calls.is_lost(limit, "s3://bucket") && calls.is_lost(limit + ms(1), "s3://bucket"), "{kind:?}");
+
+            let copy = StoreRequest::CopyObject { from: "s3://bucket".into(), object: Default::default() };
+            calls.start(limit, "s3://new", copy, OnFailure::Retry);
+            let last_bytes = ms(600_000);
+            calls.handle_heard(last_bytes, "s3://new");
+            assert!(!calls.is_lost(last_bytes + STALL, "s3://bucket"));
+            assert!(calls.is_lost(last_bytes + STALL + ms(1), "s3://bucket"));
+        }
     }
 
     #[test]

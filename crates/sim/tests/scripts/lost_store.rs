@@ -42,3 +42,40 @@ fn members_that_are_ahead_of_the_commits_keep_their_state_when_the_store_is_give
         }
     }
 }
+
+/// The store has the only copy of the committed steps. Returns the last of them.
+fn lose_all_hosts(job: &mut Script) -> u64 {
+    job.run_steps(5);
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.run_for(secs(3));
+    job.committed()
+}
+
+#[track_caller]
+fn expect_move_without_loss(job: &mut Script, committed: u64) {
+    let answer = job.await_decision();
+    assert!(matches!(answer, Answer::Done(_)) && job.ledger().commit.step.0 >= committed, "{answer:?}");
+    job.settle();
+}
+
+#[test]
+fn a_store_that_is_away_for_some_seconds_is_not_given_up() {
+    for is_leader_starting in [false, true] {
+        for is_silent in [false, true] {
+            Setup { store: true, ..Setup::default() }.play(|job| {
+                let (committed, new) = (lose_all_hosts(job), job.new_store());
+                if is_leader_starting {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                let silence = job.hold(move |request| is_silent && matches!(request, Request::Store { .. }));
+                let errors = (!is_silent).then(|| job.stop_store());
+                job.begin_decision(DecisionKind::Store(Some(new.url())), true);
+                job.run_for(secs(7));
+                job.release(silence);
+                errors.into_iter().for_each(|errors| job.end(errors));
+                expect_move_without_loss(job, committed);
+            });
+        }
+    }
+}

@@ -9,6 +9,7 @@ use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::store_scan::Listing;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
+use crate::transfer::STALL;
 use crate::{Epoch, JobId};
 
 impl Recovery {
@@ -16,7 +17,8 @@ impl Recovery {
     pub(super) fn is_own_store_of_no_use(&self, cx: &Context) -> bool {
         let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
         let is_empty = own_scan.and_then(|scan| scan.result()).is_some_and(|listing| listing.record.is_none());
-        let is_failing = self.has_fence_failed || cx.store_calls.trouble(cx.now).is_some();
+        let is_lost = self.scan.as_ref().is_some_and(|scan| cx.store_calls.is_lost(cx.now, &scan.url));
+        let is_failing = is_lost || self.fence_failures.as_ref().is_some_and(|it| *it.end() >= *it.start() + STALL);
         // A store that the job is just moving to rightly has no record yet.
         if let Some(Decision { kind: DecisionKind::Store(url), .. }) = cx.decisions.current()
             && self.is_moving_to(cx, url.as_deref())

@@ -17,6 +17,7 @@ mod salvage;
 mod search;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub use self::agreed::REDIAL;
@@ -103,7 +104,8 @@ pub struct Recovery {
     pub is_misconfigured: bool,
     /// The wait is for hosts or records that are out of this coordinator's sight, and that a standby may see.
     lacks_access: bool,
-    has_fence_failed: bool,
+    /// When a fence was first given up because the store kept failing it, and when last.
+    fence_failures: Option<RangeInclusive<Time>>,
 }
 
 impl Recovery {
@@ -132,7 +134,7 @@ impl Recovery {
             holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
             is_misconfigured: false,
             lacks_access: false,
-            has_fence_failed: false,
+            fence_failures: None,
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -194,7 +196,7 @@ impl Recovery {
     }
 
     pub fn is_hindered(&self) -> bool {
-        self.lacks_access || self.has_fence_failed
+        self.lacks_access || self.fence_failures.is_some()
     }
 
     pub fn handle_out_of_touch(&mut self, now: Time) {
@@ -265,7 +267,7 @@ impl Recovery {
         if let Phase::Fencing(start) | Phase::Confirming(start) = &self.phase
             && cx.store_calls.is_failing(cx.now)
         {
-            self.has_fence_failed = true;
+            self.fence_failures = Some(self.fence_failures.as_ref().map_or(cx.now, |it| *it.start())..=cx.now);
             self.give_up_fence(cx, start.state.term);
         }
         if !matches!(self.phase, Phase::Gathering) || cx.since(self.last_judged) < JUDGE_EVERY {

@@ -1,0 +1,19 @@
+# 210: A store that was silent for a second was given up
+
+**Status:** fixed.
+
+**How it showed.** A job without hosts was moved with `instep store URL --accept-data-loss`. The old store held its answers back
+for 3.5 s, or the copy itself filled a thin line. The command broke the copy off, exited with 0, and the job went on from the
+beginning.
+
+**Cause.** The test that makes `status` speak of trouble, about one second of errors or silence, also decided that the store may
+be given up. The bytes of the copy were no sign of life.
+
+**Fix.** `StoreCalls::is_lost` now decides that, for a running leader and for a starting one. A request must have failed or been
+silent for 10 s, or have met SlowDown for 60 s, and the same must hold for every copy out of that store. Only the answer that the
+folder or bucket doesn't exist counts after a second. A fence that the store refuses must also have failed for 10 s.
+
+**Test.** `a_store_that_is_away_for_some_seconds_is_not_given_up` in `crates/sim/tests/scripts/lost_store.rs`, which fails without
+the fix, and a unit test of each limit in `store_calls.rs`. Scenario 210 passes.
+
+**Cost.** Leaving a store that gives errors or hangs takes 10 s longer, and so does its dry run.
