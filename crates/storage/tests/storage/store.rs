@@ -126,6 +126,22 @@ async fn a_copy_from_another_store_reports_only_the_pieces_that_are_sound() {
 }
 
 #[tokio::test]
+async fn a_lookup_of_many_objects_outlasts_a_slow_down_for_each() {
+    let (disk, refused) = (tempfile::tempdir().unwrap(), Arc::new(std::sync::Mutex::new(Vec::new())));
+    let address = serve_s3_with(disk.path(), move |server, request| {
+        let mut refused = refused.lock().unwrap();
+        let is_first_read = request.method() == "GET" && !refused.contains(request.uri());
+        refused.extend(is_first_read.then(|| request.uri().clone()));
+        async move { if is_first_read { s3_error(503, "SlowDown") } else { server.answer(request).await } }
+    });
+    let store = s3("bucket/job", &format!("http://{}", address.await), "secret");
+    for step in 1..=3 {
+        put(&store, step).await.unwrap();
+    }
+    assert_eq!(store.answer(FindObjects((1..=4).map(object).collect())).await, listing([1, 2, 3], 1));
+}
+
+#[tokio::test]
 async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
     for Fixture { store, root, _dir } in both().await {
         let pieces = [(Shard, 20_000), (Shard, 300), (Probe, 0), (Slice, 3 << 20), (Shard, 1000)].into_iter().zip(8..);
