@@ -225,6 +225,9 @@ fn survives(cx: &Context, protection: Protection) -> String {
         _ if let Some(suspect) = &cx.store_health.suspect => {
             format!("AT RISK: part of what is committed can't be read from the store: {}", suspect.error)
         }
+        _ if let Some(trouble) = cx.store_calls.listing_trouble(cx.now) => {
+            format!("AT RISK: what is committed can't be listed in {trouble}")
+        }
         _ if !cx.store_health.damaged.is_empty() => {
             "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
         }

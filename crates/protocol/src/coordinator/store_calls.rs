@@ -222,6 +222,12 @@ impl StoreCalls {
         Some(failing.or_else(|| calls().find(is_unanswered))?.describe("it doesn't answer"))
     }
 
+    /// What is wrong with the listing of the objects, if it keeps failing or the store is silent.
+    pub fn listing_trouble(&self, now: Time) -> Option<String> {
+        let mut listings = self.calls.values().filter(|call| call.request == StoreRequest::ListObjects);
+        Some(listings.find(|call| call.is_failing(now) || call.is_hopeless(now))?.describe("it doesn't answer"))
+    }
+
     /// Whether an operator who accepts a loss may give this store up. That can cost every committed step, so a short
     /// outage is not enough. Nor is any failure while objects are still being copied out of it, which may fill the line.
     pub fn is_lost(&self, now: Time, url: &str) -> bool {

@@ -79,3 +79,30 @@ fn a_store_that_is_away_for_some_seconds_is_not_given_up() {
         }
     }
 }
+
+#[test]
+fn status_does_not_vouch_for_a_store_that_cannot_be_listed() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        lose_all_hosts(job);
+        assert!(job.status().stored);
+        let outage = job.stop_store();
+        job.expect_within(secs(15), "the store is in doubt", |job| !job.status().stored);
+        assert!(job.status().survives.starts_with("AT RISK"));
+        job.end(outage);
+        job.expect_within(secs(1), "the store counts again", |job| job.status().stored);
+        job.settle();
+    });
+}
+
+#[test]
+fn an_object_that_is_cut_short_is_noticed_without_members() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        (0..3).for_each(|host| job.kill_host(host));
+        job.run_for(secs(10));
+        assert!(job.status().stored && job.status().members.is_empty());
+        let last = job.ledger().commit.needed().last().unwrap().object;
+        job.damage_store(|store| drop(store.objects.get_mut(&last).unwrap().pop()));
+        job.expect_within(secs(5), "the damage is noticed", |job| !job.status().stored);
+    });
+}

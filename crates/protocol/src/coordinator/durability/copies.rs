@@ -128,7 +128,7 @@ pub struct Protection {
     pub copies: u32,
     /// Some such piece has fewer than the rule asks for. A new snapshot is the repair.
     pub lacks_copies: bool,
-    /// The store has every such piece, as far as the scrub knows, and none is giving errors.
+    /// The store has every such piece, as far as the scrub knows, and neither they nor its listing give errors.
     pub stored: bool,
     /// The bytes that the log since the snapshot takes in a commit record.
     pub log_description: usize,
@@ -141,7 +141,8 @@ impl Protection {
         let Some(snapshot) = &commit.snapshot else {
             return Self { copies: 0, lacks_copies: false, stored: false, log_description };
         };
-        let stored = commit.store.is_some() && cx.store_health.is_sound() && cx.store_health.suspect.is_none();
+        let is_in_doubt = || cx.store_health.suspect.is_some() || cx.store_calls.listing_trouble(cx.now).is_some();
+        let stored = commit.store.is_some() && cx.store_health.is_sound() && !is_in_doubt();
         // What was saved before an operator's decision may have been only a cache, or found by luck.
         if snapshot.owner.generation != commit.id.generation {
             return Self { copies: 0, lacks_copies: true, stored, log_description };

@@ -1,9 +1,9 @@
 //! The scrub: it compares the store with the newest commit record.
 //!
-//! A listing finds lost objects, and slow reading finds damaged ones ([`super::scrub_reads`]). The repair is a new
-//! snapshot, and until that is committed no further step is.
+//! A listing finds objects that are lost or cut short, and slow reading finds damaged ones ([`super::scrub_reads`]). The
+//! repair is a new snapshot, and until that is committed no further step is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
-use crate::piece::ObjectName;
+use crate::piece::{Location, ObjectName, PIECE_HEADER_BYTES};
 
 const LIST_EVERY: Duration = ms(2_000);
 
@@ -78,10 +78,8 @@ impl Scrub {
     pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: Answered) {
         let (sequence, record) = (self.fence.id.sequence, self.fence.clone());
         match (request, answer) {
-            (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
-                self.compare(cx, objects.into_keys().collect())
-            }
-            (StoreRequest::ListObjects, _) => self.compare(cx, Vec::new()),
+            (StoreRequest::ListObjects, StoreAnswer::Objects(sizes)) => self.compare(cx, &sizes),
+            (StoreRequest::ListObjects, _) => self.compare(cx, &BTreeMap::new()),
             (StoreRequest::ReadObject(object), answer) => self.reads.handle_read(cx, object, answer),
             (StoreRequest::GetRecord(other), _) if other != sequence => {}
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
@@ -102,13 +100,16 @@ impl Scrub {
         }
     }
 
-    fn compare(&mut self, cx: &mut Context, objects: Vec<ObjectName>) {
+    fn compare(&mut self, cx: &mut Context, sizes: &BTreeMap<ObjectName, u64>) {
         let Some(before) = self.listing.take() else { return };
         self.next_listing = cx.now + LIST_EVERY;
         cx.store_health.is_listed = true;
         // The listing may lack objects that were committed, or deleted, while it ran.
-        let listed: BTreeSet<ObjectName> = objects.iter().copied().collect();
-        let missing: BTreeSet<_> = before.needed().map(|it| it.object).filter(|it| !listed.contains(it)).collect();
+        let is_listed = |piece: &Location| {
+            let end = piece.offset.saturating_add(PIECE_HEADER_BYTES).saturating_add(piece.len);
+            sizes.get(&piece.object).is_some_and(|size| *size >= end)
+        };
+        let missing: BTreeSet<_> = before.needed().filter(|it| !is_listed(it)).map(|it| it.object).collect();
         let lost = cx.committed.needed().map(|location| location.object).filter(|object| missing.contains(object));
         report_damage(cx, lost.collect(), "lost");
     }
