@@ -210,6 +210,13 @@ impl Script {
         StoreBackup(self.store_id(), self.store().clone())
     }
 
+    /// Makes another store, which has what the job's store has now.
+    pub fn clone_store(&mut self) -> StoreId {
+        let (contents, copy) = (self.store().clone(), self.new_store());
+        self.cluster.world.storage.store_mut(copy).contents = contents;
+        copy
+    }
+
     /// The store goes back to the copy.
     pub fn restore_store(&mut self, backup: &StoreBackup) {
         self.note(&format!("store{} is changed", backup.0.0), Reach::Shared);

@@ -106,3 +106,15 @@ fn an_object_that_is_cut_short_is_noticed_without_members() {
         job.expect_within(secs(5), "the damage is noticed", |job| !job.status().stored);
     });
 }
+
+/// A listing of the job's own store under another name is a little behind the job, just as such a copy is.
+#[test]
+fn a_move_to_a_store_with_records_of_the_present_generation_is_refused() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let other_name = job.clone_store();
+        job.run_steps(3);
+        let answer = job.decide(DecisionKind::Store(Some(other_name.url())), false);
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("under another name")), "{answer:?}");
+        job.settle();
+    });
+}

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use super::store_copy::{DiskCopier, ObjectCopier};
 use crate::clock::ms;
-use crate::commit::{CommitUpdate, StoreChange, store_name};
+use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::store_scan::StoreScan;
@@ -145,10 +145,16 @@ fn judge(cx: &Context, scan: &StoreScan) -> Option<Result<(), String>> {
         return Some(Err(why.into()));
     }
     let (listing, ours) = (scan.result()?, &cx.record.commit);
-    let is_left = listing
-        .record
-        .as_ref()
-        .is_some_and(|it| it.job == ours.job && it.id.generation <= ours.id.generation && it.id < ours.id);
     let name = store_name(&scan.url);
-    Some(if listing.highest.is_none() || is_left { Ok(()) } else { Err(format!("the store {name} holds another job")) })
+    // Leaving a store begins a generation, and only the closing record has it there.
+    let is_left = |it: &CommitRecord| it.id.generation < ours.id.generation || (it.is_closing && it.id < ours.id);
+    Some(match listing.record.as_ref().filter(|record| record.job == ours.job) {
+        Some(record) if is_left(record) => Ok(()),
+        Some(_) => Err(format!(
+            "the store {name} has this job's present records, so nothing was moved. It is the job's store under another \
+             name, or a copy of it\nhint: choose an empty place"
+        )),
+        None if listing.highest.is_none() => Ok(()),
+        None => Err(format!("the store {name} holds another job")),
+    })
 }

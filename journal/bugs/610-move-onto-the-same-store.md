@@ -1,0 +1,17 @@
+# 610: A move to the same store under another name was reported as done
+
+**Status:** fixed.
+
+**How it showed.** `instep store` was given a symbolic link to the job's own store, and exited with 0. Deleting the old place then
+deleted the only store.
+
+**Cause.** Any store whose newest record was an earlier one of the job passed for a store that the job had left. The listing of a
+running job's own store is often a little behind.
+
+**Fix.** Leaving a store begins a generation. So a store counts as left only if its newest record is of an earlier generation, or
+is an earlier closing record.
+
+**Test.** `a_move_to_a_store_with_records_of_the_present_generation_is_refused` in `crates/sim/tests/scripts/lost_store.rs`, which
+fails without the fix. Scenario 610 passes.
+
+**Cost.** A copy of the present store that was made by hand is refused as a target too, since its records are the same.
