@@ -59,6 +59,13 @@ impl Store {
         let wrong = |why: String| Error::Config(format!("the store's URL {} is wrong: {why}", store_name(url)));
         let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX".into());
         let parsed = Url::parse(url).map_err(|_| expected())?;
+        // The parser would drop the rest, so that `run#1` and `run#2` were one store, and would read `file:run` as `/run`.
+        if parsed.fragment().is_some() {
+            return Err(wrong("it has a `#`, which ends a URL. Write it as %23".into()));
+        }
+        if !url.split_once(':').is_some_and(|(_, rest)| rest.starts_with("//")) {
+            return Err(expected());
+        }
         let backend = match parsed.scheme() {
             "file" => {
                 let delay = directory::delay(&parsed).map_err(wrong)?;

@@ -141,6 +141,14 @@ async fn a_lookup_of_many_objects_outlasts_a_slow_down_for_each() {
     assert_eq!(store.answer(FindObjects((1..=4).map(object).collect())).await, listing([1, 2, 3], 1));
 }
 
+#[test]
+fn a_url_that_would_be_read_as_another_place_is_refused() {
+    for url in ["file:///runs/run#1", "file:///runs/run#", "s3://bucket/run#1", "file:store", "file:/store"] {
+        assert!(matches!(Store::open(url), Err(Error::Config(_))), "{url}");
+    }
+    assert!(Store::open("file:///runs/run%231").is_ok());
+}
+
 #[tokio::test]
 async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
     for Fixture { store, root, _dir } in both().await {
