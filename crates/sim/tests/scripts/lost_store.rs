@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Request, Script, Setup, StoreContents, secs};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, secs};
 
 /// The store is emptied while steps are agreed and not committed. Only the members have the state afterwards.
 fn lose_everything_saved(job: &mut Script) {
@@ -115,6 +115,20 @@ fn a_move_to_a_store_with_records_of_the_present_generation_is_refused() {
         job.run_steps(3);
         let answer = job.decide(DecisionKind::Store(Some(other_name.url())), false);
         assert!(matches!(&answer, Answer::Refused(why) if why.contains("under another name")), "{answer:?}");
+        job.settle();
+    });
+}
+
+#[test]
+fn a_store_that_the_ledger_does_not_know_is_tested_before_it_is_fenced() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        job.restore_ledger(LedgerBackup::EMPTY);
+        let test = job.hold(|request| matches!(request, Request::Store { request: StoreRequest::Prepare, .. }));
+        job.start_all();
+        job.expect_throughout(secs(10), "no term begins", |job| job.ledger().job.is_none());
+        job.release(test);
         job.settle();
     });
 }

@@ -97,6 +97,10 @@ impl Recovery {
             cx.turn_away_strangers(job, |host| self.answers.get(&host).and_then(|answer| answer.job));
         }
         if let Some(listing) = &listing {
+            // The store may be a copy on a server that ignores conditional puts, and then no fence would hold.
+            if cx.record.job.is_none() && listing.record.is_some() {
+                self.list_store(cx, store.as_deref(), true)?;
+            }
             self.check_last_leader(cx, &commit, listing)?;
             if !self.is_damaged_record_unreported(cx, &commit, listing) {
                 overrule(Doubt::DamagedRecord, check_newest_readable(&commit, listing))?;
