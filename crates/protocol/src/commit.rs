@@ -45,6 +45,8 @@ pub struct CommitRecord {
     pub epoch_limit: Epoch,
     /// The last step that was committed whenever this record exists. With a store that is the record's own step.
     pub confirmed: Option<Step>,
+    /// The samples up to that step, if it is before `step`. A new snapshot may have taken its place in the log.
+    pub confirmed_samples: u64,
 
     /// The last step that this record commits.
     pub step: Step,
@@ -202,6 +204,17 @@ impl CommitRecord {
         }
     }
 
+    /// How many samples the steps up to `step` have consumed, if the record still says so.
+    pub fn samples_after(&self, step: Step) -> Option<u64> {
+        let consumed = |cursor: &Cursor| cursor.next.saturating_sub(cursor.owed.len());
+        match self.logged(step) {
+            Some(logged) => Some(consumed(&logged.cursor)),
+            None if step == self.step => Some(consumed(&self.position().cursor)),
+            None if step == Step(0) => Some(0),
+            None => (Some(step) == self.confirmed).then_some(self.confirmed_samples),
+        }
+    }
+
     /// The step before which hosts may delete their pieces. A snapshot from before a change of the store or an accepted
     /// loss releases nothing, since it may have been only in a store that the job no longer has.
     pub fn releases_before(&self) -> Option<Step> {
@@ -242,6 +255,7 @@ impl CommitRecord {
         next.id.hash = XxHash3_64::oneshot(&encode(&(self.id, update)));
         next.epoch_limit = update.epoch_limit;
         next.confirmed = update.confirmed;
+        next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();
         next.result_hash = update.result_hash.or(self.result_hash);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);

@@ -22,7 +22,7 @@ impl Coordinator {
         let workers = hosts.iter().flat_map(|host| &host.workers);
         let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
         let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
-        let cursor = record.step(committed).map_or_else(|| record.commit.position().cursor, |step| step.cursor.clone());
+        let samples = record.commit.samples_after(committed).or_else(|| self.cx.committed.samples_after(committed));
         // The ledger names a snapshot a moment before it is committed and `instep export` can have it.
         let snapshot = leader.and(self.cx.committed.snapshot.as_ref()).or(record.commit.snapshot.as_ref());
         let is_exchanging = self.cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
@@ -62,7 +62,7 @@ impl Coordinator {
             snapshot: snapshot.map(|snapshot| snapshot.step),
             failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
             snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
-            samples: cursor.next.saturating_sub(cursor.owed.len()),
+            samples: samples.unwrap_or_default(),
             mismatches: leader.map_or(0, |leader| leader.culprits.total()),
             last_mismatch: leader.and_then(|leader| leader.culprits.last(self.cx.now)),
             min_workers: record.limits.min_workers,

@@ -19,6 +19,7 @@ mod retention;
 mod shared_store;
 mod silences;
 mod snapshots;
+mod status_samples;
 mod store_change;
 mod store_damage;
 mod stragglers;
