@@ -14,6 +14,7 @@ mod progress;
 mod records;
 mod requests;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use backend::{Answer, AnyError, Backend, classify};
@@ -26,7 +27,7 @@ use instep_protocol::transfer::Kind;
 use progress::Meter;
 pub use records::NewestRecord;
 use requests::Requests;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use url::Url;
 
 use crate::record;
@@ -45,6 +46,8 @@ struct Inner {
     backend: Backend,
     requests: Requests,
     whole_reads: Semaphore,
+    /// The stores that objects have been copied from, by URL.
+    sources: Mutex<BTreeMap<String, Store>>,
 }
 
 impl Store {
@@ -79,6 +82,7 @@ impl Store {
             backend,
             requests: Requests::new(),
             whole_reads: Semaphore::new(PARALLEL_WHOLE_READS),
+            sources: Mutex::default(),
         };
         Ok(Self(Arc::new(inner), None))
     }

@@ -34,10 +34,7 @@ impl Store {
             StoreRequest::ListObjects => self.list_objects().await,
             StoreRequest::FindObjects(objects) => self.find_objects(objects).await,
             StoreRequest::ReadObject(object) => self.read_object(object).await,
-            StoreRequest::CopyObject { from, object } => match Self::open(&from) {
-                Ok(source) => self.copy_object(&Self(source.0, self.1.clone()), object).await.map(StoreAnswer::Pieces),
-                Err(error) => Err(error.into()),
-            },
+            StoreRequest::CopyObject { from, object } => self.copy_object(&from, object).await.map(StoreAnswer::Pieces),
             StoreRequest::ListHolds => self.list_holds().await.map(StoreAnswer::Holds),
             StoreRequest::DeleteHolds(holds) => self.delete_holds(&holds).await.map(|()| StoreAnswer::Done),
             StoreRequest::FreeBytes => {

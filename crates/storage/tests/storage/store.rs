@@ -150,6 +150,30 @@ fn a_url_that_would_be_read_as_another_place_is_refused() {
 }
 
 #[tokio::test]
+async fn the_source_of_many_copies_is_opened_once() {
+    let (disk, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (server, front) = (serve_s3(disk.path()).await, listener.local_addr().unwrap());
+    let connections = Arc::new(AtomicU64::new(0));
+    let counter = connections.clone();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            counter.fetch_add(1, SeqCst);
+            let mut server = tokio::net::TcpStream::connect(server).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+    put(&s3("bucket/job", &format!("http://{server}"), "secret"), 1).await.unwrap();
+    let from = format!("s3://bucket/job?aws_endpoint=http://{front}&aws_access_key_id=id&aws_secret_access_key=secret");
+    let [target, _] = both().await;
+    for _ in 0..20 {
+        let copy = StoreRequest::CopyObject { from: from.clone(), object: object(1) };
+        assert_eq!(target.store.answer(copy).await, Pieces(vec![shard(1)]));
+    }
+    // Each client has connections of its own.
+    assert!(connections.load(SeqCst) < 20);
+}
+
+#[tokio::test]
 async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
     for Fixture { store, root, _dir } in both().await {
         let pieces = [(Shard, 20_000), (Shard, 300), (Probe, 0), (Slice, 3 << 20), (Shard, 1000)].into_iter().zip(8..);
