@@ -1,6 +1,6 @@
 //! Leaving a store that is lost, or that only seems to be, and what `status` says of one.
 
-use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, secs};
@@ -129,6 +129,24 @@ fn a_store_that_the_ledger_does_not_know_is_tested_before_it_is_fenced() {
         job.start_all();
         job.expect_throughout(secs(10), "no term begins", |job| job.ledger().job.is_none());
         job.release(test);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_fence_that_gives_only_errors_is_replaced_by_that_of_a_new_term() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let (term, fence) = (job.ledger().term, job.ledger().commit.lineage.current().sequence);
+        let is_fence = move |request: Request| {
+            matches!(request, Request::StoreAnswer { answer: StoreAnswer::Record(it), .. } if it.id.sequence == fence)
+        };
+        for _ in 0..10 {
+            let read = job.hold(is_fence);
+            job.run_at_most(secs(3), |job| job.is_holding(read));
+            job.fail_answers(read);
+        }
+        assert!(job.ledger().term > term);
         job.settle();
     });
 }

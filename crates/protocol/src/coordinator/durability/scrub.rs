@@ -16,6 +16,9 @@ use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::piece::{Location, ObjectName, PIECE_HEADER_BYTES};
 
 const LIST_EVERY: Duration = ms(2_000);
+/// The fence is unreadable after so many errors in a row, over at least this long, each followed by a good read of another
+/// record. If no record can be read, another term could not begin.
+const FENCE_ERRORS: (u32, Duration) = (3, ms(8_000));
 
 /// What is known of the objects that the committed steps need.
 #[derive(Clone, Debug, Default)]
@@ -41,11 +44,24 @@ pub struct Scrub {
     listing: Option<Arc<CommitRecord>>,
     next_listing: Time,
     reads: ScrubReads,
+    /// When the fence was last read, and how many of its errors have counted since.
+    fence_read: Time,
+    fence_errors: u32,
+    /// The read of another record that follows such an error.
+    other_read: Option<u64>,
 }
 
 impl Scrub {
     pub fn new(cx: &Context) -> Self {
-        Self { fence: cx.record.commit.clone(), listing: None, next_listing: cx.now, reads: ScrubReads::default() }
+        Self {
+            fence: cx.record.commit.clone(),
+            listing: None,
+            next_listing: cx.now,
+            reads: ScrubReads::default(),
+            fence_read: cx.now,
+            fence_errors: 0,
+            other_read: None,
+        }
     }
 
     pub fn fence(&self) -> &CommitRecord {
@@ -75,12 +91,13 @@ impl Scrub {
         self.reads.handle_tick(cx, &url);
     }
 
-    pub fn handle_store(&mut self, cx: &mut Context, Answered { url, request, answer, .. }: Answered) {
+    pub fn handle_store(&mut self, cx: &mut Context, Answered { id, url, request, answer }: Answered) {
         let (sequence, record) = (self.fence.id.sequence, self.fence.clone());
         match (request, answer) {
             (StoreRequest::ListObjects, StoreAnswer::Objects(sizes)) => self.compare(cx, &sizes),
             (StoreRequest::ListObjects, _) => self.compare(cx, &BTreeMap::new()),
             (StoreRequest::ReadObject(object), answer) => self.reads.handle_read(cx, object, answer),
+            (_, StoreAnswer::Record(_)) if self.other_read == Some(id) => self.count_fence_error(cx),
             (StoreRequest::GetRecord(other), _) if other != sequence => {}
             (StoreRequest::GetRecord(_), StoreAnswer::Absent) => {
                 cx.note("the store has lost this term's fence; putting it back".into());
@@ -95,8 +112,24 @@ impl Scrub {
                 let why = "the store has another record in the place of our fence".into();
                 cx.restart = Some(Restart { why, is_trusted: false });
             }
-            (StoreRequest::GetRecord(_), StoreAnswer::Record(_)) => ScrubReads::handle_other_read(cx),
+            (StoreRequest::GetRecord(_), StoreAnswer::Record(_)) => {
+                (self.fence_read, self.fence_errors, self.other_read) = (cx.now, 0, None);
+                ScrubReads::handle_other_read(cx);
+            }
+            (StoreRequest::GetRecord(_), StoreAnswer::Failed(_)) if cx.committed.id.sequence != sequence => {
+                cx.call_store_once(&url, StoreRequest::GetRecord(cx.committed.id.sequence));
+                self.other_read = Some(cx.store_calls.last_id());
+            }
             _ => {}
+        }
+    }
+
+    /// A host may write to the store only once it has read the fence, so one that can't be read must be replaced.
+    fn count_fence_error(&mut self, cx: &mut Context) {
+        self.fence_errors += 1;
+        if self.fence_errors >= FENCE_ERRORS.0 && cx.since(self.fence_read) >= FENCE_ERRORS.1 {
+            let why = "this term's fence can't be read from the store, so it begins another term".into();
+            cx.restart = Some(Restart { why, is_trusted: false });
         }
     }
 
