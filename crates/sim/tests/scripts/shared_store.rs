@@ -55,7 +55,7 @@ fn a_leader_that_has_begun_in_the_gap_below_a_fence_is_noticed() {
         let records = hold_records(job, job.stray_coordinator());
         let stray = job.start_stray_run();
         job.run_until("the stray run has computed a step", |job| {
-            job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty())
+            job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty()) && job.is_holding(records)
         });
         job.kill_host(stray);
         job.discard(records);
@@ -75,7 +75,7 @@ fn a_late_put_does_not_hide_a_leader_that_has_begun_below_it() {
         let records = hold_records(job, job.stray_coordinator());
         let stray = job.start_stray_run();
         job.run_until("the stray run has computed a step", |job| {
-            job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty())
+            job.status_of(job.stray_coordinator()).is_some_and(|it| !it.steps.is_empty()) && job.is_holding(records)
         });
         job.kill_host(stray);
         job.discard(records);
