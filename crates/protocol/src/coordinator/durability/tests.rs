@@ -131,6 +131,9 @@ fn a_later_command_can_give_up_a_store_that_does_not_take_the_closing_record() {
     cx.now += ms(5_000);
     cx.decisions.handle_tick(cx.now);
     coordinator.handle_decision(decision(2, true));
+    assert!(coordinator.is_leader() && !coordinator.cx.decisions.gives_up_store());
+    coordinator.cx.now += ms(5_001);
+    coordinator.handle_decision(decision(2, true));
     assert!(!coordinator.is_leader() && coordinator.cx.decisions.gives_up_store());
 }
 
