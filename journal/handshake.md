@@ -55,4 +55,5 @@ descriptors. With a limit of 1,024 (256 handshakes), a real host behind 1,000 id
   be long and random.
 - rustls marks its `ring` provider deprecated because it has no post-quantum key exchange. We keep it, since `ring`
   also does the HMAC and is a small build. Traffic recorded today is not safe from a future quantum computer.
-- A flood faster than ten times the cap a second fills the backlog and delays new connections. Existing ones go on.
+- A flood faster than ten times the cap a second fills the backlog and delays new connections. Existing ones go on,
+  since incoming handshakes have a thread of their own. A flood can keep that one thread busy.

@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::handshake::{Side, shake};
-use crate::{Error, Reader, Security, Writer};
+use crate::{Error, Reader, Security, Writer, look_up};
 
 /// A whole fleet may reconnect in the same moment.
 const BACKLOG: u32 = 4096;
@@ -32,7 +34,33 @@ const KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Connects to `HOST:PORT` and runs the handshake. The caller sets the deadline.
 pub async fn dial(addr: &str, security: &Security) -> Result<(Reader, Writer), Error> {
-    let tcp = TcpStream::connect(resolve(addr, security).await?.as_slice()).await?;
+    match resolve(addr, security).await?.as_slice() {
+        &[only] => dial_one(only, security).await,
+        several => dial_all(several, security).await,
+    }
+}
+
+/// Dials all of a name's addresses at once, so that a dead one can't use up the deadline. The first to succeed is taken.
+async fn dial_all(addresses: &[SocketAddr], security: &Security) -> Outcome {
+    let mut dials = JoinSet::new();
+    for &address in addresses {
+        let security = security.clone();
+        dials.spawn(async move { dial_one(address, &security).await });
+    }
+    let mut failure = Error::from(io::Error::from(io::ErrorKind::AddrNotAvailable));
+    while let Some(Ok(outcome)) = dials.join_next().await {
+        match outcome {
+            Ok(connection) => return Ok(connection),
+            // A rejection says more than a closed port does.
+            Err(_) if failure.is_rejection() => {}
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+async fn dial_one(address: SocketAddr, security: &Security) -> Outcome {
+    let tcp = TcpStream::connect(address).await?;
     // Dialling a dead local port in the ephemeral range can connect a socket to itself, which is no rejection.
     if tcp.local_addr()? == tcp.peer_addr()? {
         return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
@@ -42,7 +70,8 @@ pub async fn dial(addr: &str, security: &Security) -> Result<(Reader, Writer), E
 }
 
 async fn resolve(addr: &str, security: &Security) -> Result<Vec<SocketAddr>, Error> {
-    let (allowed, refused): (Vec<_>, Vec<_>) = lookup_host(addr).await?.partition(|&found| security.allows(found));
+    let (allowed, refused): (Vec<_>, Vec<_>) =
+        look_up(addr).await?.into_iter().partition(|&found| security.allows(found));
     if allowed.is_empty() && !refused.is_empty() {
         return Err(Error::NotLoopback(addr.to_owned()));
     }
@@ -61,6 +90,7 @@ pub struct Listener {
     socket: TcpListener,
     local: SocketAddr,
     security: Security,
+    handshake_thread: Handle,
     handshakes: JoinSet<(Arrival, Outcome)>,
     /// The running handshakes, oldest first.
     pending: BTreeMap<Arrival, AbortHandle>,
@@ -87,6 +117,7 @@ impl Listener {
             local: socket.local_addr()?,
             socket,
             security: security.clone(),
+            handshake_thread: handshake_thread().map_err(failed)?,
             handshakes: JoinSet::new(),
             pending: BTreeMap::new(),
             room: (descriptors / 4).clamp(1, MAX_HANDSHAKES) as usize,
@@ -139,14 +170,14 @@ impl Listener {
             self.evict_oldest();
         }
         let (arrival, security) = ((Instant::now(), peer), self.security.clone());
-        let task = self.handshakes.spawn(async move {
+        let task = async move {
             let handshake = async {
                 tune(&tcp)?;
                 shake(tcp, Side::Listener, &security).await
             };
             (arrival, timeout(HANDSHAKE_DEADLINE, handshake).await.unwrap_or(Err(Error::Slow)))
-        });
-        self.pending.insert(arrival, task);
+        };
+        self.pending.insert(arrival, self.handshakes.spawn_on(task, &self.handshake_thread));
     }
 
     fn back_off(&mut self, error: &io::Error) {
@@ -163,6 +194,21 @@ impl Listener {
             self.complaints.turned_away(peer, &Error::Slow);
         }
     }
+}
+
+/// The process's one thread for incoming handshakes. Anyone can ask for a key exchange and a signature, so these must
+/// not be made by the threads that run the job.
+fn handshake_thread() -> io::Result<Handle> {
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+    if let Some(runtime) = RUNTIME.get() {
+        return Ok(runtime.handle().clone());
+    }
+    let mut builder = runtime::Builder::new_multi_thread();
+    let built = builder.worker_threads(1).thread_name("instep-handshake").enable_time().build()?;
+    if let Err(spare) = RUNTIME.set(built) {
+        spare.shutdown_background();
+    }
+    handshake_thread()
 }
 
 fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
@@ -195,5 +241,20 @@ impl Complaints {
             0 => tracing::warn!("{line}"),
             more => tracing::warn!("{line} (and {more} more since the last such line)"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_never_answers_does_not_hide_the_next() {
+        let security = Security::default();
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut listener = Listener::bind("127.0.0.1:0", &security).await.unwrap();
+        let addresses = [silent.local_addr().unwrap(), listener.local_addr()];
+        let both = async { tokio::join!(dial_all(&addresses, &security), listener.accept()) };
+        timeout(Duration::from_secs(30), both).await.unwrap().0.unwrap();
     }
 }

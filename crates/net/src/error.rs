@@ -32,6 +32,13 @@ pub enum Error {
     WrongToken,
     #[error("{0} is not a loopback address, and other machines need a token; set INSTEP_TOKEN or give --token-file")]
     NotLoopback(String),
+    #[error(
+        "the other end belongs to another user (uid {0}), and other users need a token; give both ends the same \
+         INSTEP_TOKEN or --token-file"
+    )]
+    OtherUser(u32),
+    #[error("can't tell which user the other end belongs to ({0}); set INSTEP_TOKEN or give --token-file")]
+    UnknownUser(io::Error),
     #[error("--tls needs a token, which is what proves the other end; set INSTEP_TOKEN or give --token-file")]
     TlsWithoutToken,
     #[error("can't take a token from {}: {cause}", .path.display())]
@@ -61,6 +68,7 @@ impl Error {
                 | Self::TokenOnOneSide { .. }
                 | Self::WrongToken
                 | Self::NotLoopback(_)
+                | Self::OtherUser(_)
         )
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //! dialler  -> greeting      "instep", version, whether it has a token, whether it uses TLS, a fresh nonce
 //! listener -> greeting
-//!             (TLS starts here, if both use it; with no token, this is the end)
+//!             (TLS starts here, if both use it; with no token, each end checks the other's user, and that is all)
 //! dialler  -> proof         HMAC(token, side, both greetings, the TLS session's binding)
 //! listener -> proof         or zeros, to say that the dialler's was wrong
 //! ```
@@ -19,7 +19,7 @@ use ring::rand::{SecureRandom, SystemRandom};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::{Error, Reader, Security, Writer};
+use crate::{Error, Reader, Security, Writer, same_user};
 
 /// Raised whenever a message between machines changes its meaning or encoding.
 pub const VERSION: u16 = 2;
@@ -87,6 +87,9 @@ impl Greeting {
 pub(crate) async fn shake(mut tcp: TcpStream, side: Side, security: &Security) -> Result<(Reader, Writer), Error> {
     let ends = (tcp.local_addr()?, tcp.peer_addr().ok());
     let mut transcript = greet(&mut tcp, side, security).await?;
+    if !security.has_token() {
+        same_user::check(ends.0, ends.1.ok_or(Error::Closed)?)?;
+    }
     let Some(tls) = security.tls() else {
         exchange_proofs(&mut tcp, side, security, &transcript).await?;
         return Ok(frame(tcp.into_split(), ends));

@@ -4,8 +4,10 @@
 mod connect;
 mod error;
 mod handshake;
+mod lookup;
 mod outbox;
 mod reader;
+mod same_user;
 mod security;
 mod tls;
 mod writer;
@@ -13,6 +15,7 @@ mod writer;
 pub use connect::{Listener, dial};
 pub use error::Error;
 pub use handshake::VERSION;
+pub use lookup::look_up;
 pub use outbox::{Outbox, Queue};
 pub use reader::Reader;
 pub use security::{Security, SecurityArgs, TOKEN_ENV};

@@ -19,7 +19,7 @@ pub const MIN_TOKEN_CHARS: usize = 16;
 // The flags of every command that opens a connection. A doc comment here would replace that command's own help.
 #[derive(clap::Args, Clone, Debug, Default)]
 pub struct SecurityArgs {
-    /// A file with the job's token [default: $INSTEP_TOKEN; with no token, only loopback is served]
+    /// A file with the job's token [default: $INSTEP_TOKEN; with no token, only this user on this machine is served]
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
     /// Fail unless there is a token. With a token, TLS is on even without this flag

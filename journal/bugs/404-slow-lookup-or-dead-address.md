@@ -1,0 +1,17 @@
+# 404: A host never joined if a lookup was slow or a name's first address was dead
+
+**Status:** fixed.
+
+**How it showed.** With the first name server down, or with a name whose first address lost every packet, the host said
+for ever that the coordinator gave no answer.
+
+**Cause.** One deadline of 1.5 s covered the lookup and each address in turn, and every try began anew.
+
+**Fix.** A lookup goes on after its caller has given up, and the next try uses its result if a new lookup takes more
+than 250 ms (`crates/net/src/lookup.rs`). All of a name's addresses are dialled at once. Both are in `dial`, so they
+also hold between hosts.
+
+**Test.** The unit tests in `crates/net/src/lookup.rs` and `connect.rs`, of functions that are new with the fix.
+Scenario 404 fails without the fix, and passes with it.
+
+**Cost.** While lookups are slow, a dial may use the addresses that the one before had found.

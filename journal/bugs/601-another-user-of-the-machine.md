@@ -1,0 +1,17 @@
+# 601: Another user of the machine could operate a job that had no token
+
+**Status:** fixed.
+
+**How it showed.** A second user exported the model, stopped the job, and made the leader send a private file to a
+server of theirs, by way of the options in a store's URL.
+
+**Cause.** Without a token, every connection from loopback was trusted.
+
+**Fix.** Without a token, each end asks the kernel who owns the other end's socket, and goes on only if that is its own
+user (`crates/net/src/same_user.rs`). The dialler checks too, since a false coordinator could name such a store to a
+host. A socket that has been closed is refused, because the kernel may list it as root's.
+
+**Test.** `tests/test_other_users.py`, which fails without the fix and needs root. Scenario 601 passes.
+
+**Cost.** One netlink query at each end of a connection without a token. Any other user, root included, now needs a
+token to operate the job. The read-only page of `--http` stays open to every user of the machine.

@@ -1,0 +1,15 @@
+# 603: A stranger's TLS handshakes slowed the job
+
+**Status:** fixed.
+
+**How it showed.** About a thousand unfinished handshakes a second took the job to a quarter of its pace, or got a host
+removed.
+
+**Cause.** Key exchanges and signatures ran on the threads that run the job, so every message waited behind them.
+
+**Fix.** Incoming handshakes run on one thread of their own. Their rate is not limited further, since a longer queue
+would keep real hosts out sooner.
+
+**Test.** `crates/net/tests/handshake_cost.rs`, which fails without the fix. Scenario 603 passes.
+
+**Cost.** One more thread in each process that listens. A flood can keep that thread busy, and delay new connections.

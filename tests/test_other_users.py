@@ -1,0 +1,69 @@
+"""Without a token, a job serves only its own user, and trusts no other user's port."""
+
+import contextlib
+import os
+import socket
+
+import pytest
+
+import chronicle
+from harness import INSTEP, stranger
+from harness.tap import split
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a socket of another user")
+
+NOBODY = 65534
+
+
+def socket_of_another_user() -> socket.socket:
+    os.seteuid(NOBODY)
+    try:
+        return socket.socket()
+    finally:
+        os.seteuid(0)
+
+
+def record_stop_request(cluster) -> tuple[bytes, bytes]:
+    """The greeting and the request that `instep stop` sends."""
+    address = cluster.free_address()
+    with socket.create_server(split(address)) as server:
+        cluster.spawn("recorded", [INSTEP, "stop", "--join", address])
+        request = stranger.first_request(server)
+    return stranger.greeting()[:8] + bytes(34), request
+
+
+@pytest.mark.parametrize("hangs_up", [False, True])
+def test_another_user_cannot_stop_the_job(cluster, hangs_up):
+    """A socket that is closed at once is listed by the kernel as root's."""
+    coordinator = cluster.coordinator(patience=60)
+    cluster.host(chronicle.train)
+    chronicle.step_on(cluster)
+    greeting, request = record_stop_request(cluster)
+    with socket_of_another_user() as connection:
+        coordinator.pause()
+        connection.connect(split(coordinator.address))
+        connection.sendall(greeting + request)
+        if hangs_up:
+            connection.close()
+        coordinator.resume()
+        if not hangs_up:
+            assert len(stranger.last_words(connection)) == len(greeting)
+    chronicle.step_on(cluster, 20)
+    assert "an operator stopped" not in coordinator.output()
+
+
+def test_nothing_is_said_to_a_port_of_another_user(cluster):
+    address = cluster.free_address()
+    with socket_of_another_user() as server:
+        server.bind(split(address))
+        server.listen()
+        command = cluster.spawn("operator", [INSTEP, "status", "--join", address])
+        os.seteuid(NOBODY)
+        try:
+            connection = server.accept()[0]
+        finally:
+            os.seteuid(0)
+        with connection, contextlib.suppress(ConnectionResetError):
+            connection.sendall(connection.recv(42, socket.MSG_WAITALL))
+            assert not connection.recv(65536)
+    assert command.wait() == 1 and "another user" in command.output()
