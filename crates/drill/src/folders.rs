@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -18,8 +19,8 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 const LOG_BUDGET: u64 = 8 << 20;
 
 pub struct Claim {
-    /// Held for as long as the folders are in use.
-    pub lock: File,
+    /// Of `--out` and of the disks. They are held for as long as the folders are in use.
+    pub locks: [File; 2],
     /// This very drill has run here before.
     pub resumed: bool,
 }
@@ -28,18 +29,25 @@ pub struct Claim {
 pub fn claim(layout: &Layout, identity: Option<&str>, workload: &str) -> io::Result<Claim> {
     let out = &layout.out;
     fs::create_dir_all(out)?;
-    if let Some(name) = OURS.iter().find(|name| !out.join(MARK).exists() && out.join(name).is_dir()) {
-        return Err(io::Error::other(format!("it has a folder `{name}` that no drill made")));
+    if let Some(name) = OURS.iter().find(|name| !out.join(MARK).exists() && out.join(name).symlink_metadata().is_ok()) {
+        return Err(io::Error::other(format!("it has a `{name}` that no drill made\nhint: give --out a new folder")));
     }
-    let lock = lock(&out.join(MARK))?;
+    let out_lock = lock(File::options().create(true).append(true).open(out.join(MARK))?)?;
+    let data_lock = lock_folder(&layout.data)
+        .map_err(|error| io::Error::other(format!("its disks would be in {}: {error}", layout.data.display())))?;
     let is_same =
         |folder: &Path| identity.is_some() && fs::read_to_string(folder.join(MARK)).ok().as_deref() == identity;
     let resumed = is_same(out) || is_same(&layout.data);
     let stale = OURS.iter().map(|name| out.join(name)).filter(|_| !is_same(out));
-    for path in stale.chain((!is_same(&layout.data)).then(|| layout.data.clone())).filter(|path| path.exists()) {
+    // The folder itself stays, since it carries the lock.
+    let mut disks = Vec::new();
+    if !is_same(&layout.data) {
+        disks = fs::read_dir(&layout.data)?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?;
+    }
+    for path in stale.chain(disks).filter(|path| path.exists()) {
         if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }
-    for folder in [&out.join(HISTORIES), &out.join(LOGS), &layout.data] {
+    for folder in [&out.join(HISTORIES), &out.join(LOGS)] {
         fs::create_dir_all(folder)?;
     }
     File::options().create(true).append(true).open(out.join(EVENTS_FILE))?;
@@ -53,11 +61,23 @@ pub fn claim(layout: &Layout, identity: Option<&str>, workload: &str) -> io::Res
             path.ancestors().take(3).try_for_each(|path| File::open(path)?.sync_all())?;
         }
     }
-    Ok(Claim { lock, resumed })
+    Ok(Claim { locks: [out_lock, data_lock], resumed })
 }
 
-fn lock(path: &Path) -> io::Result<File> {
-    let (file, deadline) = (File::options().create(true).append(true).open(path)?, Instant::now() + LOCK_PATIENCE);
+/// Creates the folder and locks it. The drill that had it before may remove it while this waits.
+fn lock_folder(path: &Path) -> io::Result<File> {
+    loop {
+        fs::create_dir_all(path)?;
+        let folder = lock(File::open(path)?)?;
+        let locked = folder.metadata()?.ino();
+        if fs::metadata(path).is_ok_and(|named| named.ino() == locked) {
+            return Ok(folder);
+        }
+    }
+}
+
+fn lock(file: File) -> io::Result<File> {
+    let deadline = Instant::now() + LOCK_PATIENCE;
     loop {
         match file.try_lock() {
             Ok(()) => return Ok(file),

@@ -20,6 +20,7 @@ mod store;
 mod vigil;
 mod watch;
 
+use std::io::{Write, stderr, stdout};
 use std::process::ExitCode;
 
 pub use args::Args;
@@ -33,7 +34,7 @@ const INTERRUPTED: u8 = 130;
 /// Exits 1 on a violation, and 2 on bad input or a fault that could not be applied.
 pub fn run(args: Args) -> ExitCode {
     drill(&args).map(ExitCode::from).unwrap_or_else(|message| {
-        eprintln!("error: {message}");
+        writeln!(stderr(), "error: {message}").ok();
         ExitCode::from(BAD_INPUT)
     })
 }
@@ -47,13 +48,15 @@ fn drill(args: &Args) -> Result<u8, String> {
         Ending::NeverStarted => VIOLATION,
     };
     if ending == Ending::NeverStarted {
-        eprintln!("hint: the processes' logs are in {}", args.out.join(layout::LOGS).display());
+        writeln!(stderr(), "hint: the processes' logs are in {}", args.out.join(layout::LOGS).display()).ok();
     }
     if args.spread.start_at.is_some() {
-        println!(
+        writeln!(
+            stdout(),
             "This machine's share is in {}. Fetch every machine's, and run `instep check` on them.",
             args.out.display()
-        );
+        )
+        .ok();
         return Ok(code);
     }
     let summary =
@@ -64,7 +67,8 @@ fn drill(args: &Args) -> Result<u8, String> {
         _ if ending == Ending::Completed && summary.passed() => (code, "passed"),
         _ => (VIOLATION, "failed"),
     };
-    println!("{summary}\n{verdict}: {}", in_one_line(&summary));
+    // The exit code is the verdict, even if the reader has gone.
+    writeln!(stdout(), "{summary}\n{verdict}: {}", in_one_line(&summary)).ok();
     Ok(code)
 }
 

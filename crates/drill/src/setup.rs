@@ -38,13 +38,19 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let layout = Arc::new(lay_out(args, &workload)?);
     check_store(args, &workload, &layout)?;
+    // On many machines the others may have begun, and so has this one if it is rejoining.
+    if let Some(url) = &args.store
+        && start_at.is_none()
+    {
+        check_store_is_unused(url)?;
+    }
     let mut commands = commands(args, &workload)?;
     let security = Security::new(Some(&commands.token), !args.security.no_tls).map_err(|error| error.to_string())?;
 
     let identity = start_at.map(|start_at| format!("started at {start_at}\n"));
     let text = workload.to_toml().map_err(|error| error.to_string())?;
     let claim = folders::claim(&layout, identity.as_deref(), &text).map_err(in_out)?;
-    let mut janitor = Janitor::hire(claim.lock).map_err(in_out)?;
+    let mut janitor = Janitor::hire(claim.locks).map_err(in_out)?;
     janitor.remove_later(layout.scratch.path()).map_err(in_out)?;
     // On many machines a drill that is killed may be started again, and then needs its disks.
     if !args.keep_data && start_at.is_none() {
@@ -139,6 +145,18 @@ fn check_store(args: &Args, workload: &Workload, layout: &Layout) -> Result<(), 
         }
         _ => Ok(()),
     }
+}
+
+/// A drill on the store of an earlier one would go on with that job, whose steps are in none of its histories.
+fn check_store_is_unused(url: &str) -> Result<(), String> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(|it| it.to_string())?;
+    let found = runtime.block_on(async { instep_storage::Store::open(url)?.newest_record().await });
+    runtime.shutdown_background();
+    // A store that doesn't exist yet can't be listed. Any other failure will be the coordinators' to report.
+    if matches!(found, Ok(Some(_))) {
+        return Err("--store holds a job already\nhint: give every drill an empty folder or prefix".to_owned());
+    }
+    Ok(())
 }
 
 fn lay_out(args: &Args, workload: &Workload) -> Result<Layout, String> {

@@ -15,6 +15,7 @@ mod summary;
 mod tests;
 mod usage;
 
+use std::io::{Write, stderr, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -55,11 +56,12 @@ pub struct Args {
 pub fn run(args: Args) -> ExitCode {
     match judge(&args.dirs, &args.faults, args.out.as_deref()) {
         Ok(summary) => {
-            print!("{summary}");
+            // The exit code is the verdict, even if the reader has gone.
+            write!(stdout(), "{summary}").ok();
             ExitCode::from(u8::from(!summary.passed()))
         }
         Err(error) => {
-            eprintln!("error: {error}");
+            writeln!(stderr(), "error: {error}").ok();
             ExitCode::from(2)
         }
     }

@@ -146,7 +146,7 @@ mod tests {
         }
         let folder = tempfile::tempdir().unwrap();
         let layout = Arc::new(Layout::on_one_machine(folder.path(), None).unwrap());
-        let mut janitor = Janitor::hire(tempfile::tempfile().unwrap()).unwrap();
+        let mut janitor = Janitor::hire([(); 2].map(|()| tempfile::tempfile().unwrap())).unwrap();
         let mut firewall = Firewall::new(layout.clone(), &mut janitor).unwrap();
         HOSTS.into_iter().try_for_each(|host| firewall.add(host)).unwrap();
 

@@ -11,6 +11,7 @@ use std::process::{Child, Command, Stdio};
 /// be removed, and goes with `rmdir` all the same.
 const SCRIPT: &str = r#"
 trap '' HUP INT TERM
+exec 3>&2 2>/dev/null
 while IFS= read -r path; do set -- "$@" "$path"; done
 for path; do
     tries=0
@@ -24,11 +25,11 @@ done
 pub struct Janitor(Child);
 
 impl Janitor {
-    /// It keeps `lock` open until it is done, so that a new drill doesn't move in under its broom.
-    pub fn hire(lock: File) -> io::Result<Self> {
+    /// It keeps both locks open until it is done, so that a new drill doesn't move in under its broom.
+    pub fn hire([first, second]: [File; 2]) -> io::Result<Self> {
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", SCRIPT, "instep-drill-janitor"]).process_group(0);
-        shell.stdin(Stdio::piped()).stdout(lock).stderr(Stdio::null()).spawn().map(Self)
+        shell.stdin(Stdio::piped()).stdout(first).stderr(second).spawn().map(Self)
     }
 
     pub fn remove_later(&mut self, path: &Path) -> io::Result<()> {
