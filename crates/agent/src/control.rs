@@ -132,9 +132,7 @@ impl Control {
     pub async fn run(mut self, door: std::os::unix::net::UnixListener, addresses: Vec<String>, security: Security) {
         let Ok(door) = tokio::net::UnixListener::from_std(door) else { return };
         tokio::spawn(door::admit(door, self.machine.hello().host.id, self.shelf.heap.clone(), self.desk()));
-        for (link, address) in addresses.into_iter().enumerate() {
-            tokio::spawn(coordinators::keep_linked(link, address, security.clone(), self.desk()));
-        }
+        coordinators::link_all(addresses, self.machine.hello().job, &security, &self.desk);
         let timer = tokio::time::sleep(self.machine.tick_every());
         tokio::pin!(timer);
         loop {
@@ -231,10 +229,8 @@ impl Control {
             Event::Heard(link, message) => self.machine.handle_message(now, link, message),
             Event::Say(link, frame) => self.say(link, frame),
             // A host that has been part of the job stays, since it may be one coordinator that is set up wrong.
-            Event::Rejected(_, why) if self.machine.job().is_none() && self.links.iter().all(Option::is_none) => {
-                self.exit(Some(why))
-            }
-            Event::Rejected(link, why) => tracing::warn!("coordinator {link} turns this host away: {why}"),
+            Event::Rejected(why) if self.machine.job().is_none() => self.exit(Some(why)),
+            Event::Rejected(why) => tracing::warn!("a coordinator turns this host away: {why}"),
             Event::Attached(serial, introduction, local) => {
                 let worker = AttachedWorker::new(serial, local.pid, local.status.clone());
                 self.locals.insert(serial, local);

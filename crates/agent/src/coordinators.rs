@@ -1,87 +1,170 @@
 //! A link to each coordinator, leader or not, kept up for as long as the agent runs.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use instep_net::{Frame, Outbox, Reader, Security, Writer};
+use instep_protocol::JobId;
 use instep_protocol::host::Link;
-use instep_protocol::message::ToLeader;
-use tokio::time::{MissedTickBehavior, sleep, timeout};
+use instep_protocol::message::{Greeting, Identity, ToHost, ToLeader};
+use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
+use crate::coordinator_list::{CoordinatorList, Dialled, Verdict};
 use crate::desk::{Desk, Event};
+use crate::lock;
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// After this many of our pings without a word back, a new connection is tried. They are counted, not timed, so
 /// that our own pause doesn't count.
 const QUIET_PINGS: u32 = 3;
 const DIAL: Duration = Duration::from_millis(1_500);
+/// The longest that one coordinator waits while the other addresses are tried for the first time. It is less than a
+/// coordinator waits for a greeting.
+const FIRST_TRIES: Duration = Duration::from_secs(8);
 
-pub async fn keep_linked(link: Link, address: String, security: Security, desk: Desk) {
-    let mut replacement = None;
-    loop {
-        let connection = match replacement.take() {
-            Some(connection) => connection,
-            None => dial(link, &address, &security, &desk).await,
-        };
-        replacement = converse(link, connection, dial(link, &address, &security, &desk), &desk).await;
-        desk.post(Event::Unlinked(link));
-        if replacement.is_none() {
-            sleep(Duration::from_millis(20)).await;
-        }
+/// Starts a task for each address. `job` is the one on the host's disk.
+pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security, desk: &Desk) {
+    let list = Arc::new(Mutex::new(CoordinatorList::new(&addresses, job)));
+    for (link, address) in addresses.into_iter().enumerate() {
+        let dialler = Dialler { link, address, security: security.clone(), desk: desk.clone(), list: list.clone() };
+        tokio::spawn(dialler.keep_linked());
     }
 }
 
-async fn dial(link: Link, address: &str, security: &Security, desk: &Desk) -> (Reader, Writer) {
-    let mut tries = 0u32;
-    loop {
-        tries += 1;
-        let why = match timeout(DIAL, instep_net::dial(address, security)).await {
-            Ok(Ok(connection)) => return connection,
-            Ok(Err(error)) if error.is_rejection() => {
-                desk.post(Event::Rejected(link, format!("{address}: {error}")));
-                sleep(DIAL).await;
-                error.to_string()
-            }
-            Ok(Err(error)) => error.to_string(),
-            Err(_) => "no answer".into(),
-        };
-        if tries % 50 == 10 {
-            tracing::warn!("can't reach the coordinator at {address}, and will keep trying: {why}");
-        }
-        sleep(Duration::from_millis(10 << tries.min(4))).await;
-    }
-}
-
-/// Returns the connection that replaces this one, if it went quiet instead of closing.
-///
-/// A quiet connection is kept until there is a better one: closing it would tell a leader that was only paused that
-/// we are dead, while keeping it for ever would leave us waiting out TCP's backoff after a partition heals.
-async fn converse(
+struct Dialler {
     link: Link,
-    (mut reader, writer): (Reader, Writer),
-    redial: impl Future<Output = (Reader, Writer)>,
-    desk: &Desk,
-) -> Option<(Reader, Writer)> {
-    let (outbox, queue) = Outbox::channel();
-    desk.post(Event::Linked(link, outbox.clone()));
-    let writing = writer.drain(queue);
-    tokio::pin!(writing, redial);
-    let mut pings = tokio::time::interval_at(tokio::time::Instant::now() + PING_EVERY, PING_EVERY);
-    pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut quiet = 0;
-    loop {
-        tokio::select! {
-            biased;
-            _ = &mut writing => return None,
-            received = reader.recv() => {
-                desk.post(Event::Heard(link, received.ok()?.0));
-                quiet = 0;
+    address: String,
+    security: Security,
+    desk: Desk,
+    list: Arc<Mutex<CoordinatorList>>,
+}
+
+struct Connection {
+    reader: Reader,
+    writer: Writer,
+    /// It is asked for only if there are several addresses.
+    identity: Option<Identity>,
+}
+
+impl Dialler {
+    async fn keep_linked(self) {
+        // A slow lookup must not use up the first try, which the other links wait for.
+        timeout(FIRST_TRIES, instep_net::look_up(&self.address)).await.ok();
+        let mut replacement = None;
+        loop {
+            let connection = match replacement.take() {
+                Some(connection) => connection,
+                None => self.dial().await,
+            };
+            replacement = self.converse(connection).await;
+            self.desk.post(Event::Unlinked(self.link));
+            if replacement.is_none() {
+                lock(&self.list).set_instance(self.link, None);
+                sleep(Duration::from_millis(20)).await;
             }
-            _ = pings.tick() => {
-                quiet += 1;
-                // Not before the greeting, which the control loop sends.
-                desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
+        }
+    }
+
+    async fn dial(&self) -> Connection {
+        let (address, mut tries, mut was_skipped) = (&self.address, 0u32, false);
+        loop {
+            let (dialled, why) = match timeout(DIAL, self.connect()).await {
+                Ok(Ok(connection)) => {
+                    match self.judge(connection.identity.as_ref()).await {
+                        Verdict::Greet => return connection,
+                        Verdict::Ambiguous(why) => self.desk.post(Event::Rejected(why)),
+                        Verdict::Skip(why) if !was_skipped => tracing::warn!("{address} is left out: {why}"),
+                        Verdict::Skip(_) | Verdict::HearTheOthers => {}
+                    }
+                    was_skipped = true;
+                    drop(connection);
+                    sleep(DIAL).await;
+                    continue;
+                }
+                Ok(Err(error)) if error.is_rejection() => (Dialled::Rejected, error.to_string()),
+                Ok(Err(error)) => (Dialled::Unanswered, error.to_string()),
+                Err(_) => (Dialled::Unanswered, "no answer".into()),
+            };
+            tries += 1;
+            lock(&self.list).set_dialled(self.link, dialled);
+            if dialled == Dialled::Rejected {
+                if lock(&self.list).have_all_rejected() {
+                    self.desk.post(Event::Rejected(format!("{address}: {why}")));
+                } else {
+                    tracing::warn!("a coordinator turns this host away: {address}: {why}");
+                }
+                sleep(DIAL).await;
+            } else if tries % 50 == 10 {
+                tracing::warn!("can't reach the coordinator at {address}, and will keep trying: {why}");
             }
-            connection = &mut redial, if quiet >= QUIET_PINGS => return Some(connection),
+            sleep(Duration::from_millis(10 << tries.min(4))).await;
+        }
+    }
+
+    async fn connect(&self) -> Result<Connection, instep_net::Error> {
+        let (mut reader, mut writer) = instep_net::dial(&self.address, &self.security).await?;
+        let mut identity = None;
+        if lock(&self.list).has_several() {
+            writer.send(Frame::of(&Greeting::Identify)).await?;
+            identity = Some(reader.recv().await?.0);
+        }
+        Ok(Connection { reader, writer, identity })
+    }
+
+    async fn judge(&self, identity: Option<&Identity>) -> Verdict {
+        let Some(identity) = identity else { return Verdict::Greet };
+        lock(&self.list).set_dialled(self.link, Dialled::Answered { job: identity.job });
+        let began = Instant::now();
+        loop {
+            let verdict = lock(&self.list).judge(self.link, identity, began.elapsed() < FIRST_TRIES);
+            if verdict != Verdict::HearTheOthers {
+                return verdict;
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    /// Returns the connection that replaces this one, if it went quiet instead of closing.
+    ///
+    /// A quiet connection is kept until there is a better one: closing it would tell a leader that was only paused that
+    /// we are dead, while keeping it for ever would leave us waiting out TCP's backoff after a partition heals.
+    async fn converse(&self, Connection { mut reader, writer, identity }: Connection) -> Option<Connection> {
+        let (link, desk) = (self.link, &self.desk);
+        let (outbox, queue) = Outbox::channel();
+        desk.post(Event::Linked(link, outbox.clone()));
+        let (writing, redial) = (writer.drain(queue), self.dial());
+        tokio::pin!(writing, redial);
+        let mut pings = tokio::time::interval_at(Instant::now() + PING_EVERY, PING_EVERY);
+        pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut quiet = 0;
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut writing => return None,
+                received = reader.recv() => {
+                    let message = received.ok()?.0;
+                    // The host would tell another job's leader that it is behind, which makes a leader step down.
+                    if let ToHost::Welcome { record, .. } = &message
+                        && !lock(&self.list).admits_welcome(record.commit.job)
+                    {
+                        return None;
+                    }
+                    desk.post(Event::Heard(link, message));
+                    if std::mem::take(&mut quiet) >= QUIET_PINGS {
+                        lock(&self.list).set_instance(link, identity.as_ref().map(|identity| identity.instance));
+                    }
+                }
+                _ = pings.tick() => {
+                    quiet += 1;
+                    if quiet == QUIET_PINGS {
+                        // Another address of this coordinator may still work.
+                        lock(&self.list).set_instance(link, None);
+                    }
+                    // Not before the greeting, which the control loop sends.
+                    desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
+                }
+                connection = &mut redial, if quiet >= QUIET_PINGS => return Some(connection),
+            }
         }
     }
 }

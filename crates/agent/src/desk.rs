@@ -19,8 +19,8 @@ pub enum Event {
     Unlinked(Link),
     Heard(Link, ToHost),
     Say(Link, Frame),
-    /// The coordinator will never accept this host's token or version.
-    Rejected(Link, String),
+    /// The addresses of the coordinators are of no use: all reject the host's token or version, or they lead to two jobs.
+    Rejected(String),
     Attached(Serial, Introduction, Local),
     Worker(Serial, ToAgent),
     Gone(Serial),

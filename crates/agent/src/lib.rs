@@ -6,6 +6,7 @@
 
 mod child;
 mod control;
+mod coordinator_list;
 mod coordinators;
 mod desk;
 mod disk_writer;

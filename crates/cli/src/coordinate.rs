@@ -108,7 +108,7 @@ impl JobArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    crate::runtime()?.block_on(async {
+    crate::block_on(async {
         let security = args.security.load()?;
         let listener = Listener::bind(&args.listen, &security).await?;
         let bound = listener.local_addr();
@@ -132,11 +132,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// The file in which an embedded coordinator leaves its address, for `instep status --dir`.
-pub fn address_file(dir: &Path) -> PathBuf {
-    dir.join("coordinator")
-}
-
 /// What a coordinator on a thread of this process is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -154,8 +149,9 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     let address = listener.local_addr().to_string();
     let shell = runtime.block_on(async { job.shell(address.clone(), ledger, purpose == Purpose::Run, security) })?;
     // Only a convenience, which a full disk must not make fatal.
-    std::fs::write(address_file(dir), &address).ok();
+    let published = crate::local_job::publish(dir, &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {
+        let _published = published;
         crate::log_queue::print_fatal(runtime.block_on(shell.run(listener)));
         std::process::exit(1);
     })?;

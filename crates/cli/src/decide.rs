@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use instep_agent::{Options, Source, random};
+use instep_coordinator::Client;
 use instep_net::Security;
 use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::coordinate::{self, JobArgs, Purpose};
 use crate::forecasts;
-use crate::operate::Target;
+use crate::operate::{Target, why_no_leader};
 
 /// A decision lapses unless it is repeated.
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
@@ -71,7 +72,7 @@ pub fn init(args: Init) -> anyhow::Result<ExitCode> {
 pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {
     if let Some(dir) = &args.target.dir {
         ensure!(args.store.is_some() || dir.join("pieces").is_dir(), "no job has run in {}", dir.display());
-        start_unless_running(dir, args.store, args.target.security.load()?)?;
+        start_unless_running(dir, args.store, args.target.security()?)?;
     }
     decide(&args.target, Decision::new(random(), DecisionKind::Recover, args.accept_data_loss), args.timeout)
 }
@@ -108,17 +109,15 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security) -
 
 /// Repeats one decision, through changes of leader, until it is carried out or refused.
 fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Result<ExitCode> {
-    let security = target.security.load()?;
-    crate::runtime()?.block_on(async {
+    let client = Client::new(target.security()?);
+    crate::block_on(async {
         let began = Instant::now();
         let deadline = began + Duration::from_secs(timeout.into());
         let mut reason = String::from("an answer from a leader");
         let mut shown = None;
         while Instant::now() < deadline {
-            // A job on one machine has a new address after every restart.
-            let coordinators = target.coordinators()?;
             let command = Command::Decide(decision.clone());
-            let ask = instep_coordinator::ask_within(Duration::ZERO, &coordinators, &security, &command);
+            let ask = target.ask_once(&client, &command);
             let Ok(answer) = timeout_at(deadline, ask).await else { break };
             reason = match answer {
                 Ok(Answer::Done(outcome)) => {
@@ -143,8 +142,7 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
                     continue;
                 }
                 Ok(_) => bail!("the leader's answer makes no sense"),
-                Err(instep_coordinator::Error::NoLeader(why)) => format!("a leader ({why})"),
-                Err(error) => return Err(error.into()),
+                Err(error) => format!("a leader ({})", why_no_leader(error)?),
             };
             if began.elapsed() > QUIET_AT_FIRST && shown.as_ref() != Some(&reason) {
                 eprintln!("waiting for {reason}");
@@ -152,6 +150,8 @@ fn decide(target: &Target, mut decision: Decision, timeout: u32) -> anyhow::Resu
             }
             sleep(REPEAT_EVERY).await;
         }
-        bail!("gave up after {timeout} s of waiting for {reason}\nhint: it may yet take effect; `instep status` will show that")
+        bail!(
+            "gave up after {timeout} s of waiting for {reason}\nhint: it may yet take effect; `instep status` will show that"
+        )
     })
 }

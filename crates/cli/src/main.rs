@@ -1,10 +1,26 @@
 //! The `instep` command: flags in, one of the shells run, an exit code out.
 
+// These two hide the standard macros, which panic if the reader has gone, as after `| head`. A command's exit code must
+// say what the command did, whether or not anybody reads its output.
+macro_rules! println {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stdout(), $($text)*).ok();
+    }};
+}
+macro_rules! eprintln {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stderr(), $($text)*).ok();
+    }};
+}
+
 mod address;
 mod coordinate;
 mod decide;
 mod export;
 mod forecasts;
+mod local_job;
 mod log_queue;
 mod logs;
 mod operate;
@@ -83,9 +99,7 @@ fn main() -> ExitCode {
 fn serving(log: logs::LogArgs, serve: impl FnOnce() -> anyhow::Result<ExitCode>) -> anyhow::Result<ExitCode> {
     log.install();
 
-    let mut files = rustix::process::getrlimit(Resource::Nofile);
-    files.current = files.maximum.map(|most| most.min(1 << 16)).max(files.current);
-    rustix::process::setrlimit(Resource::Nofile, files).ok();
+    raise_limit_on_open_files();
 
     // The job outlives a dead process, but not one that heartbeats while one of its threads is gone.
     let report = std::panic::take_hook();
@@ -103,6 +117,42 @@ fn serving(log: logs::LogArgs, serve: impl FnOnce() -> anyhow::Result<ExitCode>)
     serve().inspect(|_| log_queue::flush())
 }
 
+fn raise_limit_on_open_files() {
+    let mut files = rustix::process::getrlimit(Resource::Nofile);
+    files.current = files.maximum.map(|most| most.min(1 << 16)).max(files.current);
+    rustix::process::setrlimit(Resource::Nofile, files).ok();
+}
+
+/// Runs `work` to its end. It doesn't wait for threads that `work` has given up on, such as those in a share that hangs.
+fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = runtime()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    outcome
+}
+
 fn runtime() -> anyhow::Result<tokio::runtime::Runtime> {
     Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    #[test]
+    fn a_command_ends_although_one_of_its_calls_hangs() {
+        let (release, hang) = mpsc::channel::<()>();
+        let (begin, has_begun) = tokio::sync::oneshot::channel();
+        let (end, has_ended) = mpsc::channel();
+        std::thread::spawn(move || {
+            let outcome = super::block_on(async {
+                tokio::task::spawn_blocking(move || (begin.send(()), hang.recv()));
+                Ok(has_begun.await?)
+            });
+            end.send(outcome.is_ok())
+        });
+        assert_eq!(has_ended.recv_timeout(Duration::from_secs(20)), Ok(true));
+        drop(release);
+    }
 }

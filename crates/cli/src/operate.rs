@@ -1,16 +1,24 @@
 //! An operator's commands: `status`, `timeline`, `resize`, `evict` and `stop`.
 
+use std::cell::OnceCell;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
-use instep_coordinator::{Figures, timeline};
-use instep_net::SecurityArgs;
+use anyhow::{anyhow, bail};
+use instep_coordinator::{Client, Error, Figures, timeline};
+use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::trace::KEPT;
+use instep_storage::Disk;
+
+const DEFAULT_TIMEOUT_S: u64 = 60;
+/// A state of many gigabytes takes longer to save than any change takes to reach the ledger.
+const DEFAULT_SNAPSHOT_TIMEOUT_S: u64 = 600;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Which job.
 #[derive(clap::Args)]
@@ -22,27 +30,63 @@ pub struct Target {
     #[arg(long, conflicts_with = "join")]
     pub dir: Option<PathBuf>,
     #[command(flatten)]
-    pub security: SecurityArgs,
+    security: SecurityArgs,
+    /// The token is read once, since its file may be a pipe.
+    #[arg(skip)]
+    loaded: OnceCell<Security>,
 }
 
 impl Target {
-    pub fn coordinators(&self) -> anyhow::Result<Vec<String>> {
-        let Some(dir) = &self.dir else { return Ok(self.join.clone()) };
-        let address = std::fs::read_to_string(crate::coordinate::address_file(dir));
-        Ok(vec![address.with_context(|| format!("no job has run in {}", dir.display()))?])
+    pub fn security(&self) -> anyhow::Result<Security> {
+        let security = match self.loaded.get() {
+            Some(security) => security.clone(),
+            None => self.security.load()?,
+        };
+        Ok(self.loaded.get_or_init(|| security).clone())
     }
 
-    fn ask(&self, command: Command) -> anyhow::Result<Answer> {
-        let (coordinators, security) = (self.coordinators()?, self.security.load()?);
-        match crate::runtime()?.block_on(instep_coordinator::ask(&coordinators, &security, &command))? {
+    /// A job on one machine has a new address after every restart, so this is called for every question.
+    fn coordinators(&self) -> anyhow::Result<Vec<String>> {
+        let Some(dir) = &self.dir else { return Ok(self.join.clone()) };
+        match crate::local_job::address(dir) {
+            Ok(Some(address)) => Ok(vec![address]),
+            Ok(None) => Err(Error::NoLeader(format!("no job is running in {}", dir.display())).into()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => bail!("no job has run in {}", dir.display()),
+            Err(error) => bail!("can't look for a job in {}: {error}", dir.display()),
+        }
+    }
+
+    /// Asks without waiting for a leader.
+    pub async fn ask_once(&self, client: &Client, command: &Command) -> anyhow::Result<Answer> {
+        Ok(client.ask_within(Duration::ZERO, &self.coordinators()?, command).await?)
+    }
+
+    fn ask(&self, client: &Client, command: Command) -> anyhow::Result<Answer> {
+        match crate::block_on(async { Ok(client.ask(&self.coordinators()?, &command).await?) })? {
             Answer::Refused(why) => bail!(why),
             answer => Ok(answer),
         }
     }
 
-    fn status(&self) -> anyhow::Result<instep_protocol::status::Status> {
-        let Answer::Status(status) = self.ask(Command::Status)? else { bail!("the leader's answer makes no sense") };
+    fn status(&self, client: &Client) -> anyhow::Result<instep_protocol::status::Status> {
+        let answer = self.ask(client, Command::Status)?;
+        let Answer::Status(status) = answer else { bail!("the leader's answer makes no sense") };
         Ok(*status)
+    }
+
+    /// Whether the job on this machine has exited, with a snapshot of its last step on its disk.
+    fn has_ended_with_snapshot(&self) -> bool {
+        let Some(dir) = self.dir.as_ref().filter(|_| self.coordinators().is_err()) else { return false };
+        let record = Disk::open_read_only(&dir.join("pieces")).ok().and_then(|disk| disk.record());
+        record.is_some_and(|record| record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == record.step))
+    }
+}
+
+/// The reason, if the error is only that no leader has answered.
+pub fn why_no_leader(error: anyhow::Error) -> anyhow::Result<String> {
+    match error.downcast_ref() {
+        Some(Error::NoLeader(why)) => Ok(why.clone()),
+        _ => Err(error),
     }
 }
 
@@ -51,31 +95,64 @@ impl Target {
 pub struct Steering {
     #[command(flatten)]
     target: Target,
-    /// Give up if the change isn't in the ledger by then.
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    timeout: u64,
+    /// Give up if it isn't done by then [default: 60, and 600 for the final snapshot of `stop`].
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u64>,
 }
 
 impl Steering {
     /// Succeeds only once the change is in the ledger, whichever leader puts it there.
-    fn propose(&self, command: Command) -> anyhow::Result<ExitCode> {
-        let began = Instant::now();
-        let mut answer = self.target.ask(command)?;
+    fn propose(&self, client: &Client, command: Command) -> anyhow::Result<ExitCode> {
+        let (began, timeout) = (Instant::now(), self.timeout.unwrap_or(DEFAULT_TIMEOUT_S));
+        let mut answer = self.target.ask(client, command)?;
         while let Answer::Pending(demand) = &answer {
-            let outcome = self.target.ask(Command::Insist(demand.clone()));
-            if !matches!(outcome, Ok(Answer::Met(_))) && began.elapsed().as_secs() >= self.timeout {
+            let outcome = self.target.ask(client, Command::Insist(demand.clone()));
+            if !matches!(outcome, Ok(Answer::Met(_))) && began.elapsed().as_secs() >= timeout {
                 let why = outcome.err().map_or("`instep status` says what the job waits for".into(), |e| e.to_string());
                 bail!("the change isn't known to be in the ledger, and may yet take effect\nhint: {why}");
             }
             match outcome {
                 Ok(newer) => answer = newer,
-                Err(error) if matches!(error.downcast_ref(), Some(instep_coordinator::Error::NoLeader(_))) => {}
+                Err(error) if matches!(error.downcast_ref(), Some(Error::NoLeader(_))) => sleep(RETRY_PAUSE),
                 Err(error) => return Err(error),
             }
         }
         let Answer::Met(demand) = answer else { bail!("the leader's answer makes no sense") };
         println!("{}", demand.change);
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Waits until the stopped job has a snapshot of its last step, or no worker that could save one.
+    fn await_final_snapshot(&self, client: &Client, began: Instant) -> anyhow::Result<ExitCode> {
+        let mut answered = Instant::now();
+        loop {
+            // The leader holds this question for a while, so there is no need for a pause.
+            let reason = match self.target.ask(client, Command::FinalSnapshot) {
+                Ok(Answer::Done(warning)) => {
+                    if !warning.is_empty() {
+                        eprintln!("warning: {warning}");
+                    }
+                    return Ok(ExitCode::SUCCESS);
+                }
+                Ok(Answer::Waiting(reason)) => {
+                    answered = Instant::now();
+                    reason
+                }
+                Ok(_) => bail!("the leader's answer makes no sense"),
+                Err(_) if self.target.has_ended_with_snapshot() => return Ok(ExitCode::SUCCESS),
+                Err(error) => {
+                    sleep(RETRY_PAUSE);
+                    format!("a leader ({})", why_no_leader(error)?)
+                }
+            };
+            let is_leaderless = self.timeout.is_none() && answered.elapsed().as_secs() >= DEFAULT_TIMEOUT_S;
+            if is_leaderless || began.elapsed().as_secs() >= self.timeout.unwrap_or(DEFAULT_SNAPSHOT_TIMEOUT_S) {
+                bail!(
+                    "the job is stopped, but its final snapshot isn't known to be saved: gave up waiting for {reason}\n\
+                     hint: `instep status` shows the newest snapshot, and it is safe to ask again"
+                );
+            }
+        }
     }
 }
 
@@ -124,8 +201,9 @@ pub struct Evict {
 }
 
 pub fn status(args: Status) -> anyhow::Result<ExitCode> {
-    let mut status = args.target.status()?;
-    if let (Some(page), Some(key)) = (&mut status.page, args.target.security.load()?.viewer_key()) {
+    let client = Client::new(args.target.security()?);
+    let mut status = args.target.status(&client)?;
+    if let (Some(page), Some(key)) = (&mut status.page, client.security().viewer_key()) {
         page.extend(["?key=", &key]);
     }
     let text = if args.json {
@@ -143,13 +221,13 @@ pub fn status(args: Status) -> anyhow::Result<ExitCode> {
 }
 
 pub fn timeline(args: Timeline) -> anyhow::Result<ExitCode> {
-    let (coordinators, security) = (args.target.coordinators()?, args.target.security.load()?);
+    let (coordinators, client) = (args.target.coordinators()?, Client::new(args.target.security()?));
     let steps = match args.from {
         Some(from) => Step(from)..=Step(from.saturating_add(args.steps - 1)),
-        None => timeline::newest(args.target.status()?.committed, args.steps),
+        None => timeline::newest(args.target.status(&client)?.committed, args.steps),
     };
-    let ask = async |command| instep_coordinator::ask(&coordinators, &security, &command).await;
-    let found = crate::runtime()?.block_on(timeline::collect(steps, ask))?;
+    let ask = async |command| client.ask(&coordinators, &command).await;
+    let found = crate::block_on(async { Ok(timeline::collect(steps, ask).await?) })?;
     let (Some(first), Some(last)) = (found.steps.first(), found.steps.last()) else {
         bail!("the leader knows none of those steps\nhint: it keeps the last {KEPT} that it has committed itself");
     };
@@ -160,13 +238,17 @@ pub fn timeline(args: Timeline) -> anyhow::Result<ExitCode> {
 }
 
 pub fn resize(args: Resize) -> anyhow::Result<ExitCode> {
-    args.steering.propose(Command::Resize { min_workers: args.min_workers, max_workers: args.max_workers })
+    let client = Client::new(args.steering.target.security()?);
+    args.steering.propose(&client, Command::Resize { min_workers: args.min_workers, max_workers: args.max_workers })
 }
 
 pub fn evict(args: Evict) -> anyhow::Result<ExitCode> {
-    args.steering.propose(Command::Evict(args.whom))
+    let client = Client::new(args.steering.target.security()?);
+    args.steering.propose(&client, Command::Evict(args.whom))
 }
 
 pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {
-    steering.propose(Command::Stop)
+    let (client, began) = (Client::new(steering.target.security()?), Instant::now());
+    steering.propose(&client, Command::Stop)?;
+    steering.await_final_snapshot(&client, began)
 }

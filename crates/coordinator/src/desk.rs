@@ -3,7 +3,7 @@
 use instep_net::Outbox;
 use instep_protocol::HostId;
 use instep_protocol::coordinator::StoreAnswer;
-use instep_protocol::message::{Answer, Command, Hello, ToLeader};
+use instep_protocol::message::{Answer, Command, Hello, Identity, ToLeader};
 use tokio::sync::{mpsc, oneshot};
 
 /// The shell's end of a host's connection. Dropping it closes the connection, once all that was pushed is written.
@@ -19,6 +19,7 @@ pub(crate) enum Event {
     Message(HostId, u64, ToLeader),
     Closed(HostId, u64),
     Command(Command, oneshot::Sender<Answer>),
+    Identify(oneshot::Sender<Identity>),
     Page(instep_storage::Page),
     Appended(bool),
     Stored(u64, StoreAnswer),
@@ -37,6 +38,12 @@ impl Desk {
     pub(crate) fn post(&self, event: Event) {
         // If the shell has ended, so is the process about to.
         self.0.send(event).ok();
+    }
+
+    pub(crate) async fn identify(&self) -> Option<Identity> {
+        let (reply, identity) = oneshot::channel();
+        self.post(Event::Identify(reply));
+        identity.await.ok()
     }
 
     pub async fn ask(&self, command: Command) -> Option<Answer> {

@@ -8,7 +8,7 @@ mod monitor;
 mod shell;
 pub mod timeline;
 
-pub use client::{ask, ask_within};
+pub use client::Client;
 pub use desk::Desk;
 pub use figures::Figures;
 pub use monitor::Monitor;
@@ -20,6 +20,8 @@ pub enum Error {
     Unreadable(u64),
     #[error("no leader answered: {0}")]
     NoLeader(String),
+    #[error("the addresses lead to different jobs: {0}\nhint: give --join the coordinators of one job only")]
+    DifferentJobs(String),
     #[error("can't serve the page on {0}: {1}")]
     Http(String, std::io::Error),
     #[error(transparent)]

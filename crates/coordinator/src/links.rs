@@ -19,7 +19,13 @@ pub async fn accept(mut listener: Listener, desk: Desk) {
 }
 
 async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) {
-    let hello = match timeout(GREETING, reader.recv()).await {
+    let mut greeting = timeout(GREETING, reader.recv()).await;
+    if let Ok(Ok((Greeting::Identify, _))) = greeting {
+        let Some(identity) = desk.identify().await else { return };
+        timeout(GREETING, writer.send(Frame::of(&identity))).await.ok();
+        greeting = timeout(GREETING, reader.recv()).await;
+    }
+    let hello = match greeting {
         Ok(Ok((Greeting::Host(hello), _))) => hello,
         Ok(Ok((Greeting::Operator(command), _))) => {
             if let Some(answer) = desk.ask(command).await {
@@ -27,7 +33,7 @@ async fn serve(number: u64, mut reader: Reader, mut writer: Writer, desk: Desk) 
             }
             return;
         }
-        Ok(Err(_)) | Err(_) => return,
+        Ok(Ok((Greeting::Identify, _)) | Err(_)) | Err(_) => return,
     };
     let (host, (outbox, queue), (open, dropped)) = (hello.host.id, Outbox::channel(), oneshot::channel());
     desk.post(Event::Hello(hello, Link { number, outbox, _open: open }));

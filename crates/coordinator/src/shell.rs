@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use instep_net::{Frame, Listener};
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
 use instep_protocol::demand::Demand;
-use instep_protocol::message::{Answer, Command};
+use instep_protocol::message::{Answer, Command, Identity};
 use instep_protocol::{HostId, decode, encode};
 use instep_storage::{Appended, Ledger, Store};
 use rustc_hash::FxHashMap;
@@ -40,6 +40,9 @@ pub struct Shell {
     pulsing: Option<JoinHandle<()>>,
     /// Operators are told at once, since a job on one machine takes its coordinator along when it stops.
     held: Vec<(Demand, Instant, oneshot::Sender<Answer>)>,
+    /// Those that wait for the final snapshot, for the same reason.
+    stopping: Vec<(Instant, oneshot::Sender<Answer>)>,
+    instance: u64,
     embedded: bool,
     origin: Duration,
     page: Option<String>,
@@ -50,6 +53,7 @@ impl Shell {
         let (desk, events) = Desk::new();
         Self {
             embedded: config.embedded,
+            instance: config.seed,
             machine: Coordinator::new(config),
             ledger,
             stores: FxHashMap::default(),
@@ -58,6 +62,7 @@ impl Shell {
             events,
             pulsing: None,
             held: Vec::new(),
+            stopping: Vec::new(),
             origin: since_boot(),
             page: None,
         }
@@ -79,6 +84,7 @@ impl Shell {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             self.answer_held();
+            self.answer_stopping();
             while let Some(action) = self.machine.poll() {
                 self.perform(action);
             }
@@ -100,6 +106,17 @@ impl Shell {
         let met = |demand: &Demand| self.machine.is_leader() && demand.is_met(self.machine.record());
         for (demand, _, reply) in self.held.extract_if(.., |(demand, since, _)| met(demand) || since.elapsed() > HOLD) {
             reply.send(if met(&demand) { Answer::Met(demand) } else { Answer::Pending(demand) }).ok();
+        }
+    }
+
+    fn answer_stopping(&mut self) {
+        if self.stopping.is_empty() {
+            return;
+        }
+        let answer = self.machine.final_snapshot();
+        let is_waiting = matches!(answer, Answer::Waiting(_));
+        for (_, reply) in self.stopping.extract_if(.., |(since, _)| !is_waiting || since.elapsed() > HOLD) {
+            reply.send(answer.clone()).ok();
         }
     }
 
@@ -136,6 +153,11 @@ impl Shell {
                 self.machine.handle_closed(now, host);
             }
             Event::Message(..) | Event::Closed(..) => {}
+            Event::Identify(reply) => {
+                let (record, is_leader) = (self.machine.record(), self.machine.is_leader());
+                reply.send(Identity { instance: self.instance, job: record.job, term: record.term, is_leader }).ok();
+            }
+            Event::Command(Command::FinalSnapshot, reply) => self.stopping.push((Instant::now(), reply)),
             Event::Command(command, reply) => {
                 // Where another leader may follow, the operator first needs the demand, to insist on it there.
                 let hold = self.embedded || matches!(command, Command::Insist(_));

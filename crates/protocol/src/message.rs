@@ -31,6 +31,19 @@ pub enum Greeting {
     Host(Hello),
     /// Answered with one [`Answer`].
     Operator(Command),
+    /// Answered with an [`Identity`]. One of the other greetings may follow.
+    Identify,
+}
+
+/// Who a coordinator is, for those that were given several addresses.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    /// Drawn at random by each process, so two addresses of one coordinator give the same.
+    pub instance: u64,
+    pub job: Option<JobId>,
+    /// The newest term that it has seen in its ledger.
+    pub term: crate::Term,
+    pub is_leader: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,6 +75,9 @@ pub enum Command {
     Insist(Demand),
     /// The client repeats this until it is answered with [`Answer::Done`] or [`Answer::Refused`].
     Decide(Decision),
+    /// Whether a stopped job has its final snapshot. Answered with [`Answer::Waiting`] or with [`Answer::Done`], whose text
+    /// is empty or says why no snapshot is coming.
+    FinalSnapshot,
 }
 
 /// An operator's decision about the job's data. It lapses a few seconds after the client last repeated it.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use instep_agent::fetch::Fetcher;
-use instep_net::Security;
+use instep_coordinator::Client;
 use instep_protocol::message::{Answer, Command};
 use instep_protocol::piece::ExportHold;
 use instep_storage::Store;
@@ -19,7 +19,7 @@ const REMOVAL: Duration = Duration::from_secs(2);
 /// The way by which the leader hears of the hold.
 #[derive(Clone)]
 pub enum Route {
-    Coordinators(Vec<String>, Box<Security>),
+    Coordinators(Vec<String>, Box<Client>),
     Store(Store),
     /// Hosts' directories need none: what is open for reading is never overwritten.
     None,
@@ -56,12 +56,10 @@ impl Hold {
 
     async fn send(&self) -> anyhow::Result<()> {
         match &self.route {
-            Route::Coordinators(addresses, security) => {
-                match instep_coordinator::ask(addresses, security, &Command::Hold(self.hold)).await? {
-                    Answer::Refused(why) => anyhow::bail!(why),
-                    _ => Ok(()),
-                }
-            }
+            Route::Coordinators(addresses, client) => match client.ask(addresses, &Command::Hold(self.hold)).await? {
+                Answer::Refused(why) => anyhow::bail!(why),
+                _ => Ok(()),
+            },
             Route::Store(store) => Ok(store.put_hold(self.hold, self.placed).await?),
             Route::None => Ok(()),
         }

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use instep_agent::fetch::Fetcher;
+use instep_coordinator::Client;
 use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
@@ -62,8 +63,12 @@ struct Found {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (manifest, state, found) = crate::runtime()?.block_on(newest(&args))?;
-    write(&args.out, &manifest, &state).map_err(|error| anyhow!("can't write {}: {error}", args.out.display()))?;
+    // Every file of every directory's snapshots is kept open, and so is a connection to every host.
+    crate::raise_limit_on_open_files();
+    let cannot_write = |error| anyhow!("can't write {}: {error}", args.out.display());
+    let out = destination(&args.out).map_err(cannot_write)?;
+    let (manifest, state, found) = crate::block_on(newest(&args))?;
+    write(&out, &manifest, &state).map_err(cannot_write)?;
     eprintln!("exported step {} to {}", manifest.step, args.out.display());
     if found.committed > manifest.step {
         eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
@@ -76,16 +81,29 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// The regular file that `out` names or is to name, behind any links. Nothing else may be replaced by a rename.
+fn destination(out: &Path) -> anyhow::Result<PathBuf> {
+    match std::fs::metadata(out) {
+        Ok(found) if found.is_file() => Ok(out.canonicalize()?),
+        Ok(_) => bail!("it is not a regular file"),
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+        Err(_) => match std::fs::read_link(out) {
+            Ok(target) => destination(&out.parent().unwrap_or(Path::new("")).join(target)),
+            Err(_) => Ok(out.into()),
+        },
+    }
+}
+
 /// The newest snapshot that can be read whole.
 async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> {
     let store = args.store.as_deref().map(Store::open).transpose()?;
-    let security = args.security.load()?;
+    let client = Client::new(args.security.load()?);
     let (mut tried, mut first_missing) = (Vec::new(), None);
     for _ in 0..TRIES {
         let found = if args.join.is_empty() {
             look_at(&args.dir, store.clone()).await?
         } else {
-            ask_leader(&args.join, &security, store.clone()).await?
+            ask_leader(&args.join, &client, store.clone()).await?
         };
         if tried.is_empty() {
             found.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
@@ -106,17 +124,17 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
     bail!("{missing}\nhint: give the --dir of every host that the job last ran on, or its --store")
 }
 
-async fn ask_leader(coordinators: &[String], security: &Security, store: Option<Store>) -> anyhow::Result<Found> {
-    match instep_coordinator::ask(coordinators, security, &Command::Snapshot).await? {
+async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Store>) -> anyhow::Result<Found> {
+    match client.ask(coordinators, &Command::Snapshot).await? {
         Answer::Snapshot { record, hosts, store: url } => {
-            let mut fetcher = Fetcher::new(security.clone(), []);
+            let mut fetcher = Fetcher::new(client.security().clone(), []);
             fetcher.peers = Arc::new(hosts);
             // The hosts may well be enough on a machine that can't open the job's store.
             fetcher.store = store.or_else(|| Store::open(&url?).ok());
             Ok(Found {
                 manifests: Vec::from_iter(record.snapshot.clone()),
                 fetcher,
-                route: Route::Coordinators(coordinators.to_vec(), Box::new(security.clone())),
+                route: Route::Coordinators(coordinators.to_vec(), Box::new(client.clone())),
                 committed: record.step,
                 recorded: record.step,
                 warnings: Vec::new(),

@@ -57,7 +57,12 @@ impl Admission {
             }
             Command::Stop => Change::Stop,
             Command::Insist(demand) => return self.take(cx, demand),
-            Command::Status | Command::Snapshot | Command::Hold(_) | Command::Timeline(_) | Command::Decide(_) => {
+            Command::Status
+            | Command::Snapshot
+            | Command::Hold(_)
+            | Command::Timeline(_)
+            | Command::Decide(_)
+            | Command::FinalSnapshot => {
                 return Answer::Refused("not a proposal".into());
             }
         };

@@ -12,6 +12,7 @@ mod culprits;
 mod decisions;
 mod durability;
 mod explain;
+mod final_snapshot;
 mod finish;
 mod first_step;
 mod fleet;
@@ -221,6 +222,7 @@ impl Coordinator {
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (_, Command::Decide(decision)) => self.handle_decision(decision),
+            (_, Command::FinalSnapshot) => self.final_snapshot(),
             (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {
                 Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
             }

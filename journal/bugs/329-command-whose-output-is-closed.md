@@ -1,0 +1,14 @@
+# 329: A command panicked after its change if its output was closed
+
+**Status:** fixed.
+
+**How it showed.** `instep stop` stopped the job, and exited with 101.
+
+**Cause.** `println!` and `eprintln!` panic when they can't write.
+
+**Fix.** In the `cli` crate both ignore that failure.
+
+**Test.** `tests/test_commands_in_scripts.py::test_a_command_whose_output_is_closed_succeeds`, which fails without the
+fix. Scenario 329 passes.
+
+**Cost.** None.

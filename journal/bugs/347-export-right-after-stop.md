@@ -1,0 +1,17 @@
+# 347: An export right after `instep stop` was of an old step
+
+**Status:** fixed.
+
+**How it showed.** `instep stop && instep export` wrote the untrained state of step 0, and exited with 0.
+
+**Cause.** `stop` succeeded once the stop was in the ledger, which is before the final snapshot is saved.
+
+**Fix.** `stop` then waits until a snapshot of the last step is committed, and fails if it isn't in time. A job on one
+machine takes its coordinator along when it ends, so the leader holds the question and answers at once; if that answer
+is lost, `stop --dir` reads the directory's commit record. If no worker is left to save a snapshot, `stop` succeeds with
+a warning, and the export warns as before of the steps that it lacks.
+
+**Test.** `tests/test_commands_in_scripts.py::test_an_export_right_after_stop_has_the_last_step`, which fails without
+the fix. Scenario 347 passes.
+
+**Cost.** `stop` takes as long as the snapshot, by default up to 600 s. The protocol has a new command, `FinalSnapshot`.
