@@ -203,9 +203,12 @@ def test_a_stop_is_asked_again_of_the_standby_that_takes_over(cluster):
     leader = cluster.leader()
     stop = insisting(cluster, "stop")
     leader.kill()
-    cluster.finish(stop)
+    wait_until(lambda: "the job is stopped" in stop.output(), "the stop to be in the ledger")
     assert sum("an operator stopped" in note["reason"] for note in cluster.status()["epochs"]) == 1
     cluster.flag("go")
+    cluster.finish(stop)
+    status = cluster.status()
+    assert status["snapshot"] == status["committed"]
     cluster.finish()
 
 
