@@ -85,7 +85,7 @@ The promise to refuse older leaders has a pair of slots of its own, so that givi
 - After a failed write or sync the segment is cut back and never written again. A second sync could succeed without
   saving anything.
 - `probe` allocates new blocks. An overwrite would succeed on a full disk, and call the host healthy.
-- The lock is on the directory, and the id is an empty file's name, so a host starts on a disk with no free block.
+- The locks are on the directory and on an empty file, and the id is an empty file's name, so a host starts on a disk with no free block.
 - A call to a hung disk can't be cancelled. So changes run on four threads of their own, and reads on at most 32 of the
   blocking pool's. A lane that is 10 s behind fails new writes at once: with a store no step waits for them, and each would
   hold a step's memory. A pipe in the place of a file is an error, where a plain `open` waited for ever.

@@ -57,7 +57,8 @@ impl Gate {
 
     /// `None` if the disk doesn't hold the piece, or can't read it.
     pub async fn read(self: Arc<Self>, disk: Arc<Disk>, key: PieceKey) -> Option<Bytes> {
-        let len = disk.len_of(key)?;
+        // A piece that the disk doesn't know of may be in a file that it could not read so far.
+        let len = disk.len_of(key).unwrap_or(0);
         let reader = self.readers.clone().acquire_owned().await.ok()?;
         let read = move || {
             let _held = reader;

@@ -1,16 +1,14 @@
-//! Directories that survive a power loss, and that one process owns at a time.
+//! Directories that survive a power loss, and files that may have been replaced or deleted.
 
-use std::fs::{self, File, Metadata, OpenOptions, TryLockError};
+use std::fs::{self, File, Metadata, OpenOptions};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::{Duration, Instant};
 
-use crate::error::{Doing, Error, Result};
+use rustix::fs::OFlags;
 
-/// A killed process keeps its lock until its last sync returns, and its successor may be started at once.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+use crate::error::{Doing, Result};
 
 /// Creates `dir` and its parents, and syncs the entries that lead to it.
 pub fn create_dir(dir: &Path) -> Result<()> {
@@ -32,20 +30,6 @@ pub fn sync_dir(dir: &Path) -> Result<()> {
     File::open(dir).and_then(|dir| dir.sync_all()).doing("sync", dir)
 }
 
-/// Holds `dir` until the result is dropped. The lock is on the directory itself, so it needs no free space.
-pub fn lock_dir(dir: &Path) -> Result<File> {
-    let handle = File::open(dir).doing("open", dir)?;
-    let start = Instant::now();
-    loop {
-        match handle.try_lock() {
-            Ok(()) => return Ok(handle),
-            Err(TryLockError::Error(error)) => return Err(error).doing("lock", dir),
-            Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => return Err(Error::Locked(dir.into())),
-            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
-        }
-    }
-}
-
 /// The names in `dir`. Ours are all UTF-8, so others are left out.
 pub fn names(dir: &Path) -> Result<Vec<String>> {
     let mut names = Vec::new();
@@ -57,8 +41,11 @@ pub fn names(dir: &Path) -> Result<Vec<String>> {
 
 /// Opens a file. A pipe in its place is an error, where a plain `open` would wait for ever.
 pub fn open(options: &mut OpenOptions, path: &Path) -> io::Result<File> {
-    use rustix::fs::OFlags;
-    let file = options.custom_flags(OFlags::NONBLOCK.bits().cast_signed()).open(path)?;
+    refuse_pipe(options.custom_flags(OFlags::NONBLOCK.bits().cast_signed()).open(path)?)
+}
+
+/// Takes a file that was opened without blocking, and makes it block as usual.
+pub fn refuse_pipe(file: File) -> io::Result<File> {
     if file.metadata()?.file_type().is_fifo() {
         return Err(io::Error::other("it is a pipe, not a file"));
     }

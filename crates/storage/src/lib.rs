@@ -8,6 +8,7 @@ mod error;
 pub mod etcd_member;
 mod files;
 mod ledger;
+mod locked_dir;
 mod record;
 mod store;
 

@@ -4,15 +4,17 @@
 mod direct;
 mod index;
 mod pins;
+mod reader;
 mod segment;
 mod slots;
 mod writer;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use index::Index;
@@ -22,30 +24,38 @@ use instep_protocol::message::PieceList;
 use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::{JobId, Step};
 use pins::Pins;
+use reader::SkippingReader;
+use rustix::fs::OFlags;
 use segment::{Lane, Name, Place};
 use slots::Slots;
 use writer::Writer;
 
 use crate::error::{Doing, Error, Result};
+use crate::locked_dir::LockedDir;
 use crate::{files, lock, record};
 
+const PROBE_FILE: &str = "probe";
 /// Enough that the crumbs left on a full disk don't pass for room.
 const PROBE_BYTES: usize = 256 << 10;
 /// The room that is set aside in each slot, for use on a full disk.
 const RECORD_SLOT_BYTES: u64 = 64 << 10;
 const PROMISE_SLOT_BYTES: u64 = 16 << 10;
+/// The least pause before unread segments are scanned again. It is also this many times as long as the last try took, so
+/// that a bad sector doesn't keep the disk busy.
+const RESCAN_PAUSE: Duration = Duration::from_secs(1);
+const RESCAN_PAUSE_FACTOR: u32 = 20;
 
 /// The pieces in one directory. Every method blocks, and any thread may call any of them at any time.
 pub struct Disk {
-    dir: PathBuf,
+    dir: Arc<LockedDir>,
     id: u32,
     /// The job that the directory was labelled with when it was opened.
     label: Option<JobId>,
     /// The job that it is written for from now on.
     job: OnceLock<JobId>,
     index: Mutex<Index>,
-    /// The segments that gave an error when the directory was opened, so that the index may lack their pieces.
-    unread: Vec<(PathBuf, String)>,
+    /// When the segments that gave errors may next be scanned. It is held during that scan.
+    next_rescan: Mutex<Instant>,
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
     pins: Pins,
@@ -58,7 +68,6 @@ pub struct Disk {
 /// How far we are in making the directory ours. A full disk can put any step off until the first write.
 #[derive(Default)]
 struct Claim {
-    lock: Option<File>,
     id_saved: bool,
     label_saved: bool,
 }
@@ -66,19 +75,12 @@ struct Claim {
 impl Disk {
     /// Creates or opens `dir`, and locks it. Every record is verified, and those that are torn or corrupt are left out.
     pub fn open(dir: &Path) -> Result<Self> {
-        if let Err(error) = files::create_dir(dir) {
-            if !error.is_disk_full() {
-                return Err(error);
-            }
-            tracing::warn!("{error}");
-        }
-        let held = dir.exists().then(|| files::lock_dir(dir)).transpose()?;
-        let names = if held.is_some() { files::names(dir)? } else { Vec::new() };
-        let (mut disk, empty) = Self::load(dir, &names, true, Pins::default())?;
+        let dir = Arc::new(LockedDir::open(dir)?);
+        let names = dir.names()?;
+        let (mut disk, empty) = Self::load(&dir, &names, true, Pins::default())?;
         let last_serial = names.iter().filter_map(|name| Name::parse(name)).map(|name| name.serial).max();
         let next_serial = last_serial.map_or(0, |serial| serial.wrapping_add(1));
-        disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir, lane, next_serial)));
-        disk.claim = Mutex::new(Claim { lock: held, ..Claim::default() });
+        disk.writers = Some([Lane::Log, Lane::Snapshot].map(|lane| Writer::new(dir.clone(), lane, next_serial)));
         disk.record().inspect(|record| disk.assign_to(record.job));
         if let Err(error) = disk.writable().and_then(|_| disk.prepare_slots()) {
             tracing::warn!("{error}");
@@ -90,20 +92,21 @@ impl Disk {
     /// Opens `dir` as it is now, without changing it. If a host is running there, shards that it lets go later read as
     /// `None`, but slices stay readable for as long as this is open.
     pub fn open_read_only(dir: &Path) -> Result<Self> {
-        let names = files::names(dir)?;
-        Ok(Self::load(dir, &names, false, Pins::take(dir, &names))?.0)
+        let dir = Arc::new(LockedDir::open_unlocked(dir)?);
+        let names = dir.names()?;
+        Ok(Self::load(&dir, &names, false, Pins::take(&dir, &names))?.0)
     }
 
     /// Also returns the segments that hold nothing.
-    fn load(dir: &Path, names: &[String], sync: bool, pins: Pins) -> Result<(Self, Vec<Name>)> {
+    fn load(dir: &Arc<LockedDir>, names: &[String], sync: bool, pins: Pins) -> Result<(Self, Vec<Name>)> {
         let record = Slots::load(dir, "record", RECORD_SLOT_BYTES, sync)?;
         let promise = Slots::load(dir, "promise", PROMISE_SLOT_BYTES, sync)?;
         let mut segments: Vec<_> = names.iter().filter_map(|name| Name::parse(name)).collect();
         segments.sort();
-        let (mut index, mut empty, mut unread) = (Index::default(), Vec::new(), Vec::new());
+        let (mut index, mut empty) = (Index::default(), Vec::new());
         for name in segments {
-            let path = dir.join(name.file());
-            let salvage = salvage(pins.open(&path, name), name, sync);
+            let path = dir.join(&name.file());
+            let salvage = salvage(pins.open(dir, name), name, sync);
             if salvage.damaged > 0 {
                 tracing::warn!("left out {} torn or corrupt pieces of {}", salvage.damaged, path.display());
             }
@@ -111,7 +114,7 @@ impl Disk {
                 Some(error) => {
                     let error = format!("cannot read all of {}: {error}", path.display());
                     tracing::warn!("{error}");
-                    unread.push((path, format!("{error}. The host tries again only when it is restarted")));
+                    index.unread.insert(name, error);
                 }
                 None if salvage.pieces.is_empty() => empty.push(name),
                 None => {}
@@ -122,12 +125,12 @@ impl Disk {
         let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
         let id = id.unwrap_or_else(|| files::random() as u32);
         let disk = Self {
-            dir: dir.into(),
+            dir: dir.clone(),
             id,
             label: names.iter().find_map(|name| parse_label(name)),
             job: OnceLock::new(),
             index: Mutex::new(index),
-            unread,
+            next_rescan: Mutex::new(Instant::now()),
             writers: None,
             pins,
             claim: Mutex::default(),
@@ -195,10 +198,13 @@ impl Disk {
 
     /// A piece that proves corrupt is an error, and is from then on no longer held, so that it can be written again.
     pub fn read(&self, key: PieceKey) -> Result<Option<Bytes>> {
+        if self.len_of(key).is_none() {
+            self.rescan_if_due();
+        }
         loop {
             let Some(place) = lock(&self.index).pieces.get(&key).copied() else { return Ok(None) };
-            let path = self.dir.join(place.segment.file());
-            let outcome = self.pins.open(&path, place.segment).and_then(|file| read_record(&file, key, place));
+            let path = self.dir.join(&place.segment.file());
+            let outcome = self.pins.open(&self.dir, place.segment).and_then(|file| read_record(&file, key, place));
             if let Ok(Some(body)) = outcome {
                 return Ok(Some(body));
             }
@@ -221,6 +227,29 @@ impl Disk {
         }
     }
 
+    fn rescan_if_due(&self) {
+        if let Ok(mut next) = self.next_rescan.try_lock()
+            && Instant::now() >= *next
+        {
+            self.rescan(&mut next);
+        }
+    }
+
+    /// Scans the segments that gave errors again, since those may have passed.
+    fn rescan(&self, next: &mut Instant) {
+        let start = Instant::now();
+        let unread: Vec<Name> = lock(&self.index).unread.keys().copied().collect();
+        for name in unread {
+            let salvage = salvage(self.pins.open(&self.dir, name), name, self.writers.is_some());
+            let mut index = lock(&self.index);
+            index.add_rescanned(salvage.pieces);
+            if salvage.error.is_none_or(|error| error.kind() == io::ErrorKind::NotFound) {
+                index.unread.remove(&name);
+            }
+        }
+        *next = Instant::now() + RESCAN_PAUSE.max(start.elapsed() * RESCAN_PAUSE_FACTOR);
+    }
+
     /// The size of a piece that is held.
     pub fn len_of(&self, key: PieceKey) -> Option<u64> {
         lock(&self.index).pieces.get(&key).map(|place| place.len)
@@ -233,8 +262,8 @@ impl Disk {
 
     /// Reads every piece, and returns those that pass their checksums, in order.
     pub fn verify(&self) -> PieceList {
-        let unread = self.unread.iter().find(|(path, _)| !matches!(path.try_exists(), Ok(false)));
-        let mut list = PieceList { sound: Vec::new(), error: unread.map(|(_, error)| error.clone()) };
+        self.rescan(&mut lock(&self.next_rescan));
+        let mut list = PieceList { sound: Vec::new(), error: lock(&self.index).unread.values().next().cloned() };
         for key in self.keys() {
             match self.read(key) {
                 Ok(Some(_)) => list.sound.push(key),
@@ -255,16 +284,15 @@ impl Disk {
     /// Tests whether the disk takes new data, with a small synced write.
     pub fn probe(&self) -> Result<()> {
         self.writable()?;
-        let path = self.dir.join("probe");
         self.with_all_space(|| {
             self.prepare_slots()?;
-            let outcome = files::open(File::options().write(true).create(true), &path).and_then(|mut file| {
+            let outcome = self.dir.open_file(PROBE_FILE, OFlags::WRONLY | OFlags::CREATE).and_then(|mut file| {
                 file.write_all(&vec![1; PROBE_BYTES])?;
                 file.sync_data()
             });
             // If it stays, the next probe reuses it.
-            let _ = fs::remove_file(&path);
-            outcome.doing("write", &path)
+            let _ = self.dir.remove(PROBE_FILE);
+            outcome.doing("write", &self.dir.join(PROBE_FILE))
         })
     }
 
@@ -274,20 +302,16 @@ impl Disk {
     }
 
     fn writable(&self) -> Result<&[Writer; 2]> {
-        let writers = self.writers.as_ref().ok_or_else(|| Error::ReadOnly(self.dir.clone()))?;
+        let writers = self.writers.as_ref().ok_or_else(|| Error::ReadOnly(self.dir.path().into()))?;
+        self.dir.claim()?;
         let mut claim = lock(&self.claim);
-        if claim.lock.is_none() {
-            files::create_dir(&self.dir)?;
-            claim.lock = Some(files::lock_dir(&self.dir)?);
-        }
         if !claim.id_saved {
             self.save_name(&format!("id-{:08x}", self.id))?;
             claim.id_saved = true;
         }
         if let Some(job) = self.job.get().filter(|_| !claim.label_saved) {
-            for name in files::names(&self.dir)?.iter().filter(|name| parse_label(name).is_some_and(|it| it != *job)) {
-                let path = self.dir.join(name);
-                fs::remove_file(&path).doing("delete", &path)?;
+            for name in self.dir.names()?.iter().filter(|name| parse_label(name).is_some_and(|it| it != *job)) {
+                self.dir.remove(name).doing("delete", &self.dir.join(name))?;
             }
             self.save_name(&format!("job-{job}"))?;
             claim.label_saved = true;
@@ -297,10 +321,9 @@ impl Disk {
 
     /// Creates an empty file, and syncs it and its name.
     fn save_name(&self, name: &str) -> Result<()> {
-        let path = self.dir.join(name);
-        let file = files::open(File::options().write(true).create(true), &path);
-        file.and_then(|file| file.sync_all()).doing("create", &path)?;
-        files::sync_dir(&self.dir)
+        let file = self.dir.open_file(name, OFlags::WRONLY | OFlags::CREATE);
+        file.and_then(|file| file.sync_all()).doing("create", &self.dir.join(name))?;
+        self.dir.sync()
     }
 
     /// The disk is not full while spare segments take up room on it.
@@ -313,6 +336,10 @@ impl Disk {
     }
 
     fn recycle(&self, segments: &[Name]) {
+        // A disk that was too full for the lock file must still be able to free room, unless another machine has taken it.
+        if segments.is_empty() || self.writers.is_none() || matches!(self.dir.claim(), Err(Error::Locked(_))) {
+            return;
+        }
         for (lane, writer) in self.writers.iter().flatten().enumerate() {
             writer.recycle(&segments.iter().copied().filter(|name| name.lane as usize == lane).collect::<Vec<_>>());
         }
@@ -333,7 +360,13 @@ fn salvage(file: io::Result<File>, name: Name, sync: bool) -> segment::Salvage {
     if sync && file.sync_data().is_err() {
         files::drop_cache(&file);
     }
-    segment::scan(BufReader::with_capacity(1 << 20, file), name)
+    let mut reader = match SkippingReader::new(&file) {
+        Ok(reader) => reader,
+        Err(error) => return segment::Salvage { error: Some(error), ..Default::default() },
+    };
+    let mut salvage = segment::scan(BufReader::with_capacity(1 << 20, &mut reader), name);
+    salvage.error = reader.error.or(salvage.error);
+    salvage
 }
 
 fn read_record(file: &File, key: PieceKey, place: Place) -> io::Result<Option<Bytes>> {

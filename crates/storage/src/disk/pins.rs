@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::io;
-use std::path::Path;
+
+use rustix::fs::OFlags;
 
 use super::segment::{Lane, Name};
-use crate::files;
+use crate::locked_dir::LockedDir;
 
 /// The segments that a reader keeps open.
 #[derive(Default)]
@@ -17,9 +18,9 @@ pub struct Pins(BTreeMap<Name, File>);
 
 impl Pins {
     /// Pins the snapshots' segments among these files. One that can't be pinned is read by its name, if it stays.
-    pub fn take(dir: &Path, names: &[String]) -> Self {
+    pub fn take(dir: &LockedDir, names: &[String]) -> Self {
         let pin = |name: Name| {
-            let file = files::open(File::options().read(true), &dir.join(name.file())).ok()?;
+            let file = dir.open_file(&name.file(), OFlags::RDONLY).ok()?;
             file.try_lock_shared().ok()?;
             Some((name, file))
         };
@@ -27,13 +28,13 @@ impl Pins {
         Self(segments.filter(|name| name.lane == Lane::Snapshot).filter_map(pin).collect())
     }
 
-    /// Opens a segment for reading. All handles of a pinned one share their position.
-    pub fn open(&self, path: &Path, name: Name) -> io::Result<File> {
-        self.0.get(&name).map_or_else(|| files::open(File::options().read(true), path), File::try_clone)
+    /// Opens a segment for reading.
+    pub fn open(&self, dir: &LockedDir, name: Name) -> io::Result<File> {
+        self.0.get(&name).map_or_else(|| dir.open_file(&name.file(), OFlags::RDONLY), File::try_clone)
     }
 }
 
-pub fn is_pinned(path: &Path) -> bool {
-    let file = files::open(File::options().write(true), path);
+pub fn is_pinned(dir: &LockedDir, name: Name) -> bool {
+    let file = dir.open_file(&name.file(), OFlags::WRONLY);
     file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
 }

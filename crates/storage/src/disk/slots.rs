@@ -7,18 +7,21 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::reader::SkippingReader;
 use super::segment::PAGE;
 use crate::envelope::{self, Contents};
 use crate::error::{Doing, Error, Result};
 use crate::files;
+use crate::locked_dir::LockedDir;
 
 pub struct Slots<T> {
-    dir: PathBuf,
+    dir: Arc<LockedDir>,
     slots: [Slot; 2],
     /// The highest write count that either slot may hold.
     writes: u64,
@@ -31,7 +34,7 @@ pub struct Slots<T> {
 }
 
 struct Slot {
-    path: PathBuf,
+    name: String,
     /// Until it has been read, it may hold a higher write count than the one that we would use.
     is_read: bool,
     /// Its name is synced.
@@ -40,9 +43,9 @@ struct Slot {
 
 impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
     /// Reads the files `NAME-0` and `NAME-1`. A slot that can't be read is left out.
-    pub fn load(dir: &Path, name: &str, min_bytes: u64, sync: bool) -> Result<Self> {
-        let slots = [0, 1].map(|index| Slot { path: dir.join(format!("{name}-{index}")), is_read: false, file: None });
-        let mut slots = Self { dir: dir.into(), slots, writes: 0, next: 0, min_bytes, newest: None };
+    pub fn load(dir: &Arc<LockedDir>, name: &str, min_bytes: u64, sync: bool) -> Result<Self> {
+        let slots = [0, 1].map(|index| Slot { name: format!("{name}-{index}"), is_read: false, file: None });
+        let mut slots = Self { dir: dir.clone(), slots, writes: 0, next: 0, min_bytes, newest: None };
         for index in 0..2 {
             match slots.read(index, sync) {
                 Ok(()) => {}
@@ -58,8 +61,10 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
     }
 
     fn read(&mut self, index: usize, sync: bool) -> Result<()> {
-        let path = &self.slots[index].path;
-        let bytes = read_file(path, sync).doing("read", path)?;
+        let name = &self.slots[index].name;
+        let (path, mut bytes) = (self.dir.join(name), Vec::new());
+        // One copy of the value may be whole although another can't be read.
+        let outcome = read_file(&self.dir, name, sync, &mut bytes);
         for start in (0..bytes.len()).step_by(PAGE as usize) {
             match envelope::decode(&bytes[start..]) {
                 Contents::Sound { number, value } if number > self.writes => {
@@ -71,6 +76,7 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
                 Contents::Sound { .. } | Contents::Damaged => {}
             }
         }
+        outcome.doing("read", &path)?;
         self.slots[index].is_read = true;
         Ok(())
     }
@@ -83,10 +89,10 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
             }
             let slot = &mut self.slots[index];
             if slot.file.is_none() {
-                let file =
-                    files::open(File::options().write(true).create(true), &slot.path).doing("open", &slot.path)?;
+                let file = self.dir.open_file(&slot.name, OFlags::WRONLY | OFlags::CREATE);
+                let file = file.doing("open", &self.dir.join(&slot.name))?;
                 reserve(&file, self.min_bytes);
-                files::sync_dir(&self.dir)?;
+                self.dir.sync()?;
                 slot.file = Some(file);
             }
         }
@@ -95,16 +101,17 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
 
     pub fn save(&mut self, value: &T) -> Result<()> {
         self.prepare()?;
+        let path = self.dir.join(&self.slots[self.next].name);
         // A write that fails may still land, so its count is never used again.
         let next = self.writes.checked_add(1).ok_or_else(|| io::Error::other("its write count is at the limit"));
-        self.writes = next.doing("write", &self.slots[self.next].path)?;
+        self.writes = next.doing("write", &path)?;
         let mut bytes = envelope::encode(self.writes, value);
         bytes.resize(bytes.len().next_multiple_of(PAGE as usize), 0);
         bytes.extend_from_within(..);
 
         let slot = &mut self.slots[self.next];
         let file = slot.file.take().expect("`prepare` has opened it");
-        write_file(&file, &bytes).doing("write", &slot.path)?;
+        write_file(&file, &bytes).doing("write", &path)?;
         slot.file = Some(file);
         self.next = 1 - self.next;
         self.newest = Some(value.clone());
@@ -113,19 +120,18 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
 }
 
 /// A slot that doesn't exist is empty.
-fn read_file(path: &Path, sync: bool) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::new();
-    let file = match files::open(File::options().read(true), path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
+fn read_file(dir: &LockedDir, name: &str, sync: bool, bytes: &mut Vec<u8>) -> io::Result<()> {
+    let file = match dir.open_file(name, OFlags::RDONLY) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         other => other?,
     };
     // The last run may have died between a write and its sync, and the other slot is about to be overwritten.
     if sync && file.sync_data().is_err() {
         files::drop_cache(&file);
     }
-    let len = file.metadata()?.len();
-    file.take(len).read_to_end(&mut bytes)?;
-    Ok(bytes)
+    let mut reader = SkippingReader::new(&file)?;
+    reader.read_to_end(bytes)?;
+    reader.error.map_or(Ok(()), Err)
 }
 
 fn write_file(file: &File, bytes: &[u8]) -> io::Result<()> {

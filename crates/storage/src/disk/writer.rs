@@ -5,19 +5,20 @@
 //! renamed and written again, and small writes to a new segment lay down zeros ahead of themselves.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use instep_protocol::piece::PieceKey;
+use rustix::fs::OFlags;
 
 use super::direct::{self, Buffer};
 use super::index::Index;
 use super::pins;
 use super::segment::{self, Lane, Name, Place};
 use crate::error::{Doing, Result};
+use crate::locked_dir::LockedDir;
 use crate::{files, lock};
 
 /// Small, because hundreds of hosts may share a disk in a drill, and each has a part-used segment in each lane.
@@ -30,7 +31,7 @@ const ZEROS_AHEAD: usize = 512 << 10;
 const SMALL_BATCH: u64 = 64 << 10;
 
 pub struct Writer {
-    dir: PathBuf,
+    dir: Arc<LockedDir>,
     lane: Lane,
     next_serial: AtomicU64,
     /// Held for a whole write, sync included.
@@ -41,7 +42,6 @@ pub struct Writer {
 
 struct OpenSegment {
     name: Name,
-    path: PathBuf,
     file: File,
     /// Where the next batch goes.
     end: u64,
@@ -50,9 +50,9 @@ struct OpenSegment {
 }
 
 impl Writer {
-    pub fn new(dir: &Path, lane: Lane, next_serial: u64) -> Self {
+    pub fn new(dir: Arc<LockedDir>, lane: Lane, next_serial: u64) -> Self {
         let next_serial = AtomicU64::new(next_serial);
-        Self { dir: dir.into(), lane, next_serial, open: Mutex::new((None, Buffer::new())), spares: Mutex::default() }
+        Self { dir, lane, next_serial, open: Mutex::new((None, Buffer::new())), spares: Mutex::default() }
     }
 
     /// Writes and syncs one batch, and only then adds it to `index`.
@@ -61,8 +61,8 @@ impl Writer {
         let (open, buffer) = &mut *lock(&self.open);
         let segment = open.take().filter(|segment| segment.has_room_for(size));
         let written = segment.map_or_else(|| self.start_segment(), Ok).and_then(|mut segment| {
-            let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon());
-            let places = places.doing("write", &segment.path)?;
+            let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon(&self.dir));
+            let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
             *open = Some(segment);
             Ok(places)
         });
@@ -74,13 +74,14 @@ impl Writer {
     fn start_segment(&self) -> Result<OpenSegment> {
         let spare = lock(&self.spares).pop_front();
         let name = spare.unwrap_or_else(|| self.new_name());
-        let path = self.dir.join(name.file());
-        let file = files::open(File::options().write(true).create_new(spare.is_none()), &path).doing("open", &path)?;
+        let path = self.dir.join(&name.file());
+        let create = if spare.is_none() { OFlags::CREATE | OFlags::EXCL } else { OFlags::empty() };
+        let file = self.dir.open_file(&name.file(), OFlags::WRONLY | create).doing("open", &path)?;
         direct::enable(&file);
         let size = file.metadata().doing("open", &path)?.len();
-        let segment = OpenSegment { name, path, file, end: 0, size };
+        let segment = OpenSegment { name, file, end: 0, size };
         if spare.is_none() {
-            files::sync_dir(&self.dir).inspect_err(|_| segment.abandon())?;
+            self.dir.sync().inspect_err(|_| segment.abandon(&self.dir))?;
         }
         Ok(segment)
     }
@@ -96,18 +97,18 @@ impl Writer {
         }
         let mut renamed = Vec::new();
         for old in segments {
-            if pins::is_pinned(&self.dir.join(old.file())) {
+            if pins::is_pinned(&self.dir, *old) {
                 self.delete([*old]);
                 continue;
             }
             let new = self.new_name();
-            match fs::rename(self.dir.join(old.file()), self.dir.join(new.file())) {
+            match self.dir.rename(&old.file(), &new.file()) {
                 Ok(()) => renamed.push(new),
                 Err(_) => self.delete([*old]),
             }
         }
         // Under its old name, a segment's new records would be invisible.
-        if files::sync_dir(&self.dir).is_err() {
+        if self.dir.sync().is_err() {
             return self.delete(renamed);
         }
         // What was let go this time is the best guess at what will be needed until the next time.
@@ -128,9 +129,8 @@ impl Writer {
 
     fn delete(&self, segments: impl IntoIterator<Item = Name>) {
         for name in segments {
-            let path = self.dir.join(name.file());
-            if let Err(error) = fs::remove_file(&path) {
-                tracing::warn!("cannot delete {}: {error}", path.display());
+            if let Err(error) = self.dir.remove(&name.file()) {
+                tracing::warn!("cannot delete {}: {error}", self.dir.join(&name.file()).display());
             }
         }
     }
@@ -167,7 +167,7 @@ impl OpenSegment {
 
     /// After a failure nobody knows what the file holds beyond `end`, so that is cut off, and the file is not written
     /// again. Should the cut fail too, the next start finds either whole pieces or none.
-    fn abandon(&self) {
-        let _ = if self.end == 0 { fs::remove_file(&self.path) } else { self.file.set_len(self.end) };
+    fn abandon(&self, dir: &LockedDir) {
+        let _ = if self.end == 0 { dir.remove(&self.name.file()) } else { self.file.set_len(self.end) };
     }
 }

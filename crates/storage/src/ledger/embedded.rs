@@ -1,6 +1,5 @@
 //! The ledger of a single coordinator, in one redb file.
 
-use std::fs::{self, File};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -8,13 +7,17 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Appended, Page};
 use crate::error::{Doing, Error, Result};
+use crate::locked_dir::LockedDir;
 use crate::{files, lock};
 
+const FILE: &str = "ledger.redb";
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 /// The end has a row of its own, because compaction may leave no entry to tell it.
 const END: TableDefinition<(), u64> = TableDefinition::new("end");
@@ -22,21 +25,19 @@ const END: TableDefinition<(), u64> = TableDefinition::new("end");
 const CACHE_BYTES: usize = 32 << 20;
 
 pub struct Embedded {
-    dir: PathBuf,
     path: PathBuf,
     /// `None` after a failure: redb refuses all work from then on, until it is opened again.
     database: Mutex<Option<Database>>,
     /// Nobody else can read this ledger, so the pulse need not be saved.
     pulse: AtomicU64,
-    _lock: File,
+    /// Last, so that the lock outlasts the database.
+    dir: LockedDir,
 }
 
 impl Embedded {
     pub fn open(dir: &Path) -> Result<Self> {
-        files::create_dir(dir)?;
-        let _lock = files::lock_dir(dir)?;
-        let path = dir.join("ledger.redb");
-        let ledger = Self { dir: dir.into(), path, database: Mutex::default(), pulse: AtomicU64::new(0), _lock };
+        let dir = LockedDir::open(dir)?;
+        let ledger = Self { path: dir.join(FILE), dir, database: Mutex::default(), pulse: AtomicU64::new(0) };
         ledger.with(|_| Ok(()))?;
         Ok(ledger)
     }
@@ -102,35 +103,36 @@ impl Embedded {
     }
 
     fn load(&self) -> Result<Database> {
+        self.dir.claim()?;
         // Believe only what is really on the disk: the last run may have died, or failed, between a write and its sync.
-        if let Ok(file) = File::open(&self.path) {
+        if let Ok(file) = self.dir.open_file(FILE, OFlags::RDONLY) {
             file.sync_data().doing("sync", &self.path)?;
             files::drop_cache(&file);
         }
         // redb trusts parts of its file enough to panic on them.
-        let checked = catch_unwind(AssertUnwindSafe(|| open_checked(&self.path)))
+        let checked = catch_unwind(AssertUnwindSafe(|| open_checked(&self.dir)))
             .unwrap_or_else(|_| Err(redb::Error::Corrupted("its structure is broken".into())));
         let database = match checked {
             Err(error) if is_damage(&error) => {
                 self.move_aside(&error)?;
-                open_checked(&self.path)
+                open_checked(&self.dir)
             }
             other => other,
         };
         let database = database.map_err(|error| self.failed(&error))?;
-        files::sync_dir(&self.dir)?;
+        self.dir.sync()?;
         Ok(database)
     }
 
     fn move_aside(&self, damage: &redb::Error) -> Result<()> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-        let aside = self.path.with_extension(format!("corrupt-{now}"));
+        let aside = format!("ledger.corrupt-{now}");
         tracing::error!(
             "THE LEDGER IS CORRUPT ({damage}). It is kept as {}. Starting with an empty one, which will be restored \
              from what the hosts and the store hold",
-            aside.display()
+            self.dir.join(&aside).display()
         );
-        fs::rename(&self.path, &aside).doing("move aside", &self.path)
+        self.dir.rename(FILE, &aside).doing("move aside", &self.path)
     }
 
     fn failed(&self, error: &redb::Error) -> Error {
@@ -138,8 +140,12 @@ impl Embedded {
     }
 }
 
-fn open_checked(path: &Path) -> Result<Database, redb::Error> {
-    let database = Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
+fn open_checked(dir: &LockedDir) -> Result<Database, redb::Error> {
+    let file = dir.open_file(FILE, OFlags::RDWR | OFlags::CREATE)?;
+    let database = Database::builder()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(FileBackend::new(file))?;
     let change = database.begin_write()?;
     change.open_table(END)?;
     change.open_table(ENTRIES)?;

@@ -9,7 +9,9 @@ mod etcd_security;
 mod full_disk;
 mod ledger;
 mod measure;
+mod ownership;
 mod proxy;
+mod read_errors;
 mod rejoin;
 #[path = "../../examples/s3_server/server.rs"]
 mod s3_server;

@@ -1,0 +1,149 @@
+//! A directory that one process owns at a time.
+//!
+//! A path can come to name another directory, as after `rm -rf run` or `mv run run.old`, and another job may live there.
+//! So the directory is opened once, and every file is opened, renamed and deleted relative to that handle. A directory that
+//! was renamed goes on working under its new name, and one that was deleted fails for good.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{AtFlags, Mode, OFlags};
+
+use crate::error::{Doing, Error, Result};
+use crate::{files, lock};
+
+/// A killed process keeps its lock until its last sync returns, and its successor may be started at once.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+/// On NFS, other machines see a lock only if it is on a file that is open for writing.
+const LOCK_FILE: &str = "lock";
+
+pub struct LockedDir {
+    /// For messages, and for finding the directory the first time.
+    path: PathBuf,
+    /// Unset while a full disk keeps the directory from being created.
+    handle: OnceLock<File>,
+    /// Unset while the disk refuses to create or open that file.
+    lock_file: Mutex<Option<File>>,
+}
+
+impl LockedDir {
+    /// Creates or opens `path`, and locks it until this is dropped. On a disk that is full or failing, part of that is put
+    /// off until [`Self::claim`].
+    pub fn open(path: &Path) -> Result<Self> {
+        let dir = Self { path: path.into(), handle: OnceLock::new(), lock_file: Mutex::default() };
+        if let Err(error) = files::create_dir(path) {
+            if !error.is_disk_full() {
+                return Err(error);
+            }
+            if !path.exists() {
+                return Ok(dir);
+            }
+        }
+        let handle = open_and_lock(path)?;
+        dir.handle.get_or_init(|| handle);
+        match dir.claim() {
+            Err(error @ Error::Locked(_)) => Err(error),
+            Ok(()) | Err(_) => Ok(dir),
+        }
+    }
+
+    /// Opens `path` without a lock, for a reader that changes nothing.
+    pub fn open_unlocked(path: &Path) -> Result<Self> {
+        let handle = open_directory(path)?;
+        Ok(Self { path: path.into(), handle: handle.into(), lock_file: Mutex::default() })
+    }
+
+    /// Makes sure that the directory exists, and that no process on any machine shares it.
+    pub fn claim(&self) -> Result<()> {
+        let mut lock_file = lock(&self.lock_file);
+        if lock_file.is_some() {
+            return Ok(());
+        }
+        if self.handle.get().is_none() {
+            files::create_dir(&self.path)?;
+            let handle = open_and_lock(&self.path)?;
+            // The caller has found no directory, and would write over whatever another process has saved there since.
+            if !list(&handle).doing("list", &self.path)?.is_empty() {
+                return Err(Error::Locked(self.path.clone()));
+            }
+            self.handle.get_or_init(|| handle);
+        }
+        let file = self.open_file(LOCK_FILE, OFlags::RDWR | OFlags::CREATE).doing("open", &self.join(LOCK_FILE))?;
+        take_lock(&file, &self.path)?;
+        *lock_file = Some(file);
+        Ok(())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The path of a file, for messages only.
+    pub fn join(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+
+    /// The names in the directory. Ours are all UTF-8, so others are left out.
+    pub fn names(&self) -> Result<Vec<String>> {
+        self.handle.get().map_or(Ok(Vec::new()), list).doing("list", &self.path)
+    }
+
+    /// Opens a file. A pipe in its place is an error, where a plain `open` would wait for ever.
+    pub fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        files::refuse_pipe(rustix::fs::openat(self.handle()?, name, flags, Mode::from_raw_mode(0o666))?.into())
+    }
+
+    pub fn rename(&self, old: &str, new: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat(self.handle()?, old, self.handle()?, new)?)
+    }
+
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(self.handle()?, name, AtFlags::empty())?)
+    }
+
+    /// Syncs the names in the directory.
+    pub fn sync(&self) -> Result<()> {
+        self.handle().and_then(File::sync_all).doing("sync", &self.path)
+    }
+
+    fn handle(&self) -> io::Result<&File> {
+        self.handle.get().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+}
+
+fn open_directory(path: &Path) -> Result<File> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+    rustix::fs::open(path, flags, Mode::empty()).map(File::from).map_err(io::Error::from).doing("open", path)
+}
+
+/// The lock on the directory itself needs no free space, and keeps out every process of this machine.
+fn open_and_lock(path: &Path) -> Result<File> {
+    let handle = open_directory(path)?;
+    take_lock(&handle, path)?;
+    Ok(handle)
+}
+
+fn take_lock(file: &File, dir: &Path) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(()),
+            Err(TryLockError::Error(error)) => return Err(error).doing("lock", dir),
+            Err(TryLockError::WouldBlock) if start.elapsed() > LOCK_PATIENCE => return Err(Error::Locked(dir.into())),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
+        }
+    }
+}
+
+fn list(handle: &File) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in rustix::fs::Dir::read_from(handle)? {
+        let entry = entry?;
+        names.extend(entry.file_name().to_str().ok().filter(|name| !matches!(*name, "." | "..")).map(String::from));
+    }
+    Ok(names)
+}

@@ -1,0 +1,67 @@
+//! A directory that is deleted, renamed or opened from another machine while a process is using it.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use instep_protocol::Step;
+use instep_storage::{Disk, Error, Ledger};
+
+use crate::disk::{assert_holds, write};
+use crate::{files, record};
+
+const LEN: usize = 1000;
+
+fn contents(dir: &Path) -> Vec<(Vec<u8>, PathBuf)> {
+    files(dir, "").into_iter().map(|path| (std::fs::read(&path).unwrap(), path)).collect()
+}
+
+#[test]
+fn a_host_whose_directory_was_deleted_leaves_a_new_one_of_that_name_alone() {
+    let parent = tempfile::tempdir().unwrap();
+    let dir = parent.path().join("pieces");
+    let old = Disk::open(&dir).unwrap();
+    old.save_record(&record(70, 0)).unwrap();
+    std::fs::remove_dir_all(&dir).unwrap();
+    let new = Disk::open(&dir).unwrap();
+    new.save_record(&record(1, 0)).unwrap();
+
+    let before = contents(&dir);
+    for step in 71..75 {
+        assert!(old.save_record(&record(step, 0)).is_err());
+        assert!(write(&old, step, LEN).is_err() && old.probe().is_err());
+    }
+    assert!(contents(&dir) == before);
+}
+
+#[test]
+fn a_host_whose_directory_was_renamed_goes_on_there() {
+    let parent = tempfile::tempdir().unwrap();
+    let (dir, renamed) = (parent.path().join("pieces"), parent.path().join("pieces.old"));
+    write(&Disk::open(&dir).unwrap(), 0, LEN).unwrap();
+    let old = Disk::open(&dir).unwrap();
+    std::fs::rename(&dir, &renamed).unwrap();
+    let _new = Disk::open(&dir).unwrap();
+
+    let before = contents(&dir);
+    write(&old, 1, LEN).unwrap();
+    old.trim(Step(1));
+    assert!(contents(&dir) == before);
+    drop(old);
+    assert_holds(&Disk::open(&renamed).unwrap(), [1], LEN);
+}
+
+/// On NFS, a lock on a file is all that one machine sees of another.
+#[test]
+fn a_directory_is_locked_through_a_file_before_anything_in_it_is_changed() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path()).unwrap();
+    let other_machine = File::create(dir.path().join("lock")).unwrap();
+    assert!(other_machine.try_lock().is_err());
+    drop(disk);
+
+    other_machine.lock().unwrap();
+    let before = contents(dir.path());
+    assert!(matches!(Disk::open(dir.path()), Err(Error::Locked(_))));
+    assert!(matches!(Ledger::embedded(dir.path()), Err(Error::Locked(_))));
+    assert!(contents(dir.path()) == before);
+}

@@ -1,0 +1,17 @@
+# 106: A second machine emptied the files of a directory on NFS
+
+**Status:** fixed.
+
+**How it showed.** Two machines were given one `--dir` on NFS. The second was turned away, but had by then renamed the files that it
+found empty, which the first was filling. After a restart, confirmed steps were gone.
+
+**Cause.** The lock was on the directory, and Linux keeps such a lock to the NFS client that took it.
+
+**Fix.** The empty file `lock` is opened for writing and locked too, before anything is read. If a full disk refuses to create it,
+the host starts all the same, and writes nothing until it has that lock. A mount that keeps all locks local (`nolock`) is still
+not protected. There was no NFS server to try this on; the scenario imitates its locks.
+
+**Test.** `ownership::a_directory_is_locked_through_a_file_before_anything_in_it_is_changed` in `crates/storage`, which fails without
+the fix. Scenario 106 passes.
+
+**Cost.** One more empty file in each directory.
