@@ -10,7 +10,7 @@ use instep_coordinator::{Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::Config;
 use instep_protocol::membership::Limits;
-use instep_storage::{EtcdArgs, Ledger, Store};
+use instep_storage::{Disk, EtcdArgs, Ledger, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -143,6 +143,8 @@ pub enum Purpose {
 
 /// Starts a coordinator on a thread of this process, and returns its address.
 pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -> anyhow::Result<String> {
+    // Before the ledger is touched, or the version that saved the pieces might no longer be able to go on.
+    Disk::check_format(&dir.join("pieces"))?;
     let runtime = crate::runtime()?;
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;

@@ -16,8 +16,9 @@ pub use shell::Shell;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the ledger's entry {0} can't be read\nhint: was it written by another version of instep?")]
-    Unreadable(u64),
+    /// The ledger or the store was saved in another format.
+    #[error("{0}")]
+    OtherVersion(String),
     #[error("no leader answered: {0}")]
     NoLeader(String),
     #[error("the addresses lead to different jobs: {0}\nhint: give --join the coordinators of one job only")]

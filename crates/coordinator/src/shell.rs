@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Listener};
+use instep_protocol::HostId;
 use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
 use instep_protocol::demand::Demand;
 use instep_protocol::message::{Answer, Command, Identity};
-use instep_protocol::{HostId, decode, encode};
+use instep_protocol::record::Item;
+use instep_protocol::transfer::FailureKind;
 use instep_storage::{Appended, Ledger, Store};
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
@@ -172,17 +174,25 @@ impl Shell {
                 }
             }
             Event::Page(page) => {
-                let items = page
-                    .entries
-                    .iter()
-                    .zip(page.first..)
-                    .map(|(bytes, at)| decode(bytes).map_err(|_| Error::Unreadable(at)));
+                let unreadable = |position| {
+                    let error = instep_storage::Error::Version(format!("the ledger (entry {position})"));
+                    Error::OtherVersion(error.to_string())
+                };
+                let entries = page.entries.iter().zip(page.first..);
+                let items =
+                    entries.map(|(bytes, position)| Item::from_saved(bytes).ok_or_else(|| unreadable(position)));
                 self.machine.handle_page(
                     now,
                     Page { first: page.first, items: items.collect::<Result<_, _>>()?, pulse: page.pulse },
                 );
             }
             Event::Appended(landed) => self.machine.handle_appended(now, landed),
+            // The store that an operator names is only refused, but with such a store of its own no coordinator can work.
+            Event::Stored(id, StoreAnswer::Failed(failure))
+                if failure.kind == FailureKind::OtherVersion && self.machine.is_call_to_own_store(id) =>
+            {
+                return Err(Error::OtherVersion(failure.message));
+            }
             Event::Stored(id, answer) => self.machine.handle_store(now, id, answer),
         }
         Ok(())
@@ -206,7 +216,7 @@ impl Shell {
                 );
             }
             Action::Append { position, after, item } => spawn(async move {
-                let bytes = encode(&item);
+                let bytes = item.to_saved();
                 let outcome = persist("append to the ledger", || ledger.append_after(position, after, &bytes)).await;
                 desk.post(Event::Appended(outcome == Appended::Yes));
             }),

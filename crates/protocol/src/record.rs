@@ -17,7 +17,7 @@ use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
 use crate::saved::{AgreedStep, Extent, Finishes};
-use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId, encode};
+use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId, decode, encode};
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
 const FAREWELLS: usize = 2048;
@@ -346,9 +346,19 @@ impl Record {
 }
 
 impl Item {
-    /// The hash of its encoding, by which the next append names it.
+    /// What the ledger holds: the format's version, and then the encoding. Before version 3 an item began with 0 or 1.
+    pub fn to_saved(&self) -> Vec<u8> {
+        encode(&(SAVED_FORMAT, self))
+    }
+
+    /// `None` if the bytes are not an item of this version.
+    pub fn from_saved(bytes: &[u8]) -> Option<Self> {
+        decode(bytes.strip_prefix(&[SAVED_FORMAT])?).ok()
+    }
+
+    /// The hash of what the ledger holds, by which the next append names it.
     pub fn mark(&self) -> u64 {
-        XxHash3_64::oneshot(&encode(self))
+        XxHash3_64::oneshot(&self.to_saved())
     }
 }
 

@@ -5,8 +5,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"instepcr");
-/// Raise this with every change to the encoding of either. The envelope itself never changes.
-const VERSION: u64 = 2;
+/// The envelope itself never changes.
+const VERSION: u64 = instep_protocol::SAVED_FORMAT as u64;
 /// Five little-endian words: magic, the checksum of all that follows it, version, number, the body's length.
 const HEADER: usize = 40;
 const CHECKED_FROM: usize = 16;

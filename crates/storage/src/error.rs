@@ -31,7 +31,11 @@ pub enum Error {
         "the store {url} lacks the leader's commit record {sequence}, so it is not the leader's store; is it mounted here?"
     )]
     OtherStore { url: String, sequence: u64 },
-    #[error("{0} was written by another version of instep")]
+    #[error(
+        "{0} was saved by another version of instep, in a format that this one can't read. It is left as it is\nhint: go on \
+         with the version that saved it, or use that version's `instep export` and begin a new job from the file, with new \
+         directories, a new store and a new --etcd-prefix"
+    )]
     Version(String),
     #[error("storage work was interrupted: {0}")]
     Interrupted(String),
@@ -49,6 +53,7 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let kind = match &error {
             Error::Store { cause, .. } => cause.kind,
+            Error::Version(_) => FailureKind::OtherVersion,
             _ if error.is_disk_full() => FailureKind::Full,
             _ => FailureKind::Other,
         };

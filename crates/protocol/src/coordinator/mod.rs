@@ -178,6 +178,11 @@ impl Coordinator {
         self.cx.store_calls.handle_heard(self.cx.now, url);
     }
 
+    /// Whether the [`Action::Store`] with this id is pending, and is for the store that this coordinator works with.
+    pub fn is_call_to_own_store(&self, id: u64) -> bool {
+        self.cx.store_calls.get(id).is_some_and(|(url, _)| self.cx.config.store.as_deref() == Some(url))
+    }
+
     /// Answers the [`Action::Store`] with this id.
     pub fn handle_store(&mut self, now: Time, id: u64, answer: StoreAnswer) {
         self.advance_clock(now);

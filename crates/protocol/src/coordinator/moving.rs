@@ -135,7 +135,7 @@ pub fn store_holdup(cx: &Context, is_picked: impl Fn(&str) -> bool) -> Option<St
     let advice = match delay.failure {
         _ if cx.fleet.heard(cx.now).any(moves_bytes) => writes(cx),
         None | Some(FailureKind::SlowDown | FailureKind::Full) => String::new(),
-        Some(FailureKind::Stalled | FailureKind::Other) => {
+        Some(FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion) => {
             ". If it is gone for good, `instep store` with another URL or --none says how to leave it".into()
         }
         Some(FailureKind::NoStore) => format!(". {IF_STORE_IS_GONE}"),

@@ -50,7 +50,9 @@ impl Call {
         match self.failure.as_ref().map(|(failure, _)| failure.kind) {
             None => now.saturating_sub(self.heard) > STALL,
             Some(FailureKind::NoStore) => age > SLOW,
-            Some(FailureKind::Stalled | FailureKind::Other | FailureKind::Full) => age > STALL,
+            Some(FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion | FailureKind::Full) => {
+                age > STALL
+            }
             Some(FailureKind::SlowDown) => age > LONGEST_SLOW_DOWN,
         }
     }

@@ -98,7 +98,7 @@ pub struct DiskContents {
     pub promised: Option<Ballot>,
     /// The step of its newest piece.
     pub last_piece: Option<Step>,
-    /// The job of the last [`Action::SaveRecord`] that was begun. It is synced before any later write, and apart from the record.
+    /// The job that its pieces name: that of the last [`Action::SaveRecord`] that was begun before they were written.
     pub label: Option<JobId>,
 }
 

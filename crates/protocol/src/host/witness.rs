@@ -61,10 +61,7 @@ impl Witness {
         match self.label {
             _ if !self.has_lost_record() || self.label == Some(job) => Ok(()),
             Some(other) => Err(format!("its directory holds another job's data (job {other}, and this is job {job})")),
-            None => Err(format!(
-                "its directory holds data, and nothing says of which job. If it is this job's, create the empty file \
-                 `job-{job}` there. Otherwise use another --dir"
-            )),
+            None => Err("its directory holds data, and nothing says of which job. Use another --dir".into()),
         }
     }
 

@@ -19,6 +19,8 @@ pub enum FailureKind {
     Stalled,
     /// Any other error.
     Other,
+    /// A commit record was saved in another format. It is not damaged, and no retry will read it.
+    OtherVersion,
 }
 
 /// A failed request or write. It may have taken effect all the same, and may still do so.

@@ -40,7 +40,11 @@ impl Retries {
                 self.errors += 1;
                 *QUICK_RETRIES.get(self.errors - 1)?
             }
-            FailureKind::SlowDown | FailureKind::Full | FailureKind::NoStore | FailureKind::Stalled => return None,
+            FailureKind::SlowDown
+            | FailureKind::Full
+            | FailureKind::NoStore
+            | FailureKind::Stalled
+            | FailureKind::OtherVersion => return None,
         };
         self.paused += pause;
         Some(pause)

@@ -34,6 +34,8 @@ use crate::error::{Doing, Error, Result};
 use crate::locked_dir::LockedDir;
 use crate::{files, lock, record};
 
+/// In the names of files that are written before [`Disk::assign_to`], which no host does.
+const NO_JOB: JobId = JobId(0);
 const PROBE_FILE: &str = "probe";
 /// Enough that the crumbs left on a full disk don't pass for room.
 const PROBE_BYTES: usize = 256 << 10;
@@ -49,7 +51,7 @@ const RESCAN_PAUSE_FACTOR: u32 = 20;
 pub struct Disk {
     dir: Arc<LockedDir>,
     id: u32,
-    /// The job that the directory was labelled with when it was opened.
+    /// The job of the newest piece when the directory was opened.
     label: Option<JobId>,
     /// The job that it is written for from now on.
     job: OnceLock<JobId>,
@@ -59,22 +61,17 @@ pub struct Disk {
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
     pins: Pins,
-    claim: Mutex<Claim>,
+    /// A full disk can put that off until the first write.
+    is_id_saved: Mutex<bool>,
     /// Each is held for a whole write, sync included.
     record: Mutex<Slots<Arc<CommitRecord>>>,
     promise: Mutex<Slots<Ballot>>,
 }
 
-/// How far we are in making the directory ours. A full disk can put any step off until the first write.
-#[derive(Default)]
-struct Claim {
-    id_saved: bool,
-    label_saved: bool,
-}
-
 impl Disk {
     /// Creates or opens `dir`, and locks it. Every record is verified, and those that are torn or corrupt are left out.
     pub fn open(dir: &Path) -> Result<Self> {
+        Self::check_format(dir)?;
         let dir = Arc::new(LockedDir::open(dir)?);
         let names = dir.names()?;
         let (mut disk, empty) = Self::load(&dir, &names, true, Pins::default())?;
@@ -92,9 +89,22 @@ impl Disk {
     /// Opens `dir` as it is now, without changing it. If a host is running there, shards that it lets go later read as
     /// `None`, but slices stay readable for as long as this is open.
     pub fn open_read_only(dir: &Path) -> Result<Self> {
+        Self::check_format(dir)?;
         let dir = Arc::new(LockedDir::open_unlocked(dir)?);
         let names = dir.names()?;
         Ok(Self::load(&dir, &names, false, Pins::take(&dir, &names))?.0)
+    }
+
+    /// Fails if `dir` has files of an older format, whether or not its commit record is left. It changes nothing.
+    pub fn check_format(dir: &Path) -> Result<()> {
+        // A directory that can't be listed can't be opened either.
+        let names = files::names(dir).unwrap_or_default();
+        let is_old_label =
+            |name: &str| name.strip_prefix("job-").is_some_and(|job| u64::from_str_radix(job, 16).is_ok());
+        if names.iter().any(|name| Name::is_of_older_format(name) || is_old_label(name)) {
+            return Err(Error::Version(dir.display().to_string()));
+        }
+        Ok(())
     }
 
     /// Also returns the segments that hold nothing.
@@ -124,16 +134,17 @@ impl Disk {
         // The id is an empty file's name: that can't be torn, and needs no free block.
         let id = names.iter().filter_map(|name| u32::from_str_radix(name.strip_prefix("id-")?, 16).ok()).min();
         let id = id.unwrap_or_else(|| files::random() as u32);
+        let label = index.pieces.last_key_value().map(|(_, place)| place.segment.job).filter(|job| *job != NO_JOB);
         let disk = Self {
             dir: dir.clone(),
             id,
-            label: names.iter().find_map(|name| parse_label(name)),
+            label,
             job: OnceLock::new(),
             index: Mutex::new(index),
             next_rescan: Mutex::new(Instant::now()),
             writers: None,
             pins,
-            claim: Mutex::default(),
+            is_id_saved: Mutex::default(),
             promise: Mutex::new(promise),
             record: Mutex::new(record),
         };
@@ -150,8 +161,7 @@ impl Disk {
         self.label
     }
 
-    /// The directory is labelled with this job before anything more is written to it. Only the first call counts, and it
-    /// doesn't block.
+    /// Every file of pieces that is written from now on names this job. Only the first call counts, and it doesn't block.
     pub fn assign_to(&self, job: JobId) {
         self.job.get_or_init(|| job);
     }
@@ -193,7 +203,8 @@ impl Disk {
         }
         let lane = if pieces.iter().any(|(key, _)| key.kind == PieceKind::Slice) { Lane::Snapshot } else { Lane::Log };
         let writer = &self.writable()?[lane as usize];
-        self.with_all_space(|| writer.write(pieces, &self.index, meter))
+        let job = self.job.get().copied().unwrap_or(NO_JOB);
+        self.with_all_space(|| writer.write(job, pieces, &self.index, meter))
     }
 
     /// A piece that proves corrupt is an error, and is from then on no longer held, so that it can be written again.
@@ -304,17 +315,10 @@ impl Disk {
     fn writable(&self) -> Result<&[Writer; 2]> {
         let writers = self.writers.as_ref().ok_or_else(|| Error::ReadOnly(self.dir.path().into()))?;
         self.dir.claim()?;
-        let mut claim = lock(&self.claim);
-        if !claim.id_saved {
+        let mut is_id_saved = lock(&self.is_id_saved);
+        if !*is_id_saved {
             self.save_name(&format!("id-{:08x}", self.id))?;
-            claim.id_saved = true;
-        }
-        if let Some(job) = self.job.get().filter(|_| !claim.label_saved) {
-            for name in self.dir.names()?.iter().filter(|name| parse_label(name).is_some_and(|it| it != *job)) {
-                self.dir.remove(name).doing("delete", &self.dir.join(name))?;
-            }
-            self.save_name(&format!("job-{job}"))?;
-            claim.label_saved = true;
+            *is_id_saved = true;
         }
         Ok(writers)
     }
@@ -344,11 +348,6 @@ impl Disk {
             writer.recycle(&segments.iter().copied().filter(|name| name.lane as usize == lane).collect::<Vec<_>>());
         }
     }
-}
-
-/// Like the id, the label is an empty file's name.
-fn parse_label(name: &str) -> Option<JobId> {
-    u64::from_str_radix(name.strip_prefix("job-")?, 16).ok().map(JobId)
 }
 
 fn salvage(file: io::Result<File>, name: Name, sync: bool) -> segment::Salvage {

@@ -2,10 +2,12 @@
 //!
 //! A segment is a run of records, each a header and a body, starting on a sector boundary. It has no header or index
 //! of its own, so damage costs only the records that it touches. Headers are salted with their offset and with a random
-//! number in the file's name, so renaming a file empties it, and nothing inside a body can pass for a record.
+//! number in the file's name, so renaming a file empties it, and nothing inside a body can pass for a record. The
+//! name also says whose job the pieces are, so that can't be lost without them.
 
 use std::io::{self, BufRead, Read};
 
+use instep_protocol::JobId;
 use instep_protocol::piece::PieceKey;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -29,6 +31,7 @@ pub struct Name {
     pub lane: Lane,
     pub serial: u64,
     pub salt: u64,
+    pub job: JobId,
 }
 
 impl Name {
@@ -39,8 +42,10 @@ impl Name {
             "snapshot" => Lane::Snapshot,
             _ => return None,
         };
-        let name =
-            Self { lane, serial: parts.next()?.parse().ok()?, salt: u64::from_str_radix(parts.next()?, 16).ok()? };
+        let serial = parts.next()?.parse().ok()?;
+        let salt = u64::from_str_radix(parts.next()?, 16).ok()?;
+        let job = JobId(u64::from_str_radix(parts.next()?, 16).ok()?);
+        let name = Self { lane, serial, salt, job };
         (name.file() == text).then_some(name)
     }
 
@@ -49,7 +54,12 @@ impl Name {
             Lane::Log => "log",
             Lane::Snapshot => "snapshot",
         };
-        format!("{lane}-{:010}-{:016x}", self.serial, self.salt)
+        format!("{lane}-{:010}-{:016x}-{:016x}", self.serial, self.salt, self.job.0)
+    }
+
+    /// Whether this is a segment's name from before format 3, which had no job.
+    pub fn is_of_older_format(text: &str) -> bool {
+        Self::parse(&format!("{text}-{:016x}", 0)).is_some()
     }
 
     pub fn salt_at(&self, offset: u64) -> u64 {
@@ -160,7 +170,7 @@ mod tests {
 
     use super::*;
 
-    const NAME: Name = Name { lane: Lane::Log, serial: 1, salt: 0x1234_5678_9abc_def0 };
+    const NAME: Name = Name { lane: Lane::Log, serial: 1, salt: 0x1234_5678_9abc_def0, job: JobId(7) };
 
     fn key(step: usize) -> PieceKey {
         PieceKey { step: Step(step as u64), kind: PieceKind::Shard, origin: 7, index: 0 }

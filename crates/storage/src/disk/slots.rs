@@ -72,7 +72,7 @@ impl<T: Clone + Serialize + DeserializeOwned> Slots<T> {
                     self.next = 1 - index;
                     self.newest = Some(value);
                 }
-                Contents::OtherVersion => return Err(Error::Version(path.display().to_string())),
+                Contents::OtherVersion => return Err(Error::Version(self.dir.path().display().to_string())),
                 Contents::Sound { .. } | Contents::Damaged => {}
             }
         }

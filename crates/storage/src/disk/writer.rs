@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+use instep_protocol::JobId;
 use instep_protocol::piece::PieceKey;
 use rustix::fs::OFlags;
 
@@ -56,11 +57,17 @@ impl Writer {
     }
 
     /// Writes and syncs one batch, and only then adds it to `index`.
-    pub fn write(&self, pieces: &[(PieceKey, &[u8])], index: &Mutex<Index>, meter: &dyn Fn(u64)) -> Result<()> {
+    pub fn write(
+        &self,
+        job: JobId,
+        pieces: &[(PieceKey, &[u8])],
+        index: &Mutex<Index>,
+        meter: &dyn Fn(u64),
+    ) -> Result<()> {
         let size = segment::batch_size(pieces);
         let (open, buffer) = &mut *lock(&self.open);
-        let segment = open.take().filter(|segment| segment.has_room_for(size));
-        let written = segment.map_or_else(|| self.start_segment(), Ok).and_then(|mut segment| {
+        let segment = open.take().filter(|segment| segment.name.job == job && segment.has_room_for(size));
+        let written = segment.map_or_else(|| self.start_segment(job), Ok).and_then(|mut segment| {
             let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon(&self.dir));
             let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
             *open = Some(segment);
@@ -71,9 +78,10 @@ impl Writer {
         written.map(|places| index.add(places))
     }
 
-    fn start_segment(&self) -> Result<OpenSegment> {
-        let spare = lock(&self.spares).pop_front();
-        let name = spare.unwrap_or_else(|| self.new_name());
+    fn start_segment(&self, job: JobId) -> Result<OpenSegment> {
+        let mut spare = lock(&self.spares).pop_front();
+        self.delete(spare.take_if(|spare| spare.job != job));
+        let name = spare.unwrap_or_else(|| self.new_name(job));
         let path = self.dir.join(&name.file());
         let create = if spare.is_none() { OFlags::CREATE | OFlags::EXCL } else { OFlags::empty() };
         let file = self.dir.open_file(&name.file(), OFlags::WRONLY | create).doing("open", &path)?;
@@ -86,8 +94,8 @@ impl Writer {
         Ok(segment)
     }
 
-    fn new_name(&self) -> Name {
-        Name { lane: self.lane, serial: self.next_serial.fetch_add(1, Ordering::Relaxed), salt: files::random() }
+    fn new_name(&self, job: JobId) -> Name {
+        Name { lane: self.lane, serial: self.next_serial.fetch_add(1, Ordering::Relaxed), salt: files::random(), job }
     }
 
     /// Empties segments that nothing refers to any more, and keeps them for later writes.
@@ -101,7 +109,7 @@ impl Writer {
                 self.delete([*old]);
                 continue;
             }
-            let new = self.new_name();
+            let new = self.new_name(old.job);
             match self.dir.rename(&old.file(), &new.file()) {
                 Ok(()) => renamed.push(new),
                 Err(_) => self.delete([*old]),

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use directory::Directory;
 use instep_protocol::commit::store_name;
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
-use instep_protocol::transfer::Kind;
+use instep_protocol::transfer::{FailureKind, Kind};
 use progress::Meter;
 pub use records::NewestRecord;
 use requests::Requests;
@@ -119,7 +119,10 @@ impl Store {
     }
 
     fn unavailable(&self, cause: AnyError) -> Error {
-        Error::Store { url: self.0.url.clone(), cause: classify(cause) }
+        match classify(cause) {
+            cause if cause.kind == FailureKind::OtherVersion => self.of_other_version(),
+            cause => Error::Store { url: self.0.url.clone(), cause },
+        }
     }
 }
 

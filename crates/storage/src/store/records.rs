@@ -86,6 +86,10 @@ impl Store {
     async fn prepare(&self) -> Answer<StoreAnswer> {
         let backend = &self.0.backend;
         backend.create_folders().await?;
+        // Any other error is left to the listing that follows.
+        if self.find_newest_record().await.is_err_and(|error| classify(error).kind == FailureKind::OtherVersion) {
+            return Ok(StoreAnswer::Unsuitable(self.of_other_version().to_string()));
+        }
         // The file is never deleted, so after the first put it is there, whoever made it.
         let put = || backend.create(CONDITIONAL_PUT_CHECK, Bytes::from_static(b"A second put of this must fail.\n"));
         put().await?;
@@ -113,8 +117,12 @@ impl Store {
         match compute(bytes.len(), move || envelope::decode(&bytes)).await? {
             Contents::Sound { number, value } if number == sequence => Ok(StoreAnswer::Record(value)),
             Contents::Sound { .. } | Contents::Damaged => Ok(StoreAnswer::Damaged),
-            Contents::OtherVersion => Err(Error::Version(path).into()),
+            Contents::OtherVersion => Err(self.of_other_version().into()),
         }
+    }
+
+    pub(super) fn of_other_version(&self) -> Error {
+        Error::Version(format!("the store {}", self.0.url))
     }
 
     /// A hedged copy is no different from a retry: it has the same bytes, and finding those counts as success.

@@ -1,0 +1,18 @@
+# Data of an earlier version could have been misread
+
+**Status:** fixed.
+
+**How it showed.** By reading. Several fixes add fields to the ledger's entries and to commit records, whose encoding is positional.
+The ledger had no version, so an old entry might have decoded as something else. An old directory without its commit record would
+have passed for an empty one, and a coordinator waited without end for a store whose records were of another version.
+
+**Cause.** Only the envelope of a commit record had a version.
+
+**Fix.** One number, `SAVED_FORMAT`, now 3, is in that envelope and in front of every item of the ledger. Files of pieces have a new form of
+name, and the old form is recognised. `run`, `coordinator`, `recover`, `store` and `export` all fail with one error, which says what to do.
+A directory is refused before anything in it is opened. An embedded ledger of a coordinator is opened, and none of its entries is changed.
+
+**Test.** `tests/test_other_version.py`, on a directory and a store that commit 17b4704 saved. It fails without the fix. A ledger in etcd
+was tried by hand.
+
+**Cost.** A job that 17b4704 saved can't be resumed by this version. It must be finished or exported with the old one. The file `job-ID` is gone.
