@@ -85,7 +85,7 @@ class Job(saved_data.Job):
             for lost, words in [
                 ("none", "another job's data"),
                 ("record-*", "another job's data"),
-                ("job-*", "says of"),
+                ("promise-*", "another job's data"),
             ]:
                 for path in pieces.glob(lost):
                     path.unlink()
@@ -104,7 +104,7 @@ class Job(saved_data.Job):
         self.expect(code and words in said, f"a host on another job's directory ended with {code}, and said: {said}")
         after = contents(pieces)
         changed = [name for name in before if after.get(name) != before[name]]
-        changed += [name for name in after if name.startswith("job-") and name not in before]
+        changed += [name for name in after if name.startswith(("log-", "snapshot-")) and name not in before]
         self.expect(not changed, f"a host changed these files of another job: {changed}")
         self.counts["foreign directories"] += 1
 

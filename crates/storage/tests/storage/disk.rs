@@ -74,7 +74,7 @@ fn damage_costs_only_the_pieces_that_it_touches() {
         bytes[4 * STRIDE + 5000] ^= 1;
         bytes.truncate(9 * STRIDE + 9000);
     });
-    std::fs::write(dir.path().join("log-0000000007-0123456789abcdef"), body(0, 100_000)).unwrap();
+    std::fs::write(dir.path().join("log-0000000007-0123456789abcdef-0000000000000000"), body(0, 100_000)).unwrap();
     std::fs::write(dir.path().join("log-notes.txt"), "not ours").unwrap();
 
     let disk = Disk::open(dir.path()).unwrap();
@@ -217,13 +217,15 @@ fn a_reader_keeps_the_slices_that_a_running_host_lets_go_and_writes_over() {
 }
 
 #[test]
-fn a_directory_is_labelled_with_its_job_before_any_piece_is_written() {
+fn pieces_name_their_job_although_every_other_file_is_lost() {
     let dir = tempfile::tempdir().unwrap();
     for (job, before) in [(7, None), (8, Some(JobId(7))), (8, Some(JobId(8)))] {
         let disk = Disk::open(dir.path()).unwrap();
         assert_eq!((disk.label(), disk.record()), (before, None));
         disk.assign_to(JobId(job));
         write(&disk, job, 100).unwrap();
-        assert_eq!(files(dir.path(), "job-").len(), 1);
+        drop(disk);
+        let logs = files(dir.path(), "log-");
+        files(dir.path(), "").iter().filter(|it| !logs.contains(it)).for_each(|it| std::fs::remove_file(it).unwrap());
     }
 }
