@@ -164,3 +164,5 @@ That wait stays, since the alternative is to guess, and it is an [open finding](
 The next reading found two more. Asking for the job's label overlooked a disk that had lost that too, so now only another job's label counts against the pieces. And a
 ledger that is behind only made the leader hear every named host, which old disks satisfy. Pieces that no record or host in sight accounts for now stop the leader by
 themselves. Four readings in a row each found a hole in the last form of this one rule, because each form was fitted to a script. It should have been modelled first.
+
+The narrow forms have since been dropped: such a disk never counts, and a sign of later steps is kept in the ledger ([701](bugs/701-715-later-pieces.md)).

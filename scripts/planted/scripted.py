@@ -22,7 +22,7 @@ VERDICTS = "protocol/src/host/workers/verdicts.rs"
 SCRIPTED = [
     scripted(
         "unknown-pieces-overlooked",
-        [Edit("protocol/src/coordinator/recovery/checks.rs", "> Some(known.next())", "> Some(known.next()) && false")],
+        [Edit("protocol/src/coordinator/recovery/checks.rs", "> known.next())", "> known.next() && false)")],
         "later_pieces_stop_the_job_although_every_named_witness_answers_with_an_old_record",
     ),
     scripted(
@@ -35,8 +35,8 @@ SCRIPTED = [
         [
             Edit(
                 "protocol/src/coordinator/recovery/checks.rs",
-                ".any(has_later_pieces)",
-                ".take(0).any(has_later_pieces)",
+                "&& !has_later_pieces",
+                "&& (true || !has_later_pieces)",
             )
         ],
         "the_later_pieces_of_a_witness_that_has_lost_its_record_show_that_the_ledger_is_behind",
@@ -53,7 +53,13 @@ SCRIPTED = [
     ),
     scripted(
         "recordless-witness-counts-without-a-ledger",
-        [Edit("protocol/src/coordinator/recovery/checks.rs", "(is_any_away || !is_ledger_newest)", "is_any_away")],
+        [
+            Edit(
+                "protocol/src/coordinator/recovery/checks.rs",
+                "answer.job.is_none() &&",
+                "is_ledger_newest && answer.job.is_none() &&",
+            )
+        ],
         "a_witness_that_has_lost_its_record_may_have_gone_on_alone_if_the_ledger_is_lost_too",
     ),
     scripted(

@@ -406,8 +406,9 @@ pub struct Inventory {
     pub committed: Option<Step>,
     /// As in [`Heartbeat`].
     pub synced_snapshot: Option<u64>,
-    /// The step of the newest piece on a disk that has lost its commit record, unless it is labelled with another job.
+    /// The step of the newest piece on a disk that has lost its commit record, and the job that the piece names.
     pub last_piece_without_record: Option<Step>,
+    pub job_of_last_piece: Option<JobId>,
     /// This process has followed a leader, so it knows more than its disk does.
     pub has_followed: bool,
     /// What that leader had agreed, if it is more than the inquirer's ledger has.

@@ -3,7 +3,7 @@
 //! Coordinators and agents fold the same entries into the same record. The open attempt, its members and their
 //! samples are a pure function of it, so no message opens or voids an attempt: an entry does.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 
@@ -71,7 +71,13 @@ pub enum Body {
     Forecast(Forecast),
     /// Workers can't replay the log to its end; or with `None`, one has after all.
     ReplayLimit(Option<ReplayLimit>),
+    /// A starting leader has seen further [`Record::later_pieces`].
+    LaterPieces(LaterPieces),
 }
+
+/// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
+/// under `None`, and may be of any.
+pub type LaterPieces = BTreeMap<Option<JobId>, Step>;
 
 /// Why a step is run again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -169,6 +175,8 @@ pub struct Record {
     pub forecast: Option<Forecast>,
     /// It outlives the workers that found it, for `instep recover` to go by.
     pub replay_limit: Option<ReplayLimit>,
+    /// Signs of steps that this ledger lacks. They outlive the hosts and the leader that saw them, until a term begins.
+    pub later_pieces: LaterPieces,
 }
 
 impl Record {
@@ -288,6 +296,7 @@ impl Record {
                 self.pending.retain(|pending| pending.step > self.commit.step);
             }
             Body::Finish => self.finished = true,
+            Body::LaterPieces(pieces) => self.later_pieces.clone_from(pieces),
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
         }
@@ -374,6 +383,7 @@ impl Body {
         match self {
             Self::Propose(proposal) => Some(proposal),
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
+            Self::LaterPieces(_) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
         }
     }

@@ -300,6 +300,7 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::Retry { cause, .. } => format!("retry: {cause}"),
         Body::Commit(_) => describe_record(&state.commit),
         Body::Finish => "finish".into(),
+        Body::LaterPieces(pieces) => format!("later pieces {pieces:?}"),
         Body::Forecast(forecast) => format!("{forecast:?}"),
         Body::ReplayLimit(limit) => format!("replays end after {:?}", limit.map(|limit| limit.step)),
     };

@@ -378,7 +378,7 @@ impl Coordinator {
             _ if self.appending.is_some() || self.cx.restart.is_some() => None,
             Role::Recovering(recovery) => match recovery.advance(&mut self.cx) {
                 Some(state) => Some(Item::Checkpoint(Box::new(state))),
-                None => recovery.take_entry().map(|body| Item::Entry(self.cx.record.entry(body))),
+                None => recovery.take_entry(&self.cx).map(|body| Item::Entry(self.cx.record.entry(body))),
             },
             Role::Leading(_) if self.position - self.checkpoint >= CHECKPOINT_EVERY => {
                 Some(Item::Checkpoint(Box::new(self.cx.record.clone())))

@@ -185,7 +185,6 @@ impl Witness {
             let same_term = record.id.term == inquiry.newest.term && inquiry.deposed.contains(&record.ballot().nonce);
             same_term && record.id <= inquiry.newest
         };
-        let may_be_of_the_job = self.label.is_none() || self.label == inquiry.job;
         Inventory {
             promised: self.promised,
             promise: self.promise_state(cx),
@@ -195,7 +194,8 @@ impl Witness {
             record: self.newest.clone().filter(|record| !is_known(record)),
             committed: self.committed,
             synced_snapshot: self.synced_snapshot(),
-            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record() && may_be_of_the_job),
+            last_piece_without_record: self.last_piece.filter(|_| self.has_lost_record()),
+            job_of_last_piece: self.label,
             ..Inventory::default()
         }
     }

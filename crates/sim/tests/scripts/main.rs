@@ -5,6 +5,7 @@ mod decisions;
 mod excuses;
 mod failover;
 mod fallback;
+mod later_pieces;
 mod learners;
 mod lost_data;
 mod lost_store;

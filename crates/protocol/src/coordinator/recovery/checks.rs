@@ -4,7 +4,7 @@ use super::Recovery;
 use super::agreed::ALIVE;
 use super::plan::{IF_GONE, wait};
 use super::quorum::{self, Heard};
-use crate::commit::{CommitRecord, Witnesses};
+use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{GONE, VANISHED};
 use crate::coordinator::store_scan::Listing;
@@ -59,20 +59,13 @@ impl Recovery {
     }
 
     pub(super) fn check_quorum(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
-        // Results are written at most one step ahead of the agreed one. Later pieces may also be of steps that were
-        // given up, but without their disk's record nobody can tell.
-        let has_later_pieces =
-            |(_, answer): (HostId, &Inventory)| answer.last_piece_without_record > Some(cx.record.agreed.next());
+        let has_later_pieces = self.newest_later_piece(commit.job) > Some(cx.record.agreed.next());
         let is_ledger_newest = cx.record.commit.id == commit.id
-            && !self.promises(commit.job).any(has_later_pieces)
+            && !has_later_pieces
             && self.states.keys().all(|attempt| attempt.index <= cx.record.attempt.index);
-        // A witness that has lost its record can't say that there is no later one, so it speaks for none that is away.
-        // Nor does it count beside a ledger that is known to be behind, since it may have gone on alone.
-        let answered: Witnesses = self.promises(commit.job).map(|(host, _)| host.disk).collect();
-        let is_any_away = commit.quorums.sets().any(|set| !set.is_subset(&answered));
-        let has_forgotten = |host: HostId, answer: &Inventory| {
-            (is_any_away || !is_ledger_newest) && answer.job.is_none() && commit.quorums.all_name(host.disk)
-        };
+        // A witness that has lost its record can't say that there is no later one, so it counts as away.
+        let has_forgotten =
+            |host: HostId, answer: &Inventory| answer.job.is_none() && commit.quorums.all_name(host.disk);
         let promises = || self.promises(commit.job).filter(|(host, answer)| !has_forgotten(*host, answer));
         let uninterrupted = promises().filter(|(_, answer)| answer.has_followed);
         let synced = promises().filter(|(_, answer)| answer.promise == Promise::Synced);
@@ -94,8 +87,13 @@ impl Recovery {
                 return wait("a disk that works: none of the last hosts that are here can write");
             }
             let why = if commit.store.is_some() { "the store lacks the newest commit record, and " } else { "" };
+            let forgetful = self.promises(commit.job).find(|(host, answer)| has_forgotten(*host, answer));
+            let uncounted = forgetful.map_or(String::new(), |(host, _)| {
+                format!(", and {} doesn't count, since it has lost its commit record", cx.fleet.name(host))
+            });
             let reason = format!(
-                "{needed} more of the last {} hosts, with their disks: {why}they may have steps after {}. {IF_GONE}",
+                "{needed} more of the last {} hosts, with their disks: {why}they may have steps after {}{uncounted}. \
+                 {IF_GONE}",
                 set.len(),
                 commit.step,
             );
@@ -108,14 +106,13 @@ impl Recovery {
     /// A quorum of old disks doesn't outweigh pieces of steps that nobody in sight has heard of.
     fn check_pieces_are_known(&self, cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
         let known = self.states.values().map(|state| state.agreed).fold(cx.record.agreed.max(commit.step), Ord::max);
-        match self.promises(commit.job).find(|(_, answer)| answer.last_piece_without_record > Some(known.next())) {
-            Some((host, _)) => wait(format!(
-                "more of the last hosts, with their disks: {} has lost its commit record, and has pieces of steps after \
-                 {known}. {IF_GONE}",
-                cx.fleet.name(host)
-            )),
-            None => Ok(()),
-        }
+        let Some(step) = self.newest_later_piece(commit.job).filter(|step| *step > known.next()) else { return Ok(()) };
+        let holder = self.answers.iter().find(|(_, answer)| answer.last_piece_without_record == Some(step));
+        wait(format!(
+            "more of the last hosts, with their disks: {} has lost its commit record, and has pieces of steps after \
+             {known}. {IF_GONE}",
+            holder.map_or("a host that was here".into(), |(host, _)| cx.fleet.name(*host))
+        ))
     }
 
     /// Whether the store's one record after `commit` can't have been reported. Receipts wait for the ledger and are given

@@ -123,6 +123,8 @@ impl Recovery {
         // Attempts are ordered by their indices, so each term has a range of its own.
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);
+        // Their steps are known by now, or the store or an operator has said where the job stands.
+        state.later_pieces.clear();
         state.open(None, None);
         Start { state, store, adopted: commit.id.sequence, listed, holders, outcome: None }
     }

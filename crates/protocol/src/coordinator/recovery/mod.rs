@@ -32,7 +32,7 @@ use crate::commit::CommitRecord;
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
 use crate::message::{Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
-use crate::record::{Body, Record};
+use crate::record::{Body, LaterPieces, Record};
 use crate::{AttemptId, HostId, JobId, Step, Time};
 
 /// How often the answers are judged, and how often hosts that have not promised are asked again.
@@ -92,6 +92,8 @@ pub struct Recovery {
     /// What the hosts, and this process before its ledger was rolled back, had agreed. By open attempt.
     states: BTreeMap<AttemptId, Record>,
     answers: BTreeMap<HostId, Inventory>,
+    /// The ledger's, and those that it has yet to be given.
+    later_pieces: LaterPieces,
     scan: Option<StoreScan>,
     /// The scan has created the store's folders and tested it.
     is_prepared: bool,
@@ -126,6 +128,7 @@ impl Recovery {
             remembered_job: remembered.as_ref().and_then(|state| state.job),
             states: BTreeMap::new(),
             answers: BTreeMap::new(),
+            later_pieces: cx.record.later_pieces.clone(),
             scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
             is_prepared: false,
             search: None,
@@ -138,6 +141,9 @@ impl Recovery {
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
+        }
+        for (job, step) in remembered.iter().flat_map(|state| &state.later_pieces) {
+            recovery.note_later_piece(cx, *job, *step);
         }
         if let Some(state) = remembered.filter(|state| state.job.is_some()) {
             recovery.sightings.add(&state.commit, None, "this coordinator's memory");
@@ -163,6 +169,9 @@ impl Recovery {
     }
 
     pub fn handle_inventory(&mut self, cx: &mut Context, host: HostId, mut inventory: Inventory) {
+        if let Some(step) = inventory.last_piece_without_record {
+            self.note_later_piece(cx, inventory.job_of_last_piece, step);
+        }
         if inventory.asked != self.ballot {
             return;
         }
@@ -189,6 +198,21 @@ impl Recovery {
             peer.beat.synced_snapshot = inventory.synced_snapshot;
         }
         self.answers.insert(host, inventory);
+    }
+
+    /// Results are written at most one step ahead of the agreed one. Later pieces may also be of steps that were given up,
+    /// but without their disk's record nobody can tell.
+    fn note_later_piece(&mut self, cx: &Context, job: Option<JobId>, step: Step) {
+        let is_of_another_job = job.zip(cx.record.job).is_some_and(|(theirs, ours)| theirs != ours);
+        if !is_of_another_job && step > cx.record.agreed.next() {
+            let newest = self.later_pieces.entry(job).or_default();
+            *newest = step.max(*newest);
+        }
+    }
+
+    /// The step of the newest piece that has been seen on a disk without a record, if the ledger doesn't account for it.
+    fn newest_later_piece(&self, job: JobId) -> Option<Step> {
+        self.later_pieces.get(&Some(job)).max(self.later_pieces.get(&None)).copied()
     }
 
     fn is_promised(&self, answer: &Inventory) -> bool {
@@ -323,8 +347,11 @@ impl Recovery {
         }
     }
 
-    /// Returns the entry to append, if `instep recover` waits for one.
-    pub fn take_entry(&mut self) -> Option<Body> {
+    /// Returns the entry to append while the leader waits: a sign of later steps, or the forecast of `instep recover`.
+    pub fn take_entry(&mut self, cx: &Context) -> Option<Body> {
+        if self.later_pieces != cx.record.later_pieces {
+            return Some(Body::LaterPieces(self.later_pieces.clone()));
+        }
         self.forecast.take().map(Body::Forecast)
     }
 

@@ -68,6 +68,7 @@ pub fn resume(
         recovering: true,
         forecast: ledger.forecast.clone(),
         replay_limit: ledger.replay_limit,
+        later_pieces: ledger.later_pieces.clone(),
         pending: steps.into(),
         commit,
         ..state
