@@ -281,6 +281,13 @@ impl Cluster {
         let ledger = &world.ledgers[LedgerId::FLEET.0].state;
         let newest_attempt = self.leader().map_or(0, |leader| world.knowledge[leader.pid].newest_attempt);
         let is_ledger_behind = ledger.commit.id != newest.id || ledger.attempt.index < newest_attempt;
+        // A sign of later steps counts for as long as the ledger has it, whether or not its disk is still there.
+        let signs = ledger.later_pieces.iter().filter(|(job, _)| job.is_none() || **job == world.job);
+        let later_piece = signs.map(|(_, step)| *step).max();
+        if is_recovering && later_piece > Some(ledger.agreed.max(newest.step).next()) {
+            return false;
+        }
+        let is_ledger_behind = is_ledger_behind || later_piece > Some(ledger.agreed.next());
         let mut answers = Answers { is_ledger_behind, ..Answers::default() };
         for machine in machines {
             let disk = &world.storage.disks[machine];

@@ -166,15 +166,13 @@ impl World {
         let newest = evidence.iter().filter(|known| known.job == record.job).max_by_key(|known| known.id).cloned();
         let had_quorum = newest.as_ref().is_none_or(|newest| {
             let is_newest = |known: Option<&Arc<CommitRecord>>| known.is_some_and(|known| known.id == newest.id);
-            // A disk that every set of witnesses names must have had a record. If it has none, it speaks for no other.
-            let is_any_away = newest.quorums.all().flatten().any(|disk| !leader.heard_at_fence.contains_key(disk));
+            // A disk that every set of witnesses names must have had a record. If it has none, it counts as away.
             let is_named = |disk: &DiskId| newest.quorums.all().all(|set| set.contains(disk));
             let has_later_pieces =
                 |host: &HostKnowledge| host.last_piece_without_record > Some(leader.agreed_at_claim.next());
             let is_ledger_behind = !is_newest(in_ledger) || leader.heard_at_fence.values().any(has_later_pieces);
-            let needs_record = |disk: &DiskId| (is_any_away || is_ledger_behind) && is_named(disk);
             let hosts =
-                || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !needs_record(disk));
+                || leader.heard_at_fence.iter().filter(|(disk, host)| !host.records.is_empty() || !is_named(disk));
             let answers = Answers {
                 heard: hosts().map(|(disk, _)| *disk).collect(),
                 unbroken: hosts().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect(),
