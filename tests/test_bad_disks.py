@@ -13,6 +13,7 @@ from harness.obstacles import frozen_thread
 from scenario import assert_waits_for, give_up_hosts
 
 DAMAGE = ["old", "empty", "torn", "corrupt"]
+HOST_DAMAGE = [*DAMAGE, "corrupt-but-its-record"]
 ARGS = {"size": 5000, "ballast": 2 << 20}
 
 
@@ -34,13 +35,19 @@ def spoil(process, damage: str) -> None:
         shutil.rmtree(process.dir)
     if damage == "old":
         shutil.copytree(f"{process.dir}.old", process.dir)
-    for path in sorted(path for path in process.dir.rglob("*") if path.is_file() and damage in ("torn", "corrupt")):
+    for path in sorted(path for path in process.dir.rglob("*") if path.is_file() and damage not in ("old", "empty")):
+        is_record = path.name.startswith("record-")
+        if is_record and damage == "corrupt-but-its-record":
+            continue
         data = bytearray(path.read_bytes())
         used = len(data.rstrip(b"\0"))
         if damage == "torn":
             del data[used * 2 // 3 :]
-        for _ in range(40 if damage == "corrupt" and used else 0):
+        for _ in range(40 if damage != "torn" and used else 0):
             data[draw.randrange(used)] ^= 0x10
+        # Each copy of a commit record begins a page. Chance alone would now and then spare one.
+        for page in range(0, used, 4096) if is_record and damage == "corrupt" else []:
+            data[page] = 0
         path.write_bytes(data)
 
 
@@ -63,7 +70,7 @@ def test_a_host_comes_back_to_a_running_job(cluster, damage):
     stop_and_check(cluster, host)
 
 
-@pytest.mark.parametrize(("damage", "hosts"), [*((damage, 3) for damage in DAMAGE), ("empty", 5)])
+@pytest.mark.parametrize(("damage", "hosts"), [*((damage, 3) for damage in HOST_DAMAGE), ("empty", 5)])
 def test_after_a_blackout_all_copies_but_one_are_bad_and_come_back_first(cluster, damage, hosts):
     start(cluster, hosts, 1, ARGS, patience=60)
     back_up(cluster, *cluster.hosts[:2])
@@ -74,8 +81,8 @@ def test_after_a_blackout_all_copies_but_one_are_bad_and_come_back_first(cluster
     restart(*cluster.coordinators, *cluster.hosts[:2])
     time.sleep(4)
     restart(*cluster.hosts[2:])
-    if (damage, hosts) == ("empty", 3):
-        # One disk of three is no quorum, although it has a copy of everything.
+    if damage in ("empty", "corrupt") and hosts == 3:
+        # One disk of three is no quorum, although it has a copy of everything. The others have no commit record.
         give_up_hosts(cluster, needed=1, last=3)
     step_on(cluster, members=hosts)
     stop_and_check(cluster)
@@ -202,7 +209,7 @@ def test_a_disk_of_another_job_is_turned_away_and_left_as_it_is(cluster):
 
 
 @pytest.mark.parametrize("coordinator", ["running", "killed"])
-@pytest.mark.parametrize("damage", DAMAGE)
+@pytest.mark.parametrize("damage", HOST_DAMAGE)
 def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back(cluster, damage, coordinator):
     start(cluster, 2, 1, ARGS, patience=60)
     back_up(cluster, *cluster.hosts)
@@ -223,7 +230,7 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
     assert not cluster.events("offered", host=lost.name)
 
     rescued = cluster.host(train, 1, ARGS, dir=cluster.dir / "rescued")
-    if (damage, coordinator) == ("empty", "killed"):
+    if damage in ("empty", "corrupt") and coordinator == "killed":
         give_up_hosts(cluster, needed=1, last=2)
     step_on(cluster)
     stop_and_check(cluster, rescued)
