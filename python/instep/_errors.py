@@ -15,7 +15,7 @@ class Refused(Error):
 
 
 class MismatchError(Error):
-    """The members did not submit the same tensors.
+    """The members did not submit the same tensors, or those have no right result, as when an integer sum overflows.
 
     It is raised only on the ranks that it names; if they catch it, the step is offered again. For the other members
     the step is refused, and this error is their `step.refusal`.
@@ -35,7 +35,7 @@ class MismatchError(Error):
     ) -> None:
         super().__init__(message, kind, tensor, ranks, groups, step, epoch, workers, raised_on_all)
         self.kind = kind
-        """`shape`, `dtype`, `op`, `name`, `missing`, `extra`, `twice` or `cycle`."""
+        """`shape`, `dtype`, `op`, `name`, `missing`, `extra`, `twice`, `cycle`, `overflow` or `results`."""
         self.tensor = tensor
         self.ranks = ranks
         """Those that differ from the leading group; on a tie, all involved.

@@ -248,6 +248,7 @@ impl Control {
             Event::Exited(serial) => drop(self.tidings.send(Tiding::Exited(serial))),
             Event::Shard { attempt, round, shard, hash } => self.machine.handle_shard(attempt, round, shard, hash),
             Event::PeerTrouble(attempt, peer) => self.machine.handle_peer_trouble(attempt, peer),
+            Event::Overflow(attempt, tensor) => self.machine.handle_overflow(attempt, tensor),
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
             Event::Written(id, sink, outcome) => self.machine.handle_written(id, sink, outcome),
             Event::RecordSaved(id, saved) => self.machine.handle_record_saved(id, saved),

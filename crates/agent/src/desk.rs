@@ -1,5 +1,7 @@
 //! What the other tasks and threads tell the control loop, and where they hand it in.
 
+use std::sync::Arc;
+
 use instep_net::{Frame, Outbox};
 use instep_protocol::commit::RecordId;
 use instep_protocol::host::{Link, Wanted, WriteId};
@@ -7,6 +9,7 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{Introduction, ToAgent};
 use instep_protocol::message::{CopyId, Sink, ToHost};
 use instep_protocol::piece::ObjectName;
+use instep_protocol::tensor::Signature;
 use instep_protocol::transfer::{Failure, FetchFailure};
 use instep_protocol::{AttemptId, HostId, Serial};
 use tokio::sync::mpsc;
@@ -33,6 +36,7 @@ pub enum Event {
         hash: u64,
     },
     PeerTrouble(AttemptId, HostId),
+    Overflow(AttemptId, Arc<Signature>),
     PeerReached(HostId),
     Written(WriteId, Sink, Result<(), Failure>),
     RecordSaved(RecordId, bool),

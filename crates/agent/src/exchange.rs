@@ -244,7 +244,7 @@ impl Plane {
             Action::Send { to, head, payload } => {
                 self.lines.send_chunk(&Vec::from_iter(to.into_iter().map(|seat| open.host(seat))), head, payload);
             }
-            Action::SumLocal { round, shard, range } => {
+            Action::SumLocal { round, shard, range, totals } => {
                 let (stage, contributors) = (open.stages[&round].clone(), open.contributors.clone());
                 self.work((range.end - range.start) * contributors.0.len() as u64, move || {
                     let (contributors, arenas) = &*contributors;
@@ -257,11 +257,14 @@ impl Plane {
                         attempt,
                         round,
                         shard,
-                        partial: sum_local(&stage.layout, range, contributors, source),
+                        partial: sum_local(&stage.layout, range, contributors, totals, source),
                     }
                 });
             }
             Action::Compute(task) => self.work(task.bytes(), move || Input::Computed(task.run())),
+            Action::Overflow { round, tensor } => {
+                self.desk.post(Event::Overflow(attempt, open.stages[&round].round.signatures[tensor].clone()));
+            }
             Action::Finished { round, shard, mut parts } => {
                 // An empty shard finishes without the others.
                 if !parts.is_empty() {

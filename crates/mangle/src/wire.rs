@@ -114,9 +114,9 @@ pub fn chunks(input: &[u8]) {
     let mut sent = 0;
     while let Some((me, action)) = (0..hosts).find_map(|me| Some((me, exchanges[me].poll()?))) {
         match action {
-            Action::SumLocal { round, shard, range } => {
+            Action::SumLocal { round, shard, range, totals } => {
                 let alone = [Contributor { rank: Rank(me as u32), weight: 1 }];
-                exchanges[me].handle_local(round, shard, sum_local(&layout, range, &alone, |_, _| &[1; 168]));
+                exchanges[me].handle_local(round, shard, sum_local(&layout, range, &alone, totals, |_, _| &[1; 168]));
             }
             Action::Compute(task) => exchanges[me].handle_done(task.run()),
             Action::Send { to, head, payload } => {
@@ -129,7 +129,7 @@ pub fn chunks(input: &[u8]) {
                     exchanges[to].handle_chunk(me, head, payload.clone().into()).ok();
                 }
             }
-            Action::Finished { .. } => {}
+            Action::Finished { .. } | Action::Overflow { .. } => {}
         }
     }
 }

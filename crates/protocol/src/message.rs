@@ -214,6 +214,8 @@ pub enum Report {
         digest: u64,
     },
     Trouble(Trouble),
+    /// The sum of this tensor is too large for its integer type.
+    Overflow(Arc<Signature>),
 }
 
 /// What changed on a host since its last report.

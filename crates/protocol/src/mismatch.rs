@@ -3,6 +3,7 @@
 //! Each proof rests on facts that stay true once they are true (a submission, a `commit`, a wait for what was never
 //! submitted), so testimony that hosts gave at different moments can't add up to a false one.
 
+mod results;
 mod seniority;
 
 use std::cmp::Reverse;
@@ -45,6 +46,10 @@ pub enum Kind {
     Extra,
     Twice,
     Cycle,
+    /// A sum is too large for its integer type.
+    Overflow,
+    /// Hosts keep holding different results for the same submissions.
+    Results,
 }
 
 impl fmt::Display for Kind {

@@ -41,11 +41,11 @@ fn measure(pool: &[u8], dtype: DType, op: Op, workers: usize, tensors: usize, by
         exchange.handle_round(0, layout.clone());
         while let Some(action) = exchange.poll() {
             match action {
-                Action::SumLocal { round, shard, range } => {
+                Action::SumLocal { round, shard, range, totals } => {
                     exchange.handle_local(
                         round,
                         shard,
-                        timed(&mut sums, || sum_local(&layout, range, &members, source)),
+                        timed(&mut sums, || sum_local(&layout, range, &members, totals, source)),
                     );
                 }
                 Action::Compute(task) => exchange.handle_done(timed(&mut finishes, || task.run())),

@@ -74,7 +74,7 @@ impl Layout {
     }
 
     /// The tensor that holds the byte at `offset`, or the number of tensors if that is the end.
-    fn tensor_at(&self, offset: u64) -> usize {
+    pub(crate) fn tensor_at(&self, offset: u64) -> usize {
         self.offsets.partition_point(|&start| start <= offset) - 1
     }
 

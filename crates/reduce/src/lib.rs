@@ -13,4 +13,4 @@ mod sum;
 pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Overdue, Place, Task, Team, Tuning};
 pub use instep_protocol::piece::SHARD_BYTES;
 pub use layout::Layout;
-pub use sum::{Contributor, sum_local};
+pub use sum::{Contributor, Totals, sum_local};

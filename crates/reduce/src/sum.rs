@@ -7,7 +7,7 @@ use instep_protocol::Rank;
 use instep_protocol::tensor::{Op, Signature};
 
 use crate::Layout;
-use crate::kernel::{self, Block, Source};
+use crate::kernel::{self, Block, OverflowAt, Source};
 
 /// One of a host's members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,8 +30,10 @@ impl Contributor {
 
 /// What the two kinds of mean are divided by.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Totals {
+pub struct Totals {
+    /// Workers on all hosts together.
     pub members: u64,
+    /// Their samples together.
     pub weight: u64,
 }
 
@@ -53,6 +55,7 @@ pub fn sum_local<'a>(
     layout: &Layout,
     range: Range<u64>,
     contributors: &[Contributor],
+    totals: Totals,
     source: impl Fn(usize, usize) -> &'a [u8],
 ) -> Bytes {
     let mut out = Vec::with_capacity(layout.partial_bytes(&range));
@@ -67,28 +70,42 @@ pub fn sum_local<'a>(
         sources.clear();
         sources.extend(counted.map(|(who, weight)| Source { bytes: &source(who, tensor)[data.clone()], weight }));
         let padded_end = out.len() + span.len() * kernel.widening();
-        kernel.widen(&sources, data.len(), &mut block, &mut out);
+        kernel.widen(&sources, data.len(), totals.divisor(signature.op), &mut block, &mut out);
         out.resize(padded_end, 0);
     }
     out.into()
 }
 
+/// The sum of this tensor of a round is too large for its integer type.
+#[derive(Debug)]
+pub(crate) struct Overflow {
+    pub tensor: usize,
+}
+
 /// Sums partials of `range` in order: into the result if there are `totals`, and otherwise into another partial.
-pub(crate) fn merge(layout: &Layout, range: Range<u64>, partials: &[Bytes], totals: Option<Totals>) -> Bytes {
+pub(crate) fn merge(
+    layout: &Layout,
+    range: Range<u64>,
+    partials: &[Bytes],
+    totals: Option<Totals>,
+) -> Result<Bytes, Overflow> {
     let size = if totals.is_some() { (range.end - range.start) as usize } else { layout.partial_bytes(&range) };
     let mut out = Vec::with_capacity(size);
     let mut block = Block::new();
     let mut sources = Vec::with_capacity(partials.len());
     let mut at = 0;
-    for (signature, bytes) in runs(layout, range) {
+    for (signature, bytes) in runs(layout, range.clone()) {
         let kernel = kernel::of(signature);
         let len = bytes * kernel.widening();
         sources.clear();
         sources.extend(partials.iter().map(|partial| Source { bytes: &partial[at..at + len], weight: 1 }));
-        kernel.merge(&sources, len, totals.map(|totals| totals.divisor(signature.op)), &mut block, &mut out);
+        let divisor = totals.map(|totals| totals.divisor(signature.op));
+        if let Err(OverflowAt(offset)) = kernel.merge(&sources, len, divisor, &mut block, &mut out) {
+            return Err(Overflow { tensor: layout.tensor_at(range.start + offset as u64) });
+        }
         at += len;
     }
-    out.into()
+    Ok(out.into())
 }
 
 /// Neighbours of one type and operation as a single run of bytes. Every kernel turns zeros into zeros, so the padding

@@ -121,6 +121,70 @@ fn zeros_keep_their_signs_and_halves_are_rounded_once() {
     }
 }
 
+/// Each member's one tensor has these bytes, and each member has `weight` samples.
+fn job_of(hosts: &[usize], dtype: DType, op: Op, weight: u64, element: impl Fn(usize) -> Vec<u8>) -> Job {
+    let mut job = Job::new(hosts, vec![signature(dtype, op, 1)], &mut Rng::with_seed(1));
+    job.hosts.iter_mut().flatten().for_each(|member| member.weight = weight);
+    job.inputs = (0..job.inputs.len()).map(|rank| vec![element(rank).into()]).collect();
+    job
+}
+
+#[test]
+fn a_mean_of_the_most_extreme_floats_is_finite_and_close() {
+    let rng = &mut Rng::with_seed(1);
+    for hosts in [&[1][..], &[2], &[1, 1, 1], &[5, 3], &[8; 64], &[7; 73]] {
+        for (op, weight) in [1, 3, 8, 1000, (1 << 24) - 1, (1 << 25) - 1, (1 << 40) - 1]
+            .map(|weight| (Op::SampleMean, weight))
+            .into_iter()
+            .chain([(Op::Mean, 1)])
+        {
+            let mut mean = |dtype, bytes: &[u8]| whole(&job_of(hosts, dtype, op, weight, |_| bytes.to_vec())).run(rng);
+            for value in [f32::MIN, f32::MAX, f32::MIN_POSITIVE] {
+                let found = f32::from_le_bytes(*mean(DType::F32, &value.to_le_bytes()).first_chunk().unwrap());
+                assert!((found / value - 1.0).abs() < 1e-4, "{found} for {value}: {op}, {weight}, {hosts:?}");
+            }
+            let found = f64::from_le_bytes(*mean(DType::F64, &f64::MIN.to_le_bytes()).first_chunk().unwrap());
+            assert!((found / f64::MIN - 1.0).abs() < 1e-14, "{found}: {op}, {weight}, {hosts:?}");
+            let least = half::bf16::MIN.to_le_bytes();
+            assert_eq!(mean(DType::Bf16, &least)[..2], least, "{op}, {weight}, {hosts:?}");
+        }
+    }
+}
+
+#[test]
+fn an_integer_sum_that_fits_is_exact_even_if_a_part_of_it_does_not() {
+    let rng = &mut Rng::with_seed(1);
+    let terms = [i64::MIN, i64::MIN, i64::MAX, 1];
+    let job = job_of(&[2, 1, 1], DType::I64, Op::Sum, 1, |rank| terms[rank].to_le_bytes().into());
+    assert_eq!(whole(&job).run(rng)[..8], i64::MIN.to_le_bytes());
+    let terms = [i32::MAX, i32::MAX, i32::MIN, 1];
+    let job = job_of(&[2, 1, 1], DType::I32, Op::Sum, 1, |rank| terms[rank].to_le_bytes().into());
+    assert_eq!(whole(&job).run(rng)[..4], i32::MAX.to_le_bytes());
+}
+
+#[test]
+fn an_integer_sum_that_does_not_fit_is_reported_and_finishes_on_no_host() {
+    for seed in 0..60 {
+        let rng = &mut Rng::with_seed(seed);
+        let (dtype, hosts) = ([DType::I32, DType::I64][rng.usize(..2)], vec![2; rng.usize(1..12)]);
+        let mut job = Job::new(&hosts, vec![signature(dtype, Op::Sum, 50); 3], rng);
+        let (tensor, at, sign) = (rng.usize(..3), rng.usize(..50) * dtype.size(), [0x7f, 0x80][rng.usize(..2)]);
+        for inputs in &mut job.inputs {
+            let mut bytes = inputs[tensor].to_vec();
+            bytes[at + dtype.size() - 1] = sign;
+            inputs[tensor] = bytes.into();
+        }
+        let mut fleet = randomly_cut(&job, rng.usize(..12), rng);
+        while !fleet.events.is_empty() {
+            let (me, event) = fleet.events.swap_remove(rng.usize(..fleet.events.len()));
+            fleet.handle(me, event);
+        }
+        assert_eq!(Vec::from_iter(fleet.hosts.iter().flat_map(|host| host.overflows.clone())), [tensor]);
+        let before = tensor * job.tensors[0].padded_bytes() as usize + at;
+        assert!(fleet.hosts.iter().all(|host| host.result.len() <= before), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_round_of_empty_tensors_finishes_with_no_messages() {
     let job = plain_job(3, 0);
@@ -188,8 +252,10 @@ fn a_task_of_a_void_attempt_does_not_finish_the_next_one() {
     let computing = |attempt| {
         let mut exchange = Exchange::new(Team { attempt, ..job.team(0, Tuning::default()) });
         exchange.handle_round(0, layout.clone());
-        let Some(Action::SumLocal { range, .. }) = exchange.poll() else { panic!("it starts with a local sum") };
-        exchange.handle_local(0, 0, sum_local(&layout, range, &job.hosts[0], |_, _| &job.inputs[0][0]));
+        let Some(Action::SumLocal { range, totals, .. }) = exchange.poll() else {
+            panic!("it starts with a local sum")
+        };
+        exchange.handle_local(0, 0, sum_local(&layout, range, &job.hosts[0], totals, |_, _| &job.inputs[0][0]));
         let Some(Action::Compute(task)) = exchange.poll() else { panic!("one host has only to finish") };
         (exchange, task)
     };

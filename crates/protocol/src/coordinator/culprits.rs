@@ -10,6 +10,9 @@ use crate::{HostId, Time, WorkerId};
 /// From this many mismatches with no commit between them, one that removing its culprits can't end is raised on all.
 const RAISED_ON_ALL_AT: u32 = 3;
 
+/// A step whose results differ among hosts is run again this often, in case a bit has flipped once.
+const RETRIES_OF_DIFFERENT_RESULTS: u32 = 3;
+
 /// The leader's memory of mismatches. A new leader starts counting again.
 #[derive(Clone, Debug, Default)]
 pub struct Culprits {
@@ -19,6 +22,8 @@ pub struct Culprits {
     sided_with_most: BTreeMap<String, BTreeSet<WorkerId>>,
     /// The mismatches since the last commit that count towards [`RAISED_ON_ALL_AT`].
     in_a_row: u32,
+    /// The attempts since the last commit in which hosts held different results.
+    different_results: u32,
     last: Option<(Mismatch, Time)>,
     total: u64,
 }
@@ -88,7 +93,14 @@ impl Culprits {
         has_moved
     }
 
+    /// Hosts hold different results. Returns whether that has lasted, and so counts as a mismatch.
+    pub fn handle_different_results(&mut self) -> bool {
+        self.different_results = self.different_results.saturating_add(1);
+        self.different_results > RETRIES_OF_DIFFERENT_RESULTS
+    }
+
     pub fn handle_commit(&mut self) {
+        self.different_results = 0;
         self.sided_with_most.clear();
         self.named.clear();
         self.in_a_row = 0;
@@ -150,6 +162,14 @@ mod tests {
         assert_eq!(play(1, &["AAAB", "AAAB"]), ["", "3"]);
         assert_eq!(play(1, &["AAAB", "commit", "AAAB"]), ["", "", ""]);
         assert_eq!(play(1, &["Abb", "Abb"]), ["", "12"]);
+    }
+
+    #[test]
+    fn different_results_are_a_mismatch_after_three_retries_of_one_step() {
+        let mut culprits = Culprits::default();
+        assert_eq!([(); 5].map(|()| culprits.handle_different_results()), [false, false, false, true, true]);
+        culprits.handle_commit();
+        assert!(!culprits.handle_different_results());
     }
 
     #[test]

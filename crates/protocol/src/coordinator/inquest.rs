@@ -84,6 +84,7 @@ impl Inquest {
             let (complete, grace) = match mismatch.kind {
                 Kind::Shape | Kind::DType | Kind::Op | Kind::Twice => (mismatch.covers(conduct.len()), CONFLICT_GRACE),
                 Kind::Name | Kind::Missing | Kind::Extra | Kind::Cycle => (false, ABSENCE_GRACE),
+                Kind::Overflow | Kind::Results => (true, CONFLICT_GRACE),
             };
             let grace = if case.is_settled(&mismatch) { grace } else { UNSETTLED_GRACE };
             if complete || !computing || cx.since(*self.proved.get_or_insert(cx.now)) >= grace {

@@ -195,6 +195,9 @@ impl Leader {
             Report::Testimony(conduct) => self.inquest.handle_testimony(cx, &self.catalogue, host, conduct),
             Report::Vote { digest } => negotiation.handle_vote(cx.now, host, digest),
             Report::Trouble(trouble) => self.troubles.handle(cx, host, trouble),
+            Report::Overflow(tensor) => {
+                self.inquest.mismatch.get_or_insert_with(|| Mismatch::overflow(&cx.record, &tensor));
+            }
         }
     }
 
@@ -366,6 +369,10 @@ impl Leader {
             _ => {}
         }
         let Some(step) = negotiation.step(cx) else {
+            if self.culprits.handle_different_results() {
+                let mismatch = Mismatch::different_results(&cx.record, &negotiation.votes());
+                return Some(self.pronounce(cx, mismatch));
+            }
             return retry(Cause::Trouble("hosts hold different results".into()));
         };
         self.snapshots.state_bytes = negotiation.audit.state_bytes();

@@ -1,6 +1,6 @@
 //! One attempt as the leader sees it: tensors become ready, are cut into rounds, the attempt is sealed, hosts vote.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -256,6 +256,11 @@ impl Negotiation {
 
     pub fn is_voted(&self) -> bool {
         self.votes == self.seats.len()
+    }
+
+    /// The digest of each host's results, as far as they have voted.
+    pub fn votes(&self) -> BTreeMap<HostId, u64> {
+        self.seats.iter().filter_map(|(host, seat)| Some((*host, seat.vote?))).collect()
     }
 
     /// The step, if every host has voted for the same results.

@@ -49,6 +49,7 @@ use crate::message::{
 use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
+use crate::tensor::Signature;
 use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Time};
 
@@ -407,6 +408,13 @@ impl Host {
     pub fn handle_shard(&mut self, attempt: AttemptId, round: u32, _shard: u32, hash: u64) {
         if let Some(open) = self.attempt.as_mut().filter(|open| open.id == attempt) {
             open.handle_shard(&mut self.cx, round, hash);
+        }
+    }
+
+    /// The sum of this tensor is too large for its integer type, so the attempt can finish on no host.
+    pub fn handle_overflow(&mut self, attempt: AttemptId, tensor: Arc<Signature>) {
+        if self.attempt.as_ref().is_some_and(|open| open.id == attempt) {
+            self.cx.send(ToLeader::Report(attempt, Report::Overflow(tensor)));
         }
     }
 

@@ -8,7 +8,7 @@ use instep_protocol::AttemptId;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
-use crate::sum::{Totals, merge};
+use crate::sum::{Overflow, Totals, merge};
 
 /// What a chunk is. Which bytes it covers follows from who sends it to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,14 +49,17 @@ pub enum BadChunk {
 /// Something for the shell to do. Actions may be carried out in any order, and at the same time.
 #[derive(Debug)]
 pub enum Action {
-    /// Call [`sum_local`](crate::sum_local) on `range`, and give the partial to `handle_local`.
-    SumLocal { round: u32, shard: u32, range: Range<u64> },
+    /// Call [`sum_local`](crate::sum_local) with `range` and `totals`, and give the partial to `handle_local`.
+    SumLocal { round: u32, shard: u32, range: Range<u64>, totals: Totals },
     /// Run the task, and give what it returns to `handle_done`.
     Compute(Task),
     /// Have each of these hosts call `handle_chunk`.
     Send { to: Vec<usize>, head: ChunkHead, payload: Bytes },
     /// A shard's result is `parts` end to end. Shards finish in order.
     Finished { round: u32, shard: u32, parts: Vec<Bytes> },
+    /// The sum of this tensor of the round is too large for its integer type. Only the element's owner finds that out.
+    /// It sends no result, so the shard finishes on no host, and the attempt must be aborted.
+    Overflow { round: u32, tensor: usize },
 }
 
 /// Work on bytes, which may be too slow for the thread that runs the exchange.
@@ -83,7 +86,7 @@ impl Task {
     pub fn run(self) -> Done {
         let output = match self.work {
             Work::Merge { layout, range, totals } => merge(&layout, range, &self.inputs, totals),
-            Work::Concatenate => self.inputs.concat().into(),
+            Work::Concatenate => Ok(self.inputs.concat().into()),
         };
         Done { made: self.makes, output }
     }
@@ -93,7 +96,7 @@ impl Task {
 #[derive(Debug)]
 pub struct Done {
     pub(super) made: ChunkHead,
-    pub(super) output: Bytes,
+    pub(super) output: Result<Bytes, Overflow>,
 }
 
 impl Done {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task, Work};
 use super::plan::{Circle, Cut, Team};
 use crate::Layout;
-use crate::sum::Totals;
+use crate::sum::{Overflow, Totals};
 
 pub(super) type Actions = VecDeque<Action>;
 
@@ -70,7 +70,7 @@ impl Shard {
     pub fn start(&self, actions: &mut Actions) {
         if let Some(level) = self.levels.first() {
             let ChunkHead { round, shard, .. } = self.head;
-            actions.push_back(Action::SumLocal { round, shard, range: level.cut.range.clone() });
+            actions.push_back(Action::SumLocal { round, shard, range: level.cut.range.clone(), totals: self.totals });
         }
     }
 
@@ -129,9 +129,10 @@ impl Shard {
     }
 
     pub fn handle_done(&mut self, Done { made, output }: Done, actions: &mut Actions) {
-        match made.kind {
-            ChunkKind::Partial => self.share_out(made.level.into(), output, actions),
-            ChunkKind::Result => self.send_round(made.level.into(), output, actions),
+        match (output, made.kind) {
+            (Ok(output), ChunkKind::Partial) => self.share_out(made.level.into(), output, actions),
+            (Ok(output), ChunkKind::Result) => self.send_round(made.level.into(), output, actions),
+            (Err(Overflow { tensor }), _) => actions.push_back(Action::Overflow { round: made.round, tensor }),
         }
     }
 

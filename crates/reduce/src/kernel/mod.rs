@@ -33,14 +33,24 @@ pub(crate) struct Source<'a> {
     pub weight: u64,
 }
 
+/// A result that its type can't hold, which would have been at this offset of `out`.
+pub(crate) struct OverflowAt(pub usize);
+
 /// A [`Rule`] applied to runs of bytes. Each method folds `sources` of `len` bytes each, and appends to `out`.
 pub(crate) trait Kernel {
     /// Bytes of a partial for each byte of a tensor.
     fn widening(&self) -> usize;
-    /// From tensors to a partial.
-    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>);
+    /// From tensors to a partial of a sum that will be divided by `divisor`.
+    fn widen(&self, sources: &[Source], len: usize, divisor: u64, block: &mut Block, out: &mut Vec<u8>);
     /// From partials to a partial, or to the result if there is a `divisor`.
-    fn merge(&self, sources: &[Source], len: usize, divisor: Option<u64>, block: &mut Block, out: &mut Vec<u8>);
+    fn merge(
+        &self,
+        sources: &[Source],
+        len: usize,
+        divisor: Option<u64>,
+        block: &mut Block,
+        out: &mut Vec<u8>,
+    ) -> Result<(), OverflowAt>;
 }
 
 /// The kernel for a tensor's type and operation.
@@ -48,8 +58,7 @@ pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
     macro_rules! float {
         ($float:ty) => {
             match signature.op {
-                Op::Sum | Op::Mean => &FloatSum::<$float, false>::RULE,
-                Op::SampleMean => &FloatSum::<$float, true>::RULE,
+                Op::Sum | Op::Mean | Op::SampleMean => &FloatSum::<$float>::RULE,
                 Op::Min => &FloatExtreme::<$float, false>::RULE,
                 Op::Max => &FloatExtreme::<$float, true>::RULE,
                 Op::Broadcast(_) | Op::Gather => &BitOr,
@@ -59,7 +68,7 @@ pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
     macro_rules! int {
         ($int:ty, $sum:ty) => {
             match signature.op {
-                Op::Sum => &IntSum::<$int>::RULE,
+                Op::Sum => &IntSum::<$int, $sum>::RULE,
                 Op::Mean => &IntMean::<$int, $sum>::RULE,
                 Op::SampleMean => &IntMean::<$int, i128>::RULE,
                 Op::Min => &IntExtreme::<$int, false>::RULE,
@@ -83,19 +92,37 @@ impl<R: Rule> Kernel for R {
         size_of::<R::Wide>() / size_of::<R::Narrow>()
     }
 
-    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>) {
-        fold::<R, Tensors>(sources, len, None, block, out);
+    fn widen(&self, sources: &[Source], len: usize, divisor: u64, block: &mut Block, out: &mut Vec<u8>) {
+        let overflow = fold::<R, Tensors>(sources, len, Output::Partial, divisor, block, out);
+        debug_assert!(overflow.is_ok(), "a partial holds any sum");
     }
 
-    fn merge(&self, sources: &[Source], len: usize, divisor: Option<u64>, block: &mut Block, out: &mut Vec<u8>) {
-        fold::<R, Partials>(sources, len, divisor, block, out);
+    fn merge(
+        &self,
+        sources: &[Source],
+        len: usize,
+        divisor: Option<u64>,
+        block: &mut Block,
+        out: &mut Vec<u8>,
+    ) -> Result<(), OverflowAt> {
+        match divisor {
+            Some(divisor) => fold::<R, Partials>(sources, len, Output::Result, divisor, block, out),
+            None => fold::<R, Partials>(sources, len, Output::Partial, 1, block, out),
+        }
     }
+}
+
+/// What a fold makes.
+#[derive(Clone, Copy)]
+enum Output {
+    Partial,
+    Result,
 }
 
 /// What the sources of a fold hold.
 trait Input<R: Rule> {
     type Element: Pod;
-    fn term(element: Self::Element, weight: u64) -> R::Wide;
+    fn term(element: Self::Element, factor: R::Wide) -> R::Wide;
 }
 
 struct Tensors;
@@ -104,8 +131,8 @@ impl<R: Rule> Input<R> for Tensors {
     type Element = R::Narrow;
 
     #[inline(always)]
-    fn term(element: R::Narrow, weight: u64) -> R::Wide {
-        R::widen(element, weight)
+    fn term(element: R::Narrow, factor: R::Wide) -> R::Wide {
+        R::widen(element, factor)
     }
 }
 
@@ -115,7 +142,7 @@ impl<R: Rule> Input<R> for Partials {
     type Element = R::Wide;
 
     #[inline(always)]
-    fn term(element: R::Wide, _: u64) -> R::Wide {
+    fn term(element: R::Wide, _: R::Wide) -> R::Wide {
         element
     }
 }
@@ -130,10 +157,11 @@ struct Unaligned<T>(T);
 fn fold<R: Rule, I: Input<R>>(
     sources: &[Source],
     len: usize,
-    divisor: Option<u64>,
+    output: Output,
+    divisor: u64,
     block: &mut Block,
     out: &mut Vec<u8>,
-) {
+) -> Result<(), OverflowAt> {
     let block: &mut [R::Wide] = cast_slice_mut(&mut block.0);
     let (elements, step) = (len / size_of::<I::Element>(), block.len());
     let (passes, rest) = sources.as_chunks::<SOURCES_A_PASS>();
@@ -141,29 +169,31 @@ fn fold<R: Rule, I: Input<R>>(
         let sums = &mut block[..step.min(elements - at)];
         sums.fill(R::identity());
         for sources in passes {
-            pass::<R, I, SOURCES_A_PASS>(sums, sources, at);
+            pass::<R, I, SOURCES_A_PASS>(sums, sources, at, divisor);
         }
         for source in rest {
-            pass::<R, I, 1>(sums, std::array::from_ref(source), at);
+            pass::<R, I, 1>(sums, std::array::from_ref(source), at, divisor);
         }
-        match divisor {
-            None => out.extend_from_slice(cast_slice(sums)),
-            Some(divisor) => finish::<R>(sums, divisor, out),
+        match output {
+            Output::Partial => out.extend_from_slice(cast_slice(sums)),
+            Output::Result => finish::<R>(sums, divisor, out)?,
         }
     }
+    Ok(())
 }
 
 #[inline(always)]
-fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[Source; N], at: usize) {
-    let mut columns: [(&[Unaligned<I::Element>], u64); N] = [(&[], 0); N];
+fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[Source; N], at: usize, divisor: u64) {
+    let none: &[Unaligned<I::Element>] = &[];
+    let mut columns = [(none, R::identity()); N];
     for (column, source) in columns.iter_mut().zip(sources) {
-        *column = (&cast_slice(source.bytes)[at..][..sums.len()], source.weight);
+        *column = (&cast_slice(source.bytes)[at..][..sums.len()], R::factor(source.weight, divisor));
     }
     // With one index for all, the bounds checks go and the loop vectorises.
     for i in 0..sums.len() {
         let mut sum = sums[i];
-        for &(elements, weight) in &columns {
-            sum = R::combine(sum, I::term(elements[i].0, weight));
+        for &(elements, factor) in &columns {
+            sum = R::combine(sum, I::term(elements[i].0, factor));
         }
         sums[i] = sum;
     }
@@ -171,12 +201,17 @@ fn pass<R: Rule, I: Input<R>, const N: usize>(sums: &mut [R::Wide], sources: &[S
 
 /// A divisor of 0 is a mean of nothing, which is left as zeros.
 #[inline(always)]
-fn finish<R: Rule>(sums: &[R::Wide], divisor: u64, out: &mut Vec<u8>) {
+fn finish<R: Rule>(sums: &[R::Wide], divisor: u64, out: &mut Vec<u8>) -> Result<(), OverflowAt> {
     let start = out.len();
+    if let Some(index) = sums.iter().position(|&sum| !R::fits(sum)) {
+        return Err(OverflowAt(start + index * size_of::<R::Narrow>()));
+    }
     out.resize(start + sums.len() * size_of::<R::Narrow>(), 0);
     if divisor != 0 {
+        let divisor = R::factor(divisor, divisor);
         for (result, &sum) in cast_slice_mut(&mut out[start..]).iter_mut().zip(sums) {
             *result = Unaligned(R::finish(sum, divisor));
         }
     }
+    Ok(())
 }

@@ -16,22 +16,38 @@ pub(super) trait Rule {
 
     /// Combined with anything, it gives that thing exactly. It is the partial of a host with nothing to add.
     fn identity() -> Self::Wide;
-    fn widen(element: Self::Narrow, weight: u64) -> Self::Wide;
+    /// A weight in the form that `widen` and `finish` take, given what the whole sum will be divided by.
+    fn factor(_weight: u64, _divisor: u64) -> Self::Wide {
+        Self::identity()
+    }
+    fn widen(element: Self::Narrow, factor: Self::Wide) -> Self::Wide;
     fn combine(left: Self::Wide, right: Self::Wide) -> Self::Wide;
-    /// `divisor` is never 0, and is 1 for anything but a mean.
-    fn finish(sum: Self::Wide, divisor: u64) -> Self::Narrow;
+    /// `divisor` is the factor of a number that is never 0, and is 1 for anything but a mean.
+    fn finish(sum: Self::Wide, divisor: Self::Wide) -> Self::Narrow;
+    /// Whether the tensor's type can hold the result.
+    #[inline(always)]
+    fn fits(_sum: Self::Wide) -> bool {
+        true
+    }
 }
 
 /// Sums and both means of floats. A product is rounded before it is added: not every CPU can fuse the two.
-pub(super) struct FloatSum<F, const WEIGHTED: bool>(PhantomData<F>);
+///
+/// The weights and the divisor of a mean are scaled by a power of two, so that no partial of finite terms is infinite.
+/// That changes no bit of a result unless a scaled term is subnormal.
+pub(super) struct FloatSum<F>(PhantomData<F>);
 
-impl<F, const WEIGHTED: bool> FloatSum<F, WEIGHTED> {
+impl<F> FloatSum<F> {
     pub const RULE: Self = Self(PhantomData);
 }
 
-impl<F: Float, const WEIGHTED: bool> Rule for FloatSum<F, WEIGHTED>
+/// An f32 holds every count up to this. Larger weights may be rounded up, so their sums get twice the room.
+const EXACT_WEIGHTS: u64 = 1 << 24;
+
+impl<F: Float> Rule for FloatSum<F>
 where
     u64: AsPrimitive<F::Wide>,
+    u128: AsPrimitive<F::Wide>,
 {
     type Narrow = F::Bits;
     type Wide = F::Wide;
@@ -42,9 +58,14 @@ where
         F::Wide::neg_zero()
     }
 
+    fn factor(weight: u64, divisor: u64) -> F::Wide {
+        let room = u128::from(divisor).next_power_of_two() << u32::from(divisor > EXACT_WEIGHTS);
+        weight.as_() / room.as_()
+    }
+
     #[inline(always)]
-    fn widen(element: F::Bits, weight: u64) -> F::Wide {
-        if WEIGHTED { F::widen(element) * weight.as_() } else { F::widen(element) }
+    fn widen(element: F::Bits, factor: F::Wide) -> F::Wide {
+        F::widen(element) * factor
     }
 
     #[inline(always)]
@@ -54,8 +75,12 @@ where
 
     /// Which NaN an addition yields is up to the CPU and the compiler, so all become one.
     #[inline(always)]
-    fn finish(sum: F::Wide, divisor: u64) -> F::Bits {
-        let result = sum / divisor.as_();
+    fn finish(sum: F::Wide, divisor: F::Wide) -> F::Bits {
+        let mut result = sum / divisor;
+        // Only rounding can take a mean of finite numbers past the greatest.
+        if result.is_infinite() && sum.is_finite() {
+            result = <F::Wide as num_traits::Float>::max_value().copysign(sum);
+        }
         if result.is_nan() { F::NAN } else { F::round(result) }
     }
 }
@@ -89,7 +114,7 @@ impl<F: Float, const MAX: bool> Rule for FloatExtreme<F, MAX> {
     }
 
     #[inline(always)]
-    fn widen(element: F::Bits, _: u64) -> F::Bits {
+    fn widen(element: F::Bits, _: F::Bits) -> F::Bits {
         if Self::is_nan(element) { !Self::identity() } else { Self::reorder(element) }
     }
 
@@ -99,41 +124,51 @@ impl<F: Float, const MAX: bool> Rule for FloatExtreme<F, MAX> {
     }
 
     #[inline(always)]
-    fn finish(extreme: F::Bits, _: u64) -> F::Bits {
+    fn finish(extreme: F::Bits, _: F::Bits) -> F::Bits {
         let bits = Self::reorder(extreme);
         if Self::is_nan(bits) { F::NAN } else { bits }
     }
 }
 
-/// The sum of integers, which wraps.
-pub(super) struct IntSum<I>(PhantomData<I>);
+/// The sum of integers. `W` holds any honest sum; it wraps only so that a bad partial can't panic.
+pub(super) struct IntSum<I, W>(PhantomData<(I, W)>);
 
-impl<I> IntSum<I> {
+impl<I, W> IntSum<I, W> {
     pub const RULE: Self = Self(PhantomData);
 }
 
-impl<I: Pod + PrimInt + WrappingAdd> Rule for IntSum<I> {
+impl<I, W> Rule for IntSum<I, W>
+where
+    I: Pod + AsPrimitive<W>,
+    W: Pod + PrimInt + WrappingAdd + AsPrimitive<I>,
+{
     type Narrow = I;
-    type Wide = I;
+    type Wide = W;
 
     #[inline(always)]
-    fn identity() -> I {
-        I::zero()
+    fn identity() -> W {
+        W::zero()
     }
 
     #[inline(always)]
-    fn widen(element: I, _: u64) -> I {
-        element
+    fn widen(element: I, _: W) -> W {
+        element.as_()
     }
 
     #[inline(always)]
-    fn combine(left: I, right: I) -> I {
+    fn combine(left: W, right: W) -> W {
         left.wrapping_add(&right)
     }
 
     #[inline(always)]
-    fn finish(sum: I, _: u64) -> I {
-        sum
+    fn finish(sum: W, _: W) -> I {
+        sum.as_()
+    }
+
+    #[inline(always)]
+    fn fits(sum: W) -> bool {
+        let narrow: I = sum.as_();
+        narrow.as_() == sum
     }
 }
 
@@ -158,9 +193,13 @@ where
         W::zero()
     }
 
+    fn factor(weight: u64, _: u64) -> W {
+        weight.as_()
+    }
+
     #[inline(always)]
-    fn widen(element: I, weight: u64) -> W {
-        element.as_().wrapping_mul(&weight.as_())
+    fn widen(element: I, factor: W) -> W {
+        element.as_().wrapping_mul(&factor)
     }
 
     #[inline(always)]
@@ -169,8 +208,8 @@ where
     }
 
     #[inline(always)]
-    fn finish(sum: W, divisor: u64) -> I {
-        sum.div_euclid(&divisor.as_()).as_()
+    fn finish(sum: W, divisor: W) -> I {
+        sum.div_euclid(&divisor).as_()
     }
 }
 
@@ -191,7 +230,7 @@ impl<I: Pod + PrimInt, const MAX: bool> Rule for IntExtreme<I, MAX> {
     }
 
     #[inline(always)]
-    fn widen(element: I, _: u64) -> I {
+    fn widen(element: I, _: I) -> I {
         element
     }
 
@@ -201,7 +240,7 @@ impl<I: Pod + PrimInt, const MAX: bool> Rule for IntExtreme<I, MAX> {
     }
 
     #[inline(always)]
-    fn finish(extreme: I, _: u64) -> I {
+    fn finish(extreme: I, _: I) -> I {
         extreme
     }
 }
@@ -219,7 +258,7 @@ impl Rule for BitOr {
     }
 
     #[inline(always)]
-    fn widen(element: u8, _: u64) -> u8 {
+    fn widen(element: u8, _: u8) -> u8 {
         element
     }
 
@@ -229,7 +268,7 @@ impl Rule for BitOr {
     }
 
     #[inline(always)]
-    fn finish(bits: u8, _: u64) -> u8 {
+    fn finish(bits: u8, _: u8) -> u8 {
         bits
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, Rank};
-use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, Task, Team, Tuning, sum_local};
+use instep_reduce::{Action, ChunkHead, Contributor, Exchange, Layout, Task, Team, Totals, Tuning, sum_local};
 
 pub const ATTEMPT: AttemptId = AttemptId { index: 7, hash: 0xabc };
 
@@ -70,7 +70,7 @@ fn element(dtype: DType, odd: bool, rng: &mut Rng) -> u64 {
 
 pub enum Event {
     Round,
-    Local(u32, u32),
+    Local(u32, u32, Totals),
     Compute(Task),
     Chunk(usize, ChunkHead, Bytes),
 }
@@ -79,6 +79,8 @@ pub struct Host {
     pub exchange: Exchange,
     /// Every round's result so far, end to end.
     pub result: Vec<u8>,
+    /// The tensors whose sums it has found too large, by their index in the job.
+    pub overflows: Vec<usize>,
     pub sent_messages: usize,
     pub sent_bytes: usize,
     peers: Vec<usize>,
@@ -105,7 +107,17 @@ impl<'a> Fleet<'a> {
         let host = |me| {
             let exchange = Exchange::new(job.team(me, tuning));
             let (peers, result, finished) = (exchange.peers(), Vec::new(), Vec::new());
-            Host { exchange, result, sent_messages: 0, sent_bytes: 0, peers, rounds_heard: 0, unfinished: 0, finished }
+            Host {
+                exchange,
+                result,
+                overflows: Vec::new(),
+                sent_messages: 0,
+                sent_bytes: 0,
+                peers,
+                rounds_heard: 0,
+                unfinished: 0,
+                finished,
+            }
         };
         let events = (0..job.hosts.len()).flat_map(|me| rounds.iter().map(move |_| (me, Event::Round))).collect();
         Self { job, window: tuning.window, hosts: (0..job.hosts.len()).map(host).collect(), rounds, events }
@@ -135,11 +147,15 @@ impl<'a> Fleet<'a> {
                 host.exchange.handle_round(host.rounds_heard as u32, self.rounds[host.rounds_heard].1.clone());
                 host.rounds_heard += 1;
             }
-            Event::Local(round, shard) => {
+            Event::Local(round, shard, totals) => {
                 let ((first, layout), members) = (&self.rounds[round as usize], &self.job.hosts[me]);
                 let source =
                     |who: usize, tensor: usize| &self.job.inputs[members[who].rank.0 as usize][first + tensor][..];
-                host.exchange.handle_local(round, shard, sum_local(layout, layout.shard(shard), members, source));
+                host.exchange.handle_local(
+                    round,
+                    shard,
+                    sum_local(layout, layout.shard(shard), members, totals, source),
+                );
             }
             Event::Compute(task) => host.exchange.handle_done(task.run()),
             Event::Chunk(from, head, payload) => host.exchange.handle_chunk(from, head, payload).unwrap(),
@@ -152,11 +168,11 @@ impl<'a> Fleet<'a> {
     fn act(&mut self, me: usize, action: Action) {
         let host = &mut self.hosts[me];
         match action {
-            Action::SumLocal { round, shard, range } => {
+            Action::SumLocal { round, shard, range, totals } => {
                 host.unfinished += 1;
                 assert!(host.unfinished <= self.window);
                 assert_eq!(range, self.rounds[round as usize].1.shard(shard));
-                self.events.push((me, Event::Local(round, shard)));
+                self.events.push((me, Event::Local(round, shard, totals)));
             }
             Action::Compute(task) => self.events.push((me, Event::Compute(task))),
             Action::Send { to, head, payload } => {
@@ -166,6 +182,7 @@ impl<'a> Fleet<'a> {
                 let skewed = Bytes::from([&[0], &payload[..]].concat()).slice(1..);
                 self.events.extend(to.into_iter().map(|to| (to, Event::Chunk(me, head, skewed.clone()))));
             }
+            Action::Overflow { round, tensor } => host.overflows.push(self.rounds[round as usize].0 + tensor),
             Action::Finished { round, shard, parts } => {
                 host.unfinished -= usize::from(!parts.is_empty());
                 host.finished.push((round, shard));

@@ -132,12 +132,12 @@ impl Agent {
         let Some(exchanging) = &mut self.exchanging else { return false };
         let Some(action) = exchanging.exchange.poll() else { return false };
         match action {
-            Action::SumLocal { round, shard, range } => {
+            Action::SumLocal { round, shard, range, totals } => {
                 let ((Round { places, .. }, layout), seats) =
                     (&exchanging.rounds[&round], &exchanging.team.contributors);
                 let contributors: Vec<_> =
                     seats.iter().map(|&(_, rank, weight)| Contributor { rank, weight }).collect();
-                let partial = sum_local(layout, range, &contributors, |who, tensor| {
+                let partial = sum_local(layout, range, &contributors, totals, |who, tensor| {
                     world.arenas[self.workers[&seats[who].0].pid].tensor_at(places[tensor * seats.len() + who])
                 });
                 exchanging.exchange.handle_local(round, shard, partial);
@@ -149,6 +149,9 @@ impl Agent {
                     let chunk = Chunk { from: self.id, head, payload, resets };
                     world.send(self.machine, world.homes[peer], Event::Agent(peer, Input::Chunk(chunk)));
                 }
+            }
+            Action::Overflow { round, tensor } => {
+                self.host.handle_overflow(self.begun, exchanging.rounds[&round].0.signatures[tensor].clone());
             }
             Action::Finished { round, shard, parts } => {
                 let (Round { signatures, first_shard, extent, .. }, _) = &exchanging.rounds[&round];

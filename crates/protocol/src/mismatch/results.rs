@@ -1,0 +1,90 @@
+//! Mismatches that only a step's results show. Running the step again unchanged would never end them.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::{Kind, Mismatch};
+use crate::record::Record;
+use crate::tensor::Signature;
+use crate::{HostId, Rank, WorkerId};
+
+impl Mismatch {
+    /// The sum of `tensor` in the open attempt is too large for its type. Every member has added to it, and is named.
+    pub fn overflow(record: &Record, tensor: &Signature) -> Self {
+        let ranks: Vec<Rank> = (0..record.membership.len() as u32).map(Rank).collect();
+        let message = format!(
+            "the sum of {:?} over {} members is too large for {}; submit it in a wider type, or as floats",
+            tensor.name,
+            ranks.len(),
+            tensor.dtype.name()
+        );
+        let groups = vec![(tensor.form(), ranks.clone())];
+        Self { tensor: tensor.name.clone(), ..Self::of_results(record, Kind::Overflow, ranks, groups, message) }
+    }
+
+    /// The hosts of the open attempt have voted for results with these digests, which differ. If more than half of the
+    /// hosts agree, the members on the others are named. Otherwise all are.
+    pub fn different_results(record: &Record, digests: &BTreeMap<HostId, u64>) -> Self {
+        let mut sides: BTreeMap<u64, (Vec<&str>, Vec<Rank>)> = BTreeMap::new();
+        for (crew, ranks) in record.membership.ranked() {
+            let Some(digest) = digests.get(&crew.host.id) else { continue };
+            let (hosts, members) = sides.entry(*digest).or_default();
+            hosts.push(&crew.host.name);
+            members.extend(ranks.map(|rank| Rank(rank as u32)));
+        }
+        let mut sides = Vec::from_iter(sides);
+        sides.sort_by_key(|(_, (hosts, _))| Reverse(hosts.len()));
+        let has_majority = sides.first().is_some_and(|(_, (hosts, _))| 2 * hosts.len() > digests.len());
+        let named = &sides[usize::from(has_majority)..];
+        let mut ranks: Vec<Rank> = named.iter().flat_map(|(_, (_, ranks))| ranks).copied().collect();
+        ranks.sort_unstable();
+        let hosts: Vec<&str> = named.iter().flat_map(|(_, (hosts, _))| hosts).copied().collect();
+        let message = format!(
+            "hosts keep holding different results for the same step; check the memory and the network of {}",
+            hosts.join(", ")
+        );
+        let groups = sides.into_iter().map(|(digest, (_, ranks))| (format!("results {digest:016x}"), ranks)).collect();
+        Self::of_results(record, Kind::Results, ranks, groups, message)
+    }
+
+    fn of_results(
+        record: &Record,
+        kind: Kind,
+        ranks: Vec<Rank>,
+        groups: Vec<(String, Vec<Rank>)>,
+        message: String,
+    ) -> Self {
+        let members: Vec<WorkerId> = record.membership.workers().collect();
+        Self {
+            step: record.agreed.next(),
+            epoch: record.epoch(),
+            kind,
+            tensor: String::new(),
+            workers: ranks.iter().map(|rank| members[rank.0 as usize]).collect(),
+            ranks,
+            groups,
+            raised_on_all: false,
+            message,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mismatch::tests::record;
+
+    #[test]
+    fn hosts_whose_results_differ_from_a_majoritys_are_named_and_otherwise_all() {
+        let named = |digests: &[u64]| {
+            let record = record(&"A".repeat(digests.len()));
+            let hosts = record.membership.crews.iter().map(|crew| crew.host.id);
+            let mismatch = Mismatch::different_results(&record, &hosts.zip(digests.iter().copied()).collect());
+            Vec::from_iter(mismatch.ranks.iter().map(|rank| rank.0))
+        };
+        assert_eq!(named(&[7, 1, 7]), [1]);
+        assert_eq!(named(&[1, 7, 7, 7, 9]), [0, 4]);
+        assert_eq!(named(&[7, 1]), [0, 1]);
+        assert_eq!(named(&[7, 7, 1, 2]), [0, 1, 2, 3]);
+    }
+}
