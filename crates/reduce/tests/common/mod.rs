@@ -35,7 +35,10 @@ impl Job {
             let skew = rng.usize(..8);
             let mut bytes = vec![0; skew];
             for _ in 0..tensor.shape[0] {
-                let bits = element(tensor.dtype, rng.usize(..members * 2) == 0, rng);
+                let mut bits = element(tensor.dtype, rng.usize(..members * 2) == 0, rng);
+                if tensor.op == Op::Sum {
+                    bits = term_of_a_sum_that_fits(tensor.dtype, bits, members);
+                }
                 bytes.extend_from_slice(&bits.to_le_bytes()[..tensor.dtype.size()]);
             }
             Bytes::from(bytes).slice(skew..)
@@ -65,6 +68,15 @@ fn element(dtype: DType, odd: bool, rng: &mut Rng) -> u64 {
         DType::F32 => (value as f32).to_bits().into(),
         DType::F64 => value.to_bits(),
         DType::I32 | DType::I64 => rng.u64(..),
+    }
+}
+
+/// An integer sum that doesn't fit has no result, which a test of its own covers.
+fn term_of_a_sum_that_fits(dtype: DType, bits: u64, members: usize) -> u64 {
+    match dtype {
+        DType::I32 => (bits as i32 / members as i32) as u64,
+        DType::I64 => (bits as i64 / members as i64) as u64,
+        _ => bits,
     }
 }
 

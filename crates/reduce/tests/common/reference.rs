@@ -44,6 +44,11 @@ fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
     let terms: Vec<Term> = tree.iter().flatten().flatten().copied().collect();
     let divisor = if op == Op::Sum { 1 } else { terms.iter().map(|term| term.weight).sum() };
     let floats = terms.iter().map(|term| to_float(dtype, term.bits));
+    // Counts are halved until they add up to at most 1, or to a half if an f32 may round them.
+    let mut scale = if divisor > 1 << 24 { 0.5 } else { 1.0 };
+    for _ in (0..64).take_while(|power| 1 << power < divisor) {
+        scale /= 2.0;
+    }
     match (op, dtype) {
         (Op::Broadcast(root), _) => terms[root.0 as usize].bits,
         (Op::Gather, _) => terms.iter().fold(0, |bits, term| bits | term.bits),
@@ -52,8 +57,11 @@ fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
         (Op::Min | Op::Max, _) if floats.clone().any(f64::is_nan) => from_float(dtype, f64::NAN),
         (Op::Min, _) => from_float(dtype, floats.min_by(f64::total_cmp).unwrap()),
         (Op::Max, _) => from_float(dtype, floats.max_by(f64::total_cmp).unwrap()),
-        (_, DType::F64) => from_float(dtype, mean(tree, f64::from_bits, |count| count as f64, divisor)),
-        _ => from_float(dtype, mean(tree, |bits| to_float(dtype, bits) as f32, |count| count as f32, divisor).into()),
+        (_, DType::F64) => from_float(dtype, mean(tree, f64::from_bits, |count| count as f64 * scale, divisor)),
+        _ => {
+            let count = |count| count as f32 * scale as f32;
+            from_float(dtype, mean(tree, |bits| to_float(dtype, bits) as f32, count, divisor).into())
+        }
     }
 }
 
