@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import log
+from harness import local_rank, log
 
 
 def count_tokens(dtype, waits):
@@ -51,3 +51,21 @@ def average_the_least_floats():
 
 def test_the_mean_of_the_least_float_is_that_float(cluster):
     cluster.run(average_the_least_floats)
+
+
+def submit_under_colliding_names():
+    """As float64 sums without an axis, the two have signatures with the same 64-bit XXH3."""
+    name = ["opmphomkejjlfogl", "hjnicfkalcngpfla"][local_rank()]
+    with instep.join({}, lambda update: log("applied"), batch=1) as job:
+        step = next(job.steps())
+        step.submit(name, 1.0, "sum")
+        try:
+            step.advance()
+        except instep.MismatchError as error:
+            log("error", kind=error.kind)
+
+
+def test_two_names_with_one_short_hash_are_not_summed(cluster):
+    cluster.run(submit_under_colliding_names, hosts=1)
+    assert [event.kind for event in cluster.events("error")] == ["name"] * 2
+    assert not cluster.events("applied")

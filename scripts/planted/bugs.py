@@ -139,9 +139,9 @@ NO_AUDITS = [
 RESHAPE = [
     Edit(
         "protocol/src/tensor.rs",
-        "Self(XxHash3_64::oneshot(encoded_signature))",
+        "Self(strong_hash(encoded_signature))",
         "let Ok(it) = crate::decode::<Signature>(encoded_signature) else { return Self(0) };"
-        "Self(XxHash3_64::oneshot(&crate::encode(&(&it.name, it.dtype, it.op, it.bytes()))))",
+        "Self(strong_hash(&crate::encode(&(&it.name, it.dtype, it.op, it.bytes()))))",
     )
 ]
 

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use twox_hash::XxHash3_64;
 
 use crate::encode;
-use crate::tensor::{Key, Signature};
+use crate::tensor::{Key, Signature, strong_hash};
 
 /// Attempts that a signature stays unused before it may be forgotten, which bounds the catalogue when names change
 /// every step. Forgetting is always safe: whoever submits a key can say again what it stands for.
@@ -15,7 +14,7 @@ const IDLE_ATTEMPTS: u64 = 16;
 #[derive(Clone, Debug)]
 pub struct Listing {
     pub signature: Arc<Signature>,
-    pub name_hash: u64,
+    pub name_hash: u128,
     /// Its share of a round's payload and table.
     pub payload: u64,
     pub table: u64,
@@ -32,7 +31,7 @@ impl Catalogue {
     pub fn insert(&mut self, signature: Arc<Signature>) {
         let encoded = encode(&signature);
         let listing = Listing {
-            name_hash: XxHash3_64::oneshot(signature.name.as_bytes()),
+            name_hash: strong_hash(signature.name.as_bytes()),
             payload: signature.padded_bytes(),
             table: encoded.len() as u64,
             used: self.attempts,

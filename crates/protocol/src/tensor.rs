@@ -3,8 +3,8 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
-use twox_hash::XxHash3_64;
 
 use crate::Rank;
 
@@ -111,11 +111,19 @@ impl<Name: Serialize> Signature<Name> {
 pub const ALIGN: u64 = 16;
 
 /// A signature's number in the catalogue: the hash of its encoding, so it needs no agreement and can't go stale.
+///
+/// Tensors with one key are summed unseen, so it is half of a SHA-256, for which nobody can find two signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct Key(#[serde(with = "postcard::fixint::le")] pub u128);
 
 impl Key {
     pub fn of(encoded_signature: &[u8]) -> Self {
-        Self(XxHash3_64::oneshot(encoded_signature))
+        Self(strong_hash(encoded_signature))
     }
+}
+
+/// The first half of a SHA-256.
+pub(crate) fn strong_hash(bytes: &[u8]) -> u128 {
+    let digest = Sha256::digest(bytes);
+    u128::from_le_bytes(std::array::from_fn(|index| digest[index]))
 }

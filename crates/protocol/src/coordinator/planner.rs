@@ -135,7 +135,7 @@ mod tests {
     /// The KiB in each round, for tensors that are each given as their lead in milliseconds and their KiB.
     fn sizes(tensors: impl IntoIterator<Item = (u64, u64)>, spacing: u64) -> Vec<u64> {
         let tensor =
-            |(lead, size): (u64, u64)| Tensor { key: Key(lead), lead: ms(lead), payload: size << 10, table: 1 };
+            |(lead, size): (u64, u64)| Tensor { key: Key(lead.into()), lead: ms(lead), payload: size << 10, table: 1 };
         let tensors: Vec<Tensor> = tensors.into_iter().map(tensor).collect();
         cut(&tensors, ms(spacing)).iter().map(|round| round.extent.payload >> 10).collect()
     }

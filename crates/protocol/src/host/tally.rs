@@ -26,7 +26,7 @@ pub struct Tally {
     slots: Vec<Slot>,
     /// For each slot, where each seat has put the tensor.
     places: Vec<u64>,
-    names: FxHashMap<u64, Key>,
+    names: FxHashMap<u128, Key>,
     /// How many tensors each seat has submitted.
     counts: Vec<usize>,
     repeats: Vec<(usize, Key)>,

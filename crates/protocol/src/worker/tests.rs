@@ -190,7 +190,7 @@ impl Script {
     }
 
     fn wait(&mut self, key: u64) -> Result<Poll<()>, Error> {
-        self.worker.poll_result(&mut self.process, Key(key))
+        self.worker.poll_result(&mut self.process, Key(key.into()))
     }
 
     #[track_caller]
@@ -220,7 +220,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
 }
 
 fn load(step: u64, healing: bool) -> ToWorker<Key> {
-    ToWorker::Load { step: Step(step), model: 0, image: Key(step), healing }
+    ToWorker::Load { step: Step(step), model: 0, image: Key(step.into()), healing }
 }
 
 fn apply(attempt: u64, step: u64, before: u64) -> ToWorker<Key> {
@@ -228,7 +228,7 @@ fn apply(attempt: u64, step: u64, before: u64) -> ToWorker<Key> {
 }
 
 fn apply_with(attempt: u64, step: u64, saved: SavedHash, hash_now: bool) -> ToWorker<Key> {
-    let rounds = vec![Key(step)];
+    let rounds = vec![Key(step.into())];
     ToWorker::Apply { attempt: id(attempt), step: Step(step), epoch: Epoch(1), saved, hash_now, rounds }
 }
 

@@ -204,8 +204,9 @@ impl Process for Simulated<'_> {
         let Self { id, user, world } = self;
         let StepResults { attempt, step, epoch, rounds, replayed } = results;
         let tensors: Vec<_> = rounds.iter().flat_map(read_round).collect();
-        let update =
-            tensors.iter().fold(step.0, |sum, (signature, data)| sum.wrapping_add(part_hash(signature.key().0, data)));
+        let update = tensors
+            .iter()
+            .fold(step.0, |sum, (signature, data)| sum.wrapping_add(part_hash(signature.key().0 as u64, data)));
         user.state.apply(update);
         user.drifted_as_learner &= replayed;
         if !replayed {
