@@ -52,12 +52,16 @@ def test_a_refused_step_may_be_ended_with_a_buffer_that_was_never_submitted(clus
 
 def ask_for_too_much(join, upcoming):
     resource.setrlimit(resource.RLIMIT_DATA, (2 << 30, 2 << 30))
+    job = None
     try:
         with instep.join({}, id, **join) as job:
             next(job.steps())
             job.upcoming(upcoming)
     except instep.UsageError as error:
         log("refused", message=str(error))
+    if job is None:
+        # The launcher takes a worker that never joins for a mistake.
+        instep.join({}, id, batch=1).close()
 
 
 @pytest.mark.parametrize(
