@@ -136,22 +136,22 @@ def test_a_bad_ledger_first_meets_a_host_that_left_long_ago(cluster, damage, min
 
 @pytest.mark.parametrize("damage", ["old", "empty"])
 @pytest.mark.parametrize("dropped", ["killed", "paused"])
-def test_a_bad_ledger_first_meets_most_hosts_but_not_the_one_that_carried_on(cluster, damage, dropped):
-    start(cluster, 3, 1, ARGS)
-    coordinator, (*most, last) = cluster.coordinators[0], cluster.hosts
+def test_a_bad_ledger_first_meets_most_hosts_but_not_those_that_carried_on(cluster, damage, dropped):
+    start(cluster, 5, 1, ARGS)
+    coordinator, most, last = cluster.coordinators[0], cluster.hosts[:3], cluster.hosts[3:]
     back_up(cluster, coordinator)
-    cluster.wait_status(lambda status: len(status["members"]) == 3, "three members")
+    cluster.wait_status(lambda status: len(status["members"]) == 5, "five members")
     for host in most:
         host.kill() if dropped == "killed" else host.pause()
     step_on(cluster, 30)
-    kill(coordinator, last)
+    kill(coordinator, *last)
     spoil(coordinator, damage)
     restart(coordinator)
     for host in most:
         host.start() if dropped == "killed" else host.resume()
     time.sleep(5)
-    restart(last)
-    step_on(cluster, members=3)
+    restart(*last)
+    step_on(cluster, members=5)
     stop_and_check(cluster)
 
 
@@ -232,8 +232,10 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
     rescued = cluster.host(train, 1, ARGS, dir=cluster.dir / "rescued")
     if damage in ("empty", "corrupt") and coordinator == "killed":
         give_up_hosts(cluster, needed=1, last=2)
-    step_on(cluster)
-    stop_and_check(cluster, rescued)
+    # A commit needs a second disk. This one has none of the data.
+    empty = cluster.host(train, 1, ARGS)
+    step_on(cluster, members=2)
+    stop_and_check(cluster, rescued, empty)
 
 
 def test_a_step_that_only_a_dying_host_saved_does_not_hold_up_the_other_disk(cluster):
@@ -248,9 +250,10 @@ def test_a_step_that_only_a_dying_host_saved_does_not_hold_up_the_other_disk(clu
     time.sleep(0.2)
     kill(first, second)
     spoil(second, "empty")
-    first.start()
-    step_on(cluster)
-    stop_and_check(cluster, first)
+    # A commit needs a second disk. This one has none of the data.
+    restart(first, second)
+    step_on(cluster, members=2)
+    stop_and_check(cluster)
 
 
 @pytest.mark.parametrize("damage", ["old", "empty"])

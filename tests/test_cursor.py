@@ -7,7 +7,7 @@ from chronicle import kill, marks, results, start, step_on, stop_and_check, trai
 
 
 def churn(cluster) -> None:
-    """Loses a host in the middle of a step, then another, and takes both back."""
+    """Loses a host in the middle of a step, then another, and takes both back. It needs `--copies 1`."""
     for host in cluster.hosts[:2]:
         host.kill()
         step_on(cluster, 3)
@@ -17,7 +17,7 @@ def churn(cluster) -> None:
 
 
 def test_with_a_batch_a_lost_workers_samples_are_owed_and_handed_out_first(cluster):
-    start(cluster, args={"batch": 5})
+    start(cluster, args={"batch": 5}, copies=1)
     churn(cluster)
     stop_and_check(cluster)
     receipts = cluster.events("receipt")
@@ -28,7 +28,7 @@ def test_with_a_batch_a_lost_workers_samples_are_owed_and_handed_out_first(clust
 
 @pytest.mark.parametrize("global_batch", [1, 4, 13])
 def test_a_global_batch_is_exact_whatever_the_membership(cluster, global_batch):
-    start(cluster, args={"global_batch": global_batch})
+    start(cluster, args={"global_batch": global_batch}, copies=1)
     churn(cluster)
     stop_and_check(cluster)
     assert {count for count, _, _ in results(cluster.events("applied"))} == {global_batch}
@@ -37,7 +37,7 @@ def test_a_global_batch_is_exact_whatever_the_membership(cluster, global_batch):
 
 @pytest.mark.parametrize("pace", [{"batch": 3}, {"global_batch": 11}], ids=["batch", "global_batch"])
 def test_finite_samples_end_the_job_with_each_consumed_once(cluster, pace):
-    start(cluster, args={"samples": 5003, "compute_s": 0.2} | pace)
+    start(cluster, args={"samples": 5003, "compute_s": 0.2} | pace, copies=1)
     churn(cluster)
     kill(*cluster.coordinators, *cluster.hosts)
     chronicle.restart(*cluster.coordinators, *cluster.hosts)

@@ -37,7 +37,7 @@ def test_a_spare_outlasts_the_first_loop_and_the_exit_of_the_only_member(cluster
 
 @pytest.mark.parametrize("has_steps_left", [False, True])
 def test_a_worker_that_is_away_when_the_others_finish_and_take_their_disks_away(cluster, has_steps_left):
-    cluster.coordinator()
+    cluster.coordinator(copies=1)
     loops = [5, 90 if has_steps_left else 80]
     late = cluster.host(count, 1, {"loops": loops, "waits_between": True, "timeout": 16})
     other = cluster.host(count, 1, {"loops": [5, 80], "waits_between": True})

@@ -36,6 +36,14 @@ fn holds(scenario: Scenario, sights: &[Sight]) -> BTreeSet<Sight> {
     checked.seen
 }
 
+/// For faults that leave one of the two hosts alone. With `--copies 1` it must finish the job. With two copies it may
+/// wait for a second host for ever, and must break no rule.
+fn holds_with_one_host_left(scenario: Scenario, sights: &[Sight]) {
+    holds(Scenario { copies: Some(1), ..scenario }, sights);
+    let checked = scenario.check(THREADS);
+    assert!(checked.broken.is_empty(), "{checked:?}");
+}
+
 fn breaks(flaw: Flaw, scenario: Scenario, rule: Rule) {
     let moves = Scenario { flaw: Some(flaw), ..scenario }.find_breach(rule);
     println!("{flaw:?} breaks {rule:?} in {} moves", moves.expect("the flaw went unnoticed").len());
@@ -54,17 +62,17 @@ fn a_cold_standby_takes_over_from_a_leader_that_goes_on() {
 
 #[test]
 fn a_host_is_lost() {
-    holds(steps(2, CRASH), &[Sight::GradientsCarried, Sight::SamplesOwed]);
+    holds_with_one_host_left(steps(2, CRASH), &[Sight::GradientsCarried, Sight::SamplesOwed]);
 }
 
 #[test]
 fn a_host_is_lost_under_a_global_batch() {
-    holds(Scenario { pace: GLOBAL_BATCH, ..steps(2, CRASH) }, &[]);
+    holds_with_one_host_left(Scenario { pace: GLOBAL_BATCH, ..steps(2, CRASH) }, &[]);
 }
 
 #[test]
 fn a_live_host_is_removed_for_its_silence() {
-    holds(steps(2, SILENCE), &[Sight::GradientsCarried, Sight::SamplesOwed]);
+    holds_with_one_host_left(steps(2, SILENCE), &[Sight::GradientsCarried, Sight::SamplesOwed]);
 }
 
 #[test]
@@ -90,7 +98,7 @@ fn a_slow_disk_stays_a_witness_if_there_would_be_fewer_than_copies() {
 
 #[test]
 fn a_host_is_lost_and_a_timer_overtakes_saving() {
-    holds(steps(1, Faults { stalls: 1, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
+    holds_with_one_host_left(steps(1, Faults { stalls: 1, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
 }
 
 #[test]
@@ -122,31 +130,37 @@ fn all_lose_power_and_the_ledger_comes_back_at_any_length() {
 
 #[test]
 fn all_lose_power_after_a_removal() {
-    holds(steps(1, Faults { blackouts: 1, ..SILENCE }), &[Sight::StepRecovered, Sight::WitnessDropped]);
+    holds_with_one_host_left(
+        steps(1, Faults { blackouts: 1, ..SILENCE }),
+        &[Sight::StepRecovered, Sight::WitnessDropped],
+    );
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn a_removed_host_misses_its_verdict() {
-    holds(steps(1, Faults { reconnects: 1, ..SILENCE }), &[Sight::SamplesOwed]);
+    holds_with_one_host_left(steps(1, Faults { reconnects: 1, ..SILENCE }), &[Sight::SamplesOwed]);
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn a_host_is_removed_around_a_takeover() {
-    holds(steps(1, Faults { silences: 1, ..TAKEOVER }), &[Sight::CommitFenced, Sight::SamplesOwed]);
+    holds_with_one_host_left(steps(1, Faults { silences: 1, ..TAKEOVER }), &[Sight::CommitFenced, Sight::SamplesOwed]);
 }
 
 #[test]
 #[ignore = "over a million states"]
 fn a_host_is_lost_and_many_timers_overtake_saving() {
-    holds(steps(1, Faults { stalls: 2, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
+    holds_with_one_host_left(steps(1, Faults { stalls: 2, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
 }
 
 #[test]
 #[ignore = "a job is finished after each of many thousand blackouts"]
 fn the_job_finishes_after_a_removal_and_a_blackout() {
-    holds(Scenario { resumes: true, ..steps(1, Faults { blackouts: 1, ..SILENCE }) }, &[Sight::WitnessDropped]);
+    holds_with_one_host_left(
+        Scenario { resumes: true, ..steps(1, Faults { blackouts: 1, ..SILENCE }) },
+        &[Sight::WitnessDropped],
+    );
 }
 
 #[test]
@@ -191,7 +205,11 @@ fn not_waiting_for_every_witness_gives_false_receipts() {
 
 #[test]
 fn carrying_gradients_of_other_samples_skips_some() {
-    breaks(Flaw::CarryAnything, Scenario { pace: GLOBAL_BATCH, ..steps(1, CRASH) }, Rule::SamplesMatchTheCursor);
+    breaks(
+        Flaw::CarryAnything,
+        Scenario { pace: GLOBAL_BATCH, copies: Some(1), ..steps(1, CRASH) },
+        Rule::SamplesMatchTheCursor,
+    );
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn a_snapshot_whose_only_copy_cannot_be_read_is_taken_again() {
 
 #[test]
 fn a_lost_copy_is_replaced_although_a_member_that_nobody_can_replace_dies_while_it_writes() {
-    Setup { hosts: 4, min_workers: 4, copies: 2, ..Setup::default() }.play(|job| {
+    Setup { hosts: 5, min_workers: 5, copies: 2, ..Setup::default() }.play(|job| {
         job.run_steps(5);
         let old = job.snapshot();
         let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
@@ -132,7 +132,7 @@ fn a_lost_copy_is_replaced_although_a_member_that_nobody_can_replace_dies_while_
         job.power_off_host(1);
         job.power_off_host(2);
         job.release(writes);
-        job.expect_within(secs(8), "the last member has saved a snapshot", |job| job.snapshot() > old);
+        job.expect_within(secs(8), "the last members have saved a snapshot", |job| job.snapshot() > old);
         job.settle();
     });
 }
@@ -184,15 +184,15 @@ fn nothing_is_committed_with_one_copy_on_a_member_that_nothing_reaches() {
 
 #[test]
 fn a_spare_that_is_cut_off_keeps_its_snapshot_for_half_a_minute_while_steps_go_on() {
-    Setup { hosts: 1, spares: 1, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, spares: 1, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));
         let order = job.intercept("the order to copy a snapshot", is_copy_of_snapshot);
-        job.cut(&[Node::Host(0)], &[Node::Host(1)]);
+        job.cut(&[Node::Host(0), Node::Host(1)], &[Node::Host(2)]);
         job.release(order);
         let (old, before) = (job.snapshot(), job.committed());
         job.expect_throughout(secs(29), "the older snapshot is kept", |job| job.snapshot() == old);
         assert!(job.committed() > before + 150);
-        // The spare can't rebuild the newer steps, so the job survives no lost disk either way.
+        // The spare can't rebuild the newer steps, so the job survives one lost disk either way.
         job.expect_within(secs(10), "the log has stopped growing", |job| job.snapshot() > old);
         job.settle();
     });
@@ -216,7 +216,7 @@ fn a_last_snapshot_with_one_copy_never_replaces_steps_that_all_have_two() {
 
 #[test]
 fn steps_that_wait_for_a_snapshot_do_not_wait_for_ever_for_a_spare_that_is_cut_off() {
-    for (hosts, finish) in [(1, Finish::Commit), (2, Finish::Advance)] {
+    for (hosts, finish) in [(2, Finish::Commit), (2, Finish::Advance)] {
         Setup { hosts, spares: 1, finish, timings: 1, ..Setup::default() }.play(|job| {
             job.run_for(secs(3));
             // No copy counts after a restart, so the next commit needs a new snapshot.
@@ -234,10 +234,10 @@ fn steps_that_wait_for_a_snapshot_do_not_wait_for_ever_for_a_spare_that_is_cut_o
 
 #[test]
 fn a_snapshot_waits_for_a_spare_that_is_silent_for_a_moment() {
-    Setup { hosts: 1, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));
         let order = job.intercept("the order to copy a snapshot", is_copy_of_snapshot);
-        let pause = job.pause_host(1);
+        let pause = job.pause_host(2);
         job.release(order);
         let (old, before) = (job.snapshot(), job.committed());
         job.expect_throughout(secs(2), "the older snapshot is kept", |job| job.snapshot() == old);

@@ -50,7 +50,7 @@ fn a_host_that_was_away_at_the_end_stops_and_no_data_is_called_lost() {
 
 #[test]
 fn a_spare_that_was_paused_at_the_end_is_not_admitted_without_the_last_state() {
-    Setup { hosts: 1, spares: 1, last_step: Some(40), ..Setup::default() }.play(|job| {
+    Setup { hosts: 1, spares: 1, copies: 1, last_step: Some(40), ..Setup::default() }.play(|job| {
         job.run_until_committed(20);
         let pause = job.pause_host(1);
         let news = job.hold(|request| matches!(request, Request::ToHost { host: 1, .. }));

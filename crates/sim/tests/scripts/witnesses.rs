@@ -5,12 +5,23 @@ use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
+/// Kills these hosts. Their disks fill up first, since a host goes on alone only if it knows that no other can keep a
+/// copy. From the call on, those disks take no further record or piece.
+fn drop_hosts(job: &mut Script, hosts: &[usize]) {
+    let faults: Vec<_> = hosts.iter().map(|host| job.fill_disk(*host)).collect();
+    job.run_until("they are no witnesses", |job| {
+        hosts.iter().all(|host| job.ledger().commit.quorums.all().all(|set| !set.contains(&job.disk_id(*host))))
+    });
+    hosts.iter().for_each(|host| job.kill_host(*host));
+    faults.into_iter().for_each(|fault| job.end(fault));
+}
+
 /// The `dropped` hosts are killed, the rest commit ten steps, and then everything stops. Returns the ledger as the
 /// dropped hosts left it.
 fn commit_without(job: &mut Script, dropped: &[usize]) -> LedgerBackup {
     job.run_steps(3);
-    dropped.iter().for_each(|host| job.kill_host(*host));
     let backup = job.back_up_ledger();
+    drop_hosts(job, dropped);
     job.run_steps(10);
     job.black_out();
     backup
@@ -106,7 +117,7 @@ fn a_witness_of_a_shorter_history_stops_the_job() {
 
 #[test]
 fn a_host_keeps_its_promise_across_a_restart() {
-    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, copies: 1, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         let pause = job.pause_coordinator(0);
         job.run_for(secs(1));
@@ -291,7 +302,7 @@ fn later_pieces_show_that_the_ledger_is_behind_although_it_does_not_name_their_d
         let (ledger, agreed) = (job.back_up_ledger(), job.ledger().agreed);
         job.start_host(3);
         job.run_for(secs(5));
-        job.kill_host(0);
+        drop_hosts(job, &[0]);
         job.run_steps(10);
         job.black_out();
         [0, 3].into_iter().for_each(|host| job.damage_disk(host, |disk| (disk.record, disk.promised) = (None, None)));
@@ -323,7 +334,7 @@ fn later_pieces_stop_the_job_although_every_named_witness_answers_with_an_old_re
         let (ledger, disk) = (job.back_up_ledger(), job.back_up_disk(0));
         job.start_host(3);
         job.run_for(secs(5));
-        job.kill_host(0);
+        drop_hosts(job, &[0]);
         job.run_steps(10);
         job.black_out();
         job.damage_disk(3, |disk| (disk.record, disk.promised) = (None, None));
