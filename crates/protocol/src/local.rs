@@ -211,6 +211,8 @@ pub enum ToWorker<B> {
     KeptGivingUp {
         times: u32,
     },
+    /// It is due to leave, and the steps that it has applied can't be committed for now. It waits for them no longer.
+    StopWaiting,
 }
 
 /// Where a job has finished.
@@ -277,6 +279,7 @@ impl<B> ToWorker<B> {
             Self::GivenUp(kept) => ToWorker::GivenUp(kept),
             Self::KeptGivingUp { times } => ToWorker::KeptGivingUp { times },
             Self::Progress => ToWorker::Progress,
+            Self::StopWaiting => ToWorker::StopWaiting,
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,

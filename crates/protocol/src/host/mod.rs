@@ -246,7 +246,7 @@ impl Host {
                 let known = keys.iter().filter_map(|key| self.catalogue.get(*key));
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
-            ToHost::Progress => self.pass_on(&ToWorker::Progress, |_| true),
+            ToHost::Progress => self.handle_progress(),
             ToHost::Order(order) => {
                 self.saving = Some(Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order));
             }

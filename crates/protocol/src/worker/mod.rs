@@ -90,6 +90,8 @@ pub struct Worker<B> {
     /// Why the last loop ended, until another begins.
     ended: Option<Ending>,
     notice_reported: bool,
+    /// The agent has said that the worker, which is due to leave, is not to wait for commits any longer.
+    has_stopped_waiting: bool,
     /// The job has finished, and its state can't be had.
     missed_end: Option<JobEnd>,
     /// The agent has been told since then that the loop goes further than the job did.
@@ -113,6 +115,7 @@ impl<B> Default for Worker<B> {
             ending: None,
             ended: None,
             notice_reported: false,
+            has_stopped_waiting: false,
             missed_end: None,
             resume_reported: false,
             transfer_reports: 0,
@@ -128,6 +131,7 @@ impl<B> Worker<B> {
             ToWorker::Committed(step) => self.receipts.handle_committed(step),
             ToWorker::GivenUp(kept) => self.give_up_after(kept),
             ToWorker::Progress => self.transfer_reports += 1,
+            ToWorker::StopWaiting => self.has_stopped_waiting = true,
             message => self.inbox.push_back(message),
         }
     }
@@ -180,9 +184,13 @@ impl<B> Worker<B> {
         if self.receipts.is_empty() && (self.replica.is_wrong() || self.applied() <= self.committed()) {
             return Ok(Poll::Ready(()));
         }
+        if self.has_stopped_waiting {
+            return Err(Error::LeftWithoutVerdict(self.applied()).into());
+        }
         if self.flush_reported.replace(self.applied()) != Some(self.applied()) {
             process.send(ToAgent::Flush)?;
         }
+        self.report_notice(process)?;
         // The commit may be waiting for a snapshot of this very state.
         // Its host offers it for one only once it has passed any check that is due.
         let applied = self.applied();
@@ -260,8 +268,6 @@ impl<B> Worker<B> {
         let done = is_the_jobs && until.is_some_and(|until| self.applied() >= until);
         if let Some(ending) = self.ending.or(done.then_some(Ending::Finished)) {
             if self.poll_committed(process)?.is_pending() {
-                // It applies nothing more, and so must not be admitted.
-                self.report_notice(process)?;
                 return Ok(Next::Pending);
             }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
@@ -354,7 +360,8 @@ impl<B> Worker<B> {
         Ok(Poll::Pending)
     }
 
-    /// If what the worker waits for can't be saved, the leader must know that it is due to leave.
+    /// If what the worker waits for can't be saved, the leader must know that it is due to leave. It applies nothing
+    /// more, and so must not be admitted either.
     fn report_notice<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
         if process.has_notice() && !std::mem::replace(&mut self.notice_reported, true) {
             process.send(ToAgent::Noticed)?;

@@ -27,6 +27,26 @@ fn workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agr
 }
 
 #[test]
+fn a_worker_that_has_used_advance_obeys_its_notice_while_nothing_can_be_saved() {
+    for flushes in [false, true] {
+        Setup { hosts: 2, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            job.fill_disk(0);
+            job.fill_disk(1);
+            if flushes {
+                job.make_flush(0, 0);
+            }
+            job.run_for(secs(1));
+            assert!(job.applied_on(0)[0].0 > job.committed());
+            job.give_worker_notice(0, 0);
+            job.expect_throughout(secs(2), "it waits at first", |job| job.count("verdicts not waited for") == 0);
+            job.expect_within(secs(5), "it has left", |job| job.count("verdicts not waited for") == 1);
+            job.settle();
+        });
+    }
+}
+
+#[test]
 fn a_learner_that_is_admitted_as_it_begins_to_flush_does_not_hold_the_repair_up() {
     let setup = Setup { hosts: 1, spares: 1, copies: 1, finish: Finish::Advance, compute: ms(15), ..Setup::default() };
     setup.play(|job| {

@@ -59,6 +59,16 @@ impl Worker {
         }
     }
 
+    /// Nor does it wait for ever for the steps that it has applied with `advance`.
+    pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
+        let is_detained = self.going && self.waits_for_commit();
+        self.flush_stalled_since = is_detained.then(|| self.flush_stalled_since.unwrap_or(cx.now));
+        if self.flush_stalled_since.is_some_and(|since| cx.since(since) >= crate::notice::patience(&cx.record)) {
+            self.is_flushing = false;
+            cx.tell(serial, ToWorker::StopWaiting);
+        }
+    }
+
     pub(super) fn end(&mut self, cx: &mut Context, serial: Serial, ending: Ending) {
         if !std::mem::replace(&mut self.ended, true) {
             cx.tell(serial, ToWorker::End(ending));
@@ -67,6 +77,12 @@ impl Worker {
 }
 
 impl Host {
+    /// The leader says that the bytes which the job waits for are moving.
+    pub(in crate::host) fn handle_progress(&mut self) {
+        self.workers.values_mut().for_each(|worker| worker.flush_stalled_since = None);
+        self.pass_on(&ToWorker::Progress, |_| true);
+    }
+
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
         let current = worker.sent == Some(cx.record.agreed);

@@ -20,6 +20,7 @@ impl Worker {
         let step = step.min(cx.committed.step);
         if self.confirmed < step {
             self.confirmed = step;
+            self.flush_stalled_since = None;
             self.is_flushing &= self.given > Some(self.confirmed);
             cx.tell(serial, ToWorker::Committed(self.confirmed));
         }

@@ -70,6 +70,8 @@ pub struct Worker {
     ended: bool,
     /// Since when it has been due to leave, and held by a verdict that waits for a commit record.
     detained_since: Option<Time>,
+    /// Since when it has been due to leave, and in a flush in which nothing has been committed or saved.
+    flush_stalled_since: Option<Time>,
     missed_end: MissedEnd,
     /// It has been told that it has drifted too often.
     pub given_up: bool,
@@ -326,6 +328,7 @@ impl Host {
             self.settle_dropped(serial, worker, member);
             self.feed(serial, worker, member);
             worker.release_if_detained(&mut self.cx, serial);
+            worker.end_stalled_flush(&mut self.cx, serial);
             self.offer(serial, worker, &mut crews);
             self.see_off(serial, worker, member);
         }
