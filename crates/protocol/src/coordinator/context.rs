@@ -9,6 +9,7 @@ use twox_hash::XxHash3_64;
 use super::action::{Action, Config, StoreRequest};
 use super::decisions::Decisions;
 use super::durability::StoreHealth;
+use super::durability::lone_disk::LoneDisk;
 use super::durability::retention::{Holds, Room};
 use super::fleet::{Fleet, Peer};
 use super::store_calls::{OnFailure, StoreCalls};
@@ -32,6 +33,7 @@ pub struct Context {
     pub store_calls: StoreCalls,
     pub holds: Holds,
     pub room: Room,
+    pub lone_disk: LoneDisk,
     /// The nonce of the last fence that this process sent to a store, which a ledger may have lost.
     pub last_fence: Option<u64>,
     pub decisions: Decisions,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::durability::{Protection, retention};
+use super::durability::{Protection, lone_disk, retention};
 use super::leader::Leader;
 use super::{Context, Coordinator, Role, finish, liveness, moving};
 use crate::clock::ms;
@@ -147,7 +147,10 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         ));
     }
     if let Some(reason) = saving {
-        return Some(reason);
+        // One more copy would not be enough for another step.
+        let lacks_workers = present_workers(cx) < record.min_members() && !record.is_over();
+        let is_both = lacks_workers && !record.finished && lone_disk::Wait::of(cx).is_some();
+        return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
     }
     if finish::is_at_an_end(cx) || record.is_over() {
         return None;
@@ -157,22 +160,17 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         if !is_stalled && cx.committed.step < record.agreed {
             return None;
         }
-        let present: usize = cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum();
-        let (members, least) = (record.membership.len(), record.min_members());
         if let Some(trouble) = cx.store_access_trouble().filter(|_| record.commit.snapshot.is_none()) {
             return Some(trouble);
         }
+        let present = present_workers(cx);
         let has_founder = cx.fleet.awake(cx.now).any(|(_, roster)| roster.founder.is_some());
         if record.commit.snapshot.is_none() && present > 0 && !has_founder {
             return Some(format!(
                 "workers: {present} have joined, and a new job takes its first state from one with LOCAL_RANK 0"
             ));
         }
-        return Some(format!(
-            "workers: {members} of at least {least} are members, {} are on their way{}",
-            present.saturating_sub(members),
-            leader.failed_downloads.describe_downloads(cx)
-        ));
+        return Some(awaited_workers(cx, leader));
     };
     if cx.since(leader.last_commit) < ms(500) {
         return None;
@@ -207,6 +205,20 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     let exchanging = peers().filter(|(_, peer)| peer.is_some_and(|peer| peer.beat.stage == Stage::Network));
     let held = some_of(exchanging.map(|(crew, _)| &*crew.host.name)).map(|hosts| format!("the network, at {hosts}"));
     Some(held.unwrap_or_else(|| "members to agree on their tensors".into()))
+}
+
+/// Members and learners, on hosts that are heard.
+fn present_workers(cx: &Context) -> usize {
+    cx.fleet.awake(cx.now).map(|(_, roster)| roster.alive.len()).sum()
+}
+
+fn awaited_workers(cx: &Context, leader: &Leader) -> String {
+    let (members, least) = (cx.record.membership.len(), cx.record.min_members());
+    format!(
+        "workers: {members} of at least {least} are members, {} are on their way{}",
+        present_workers(cx).saturating_sub(members),
+        leader.failed_downloads.describe_downloads(cx)
+    )
 }
 
 pub fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {

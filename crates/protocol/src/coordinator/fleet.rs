@@ -1,6 +1,6 @@
 //! The hosts that have a link to this coordinator, members or not, and the last that each said about itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Action;
@@ -10,7 +10,7 @@ use crate::message::{Heartbeat, Hello, Roster, Sink};
 use crate::piece::ObjectName;
 use crate::record::Record;
 use crate::transfer::Activity;
-use crate::{Epoch, HostId, Time};
+use crate::{DiskId, Epoch, HostId, Time};
 
 /// A host that has been silent for this long is no longer described as being here.
 pub const GONE: Duration = ms(3_000);
@@ -106,6 +106,8 @@ impl Peer {
 #[derive(Clone, Debug, Default)]
 pub struct Fleet {
     peers: BTreeMap<HostId, Peer>,
+    /// The disks whose hosts have said goodbye, and have not connected since. It outlasts their links, and the term.
+    departed: BTreeSet<DiskId>,
 }
 
 impl Fleet {
@@ -127,7 +129,24 @@ impl Fleet {
             store: StoreAccess::Unchecked,
             is_store_failure_logged: false,
         };
+        self.departed.remove(&peer.info().id.disk);
         self.peers.insert(peer.info().id, peer);
+    }
+
+    pub fn handle_goodbye(&mut self, now: Time, host: HostId) {
+        if let Some(peer) = self.peers.get_mut(&host) {
+            peer.goodbye.get_or_insert(now);
+            self.departed.insert(host.disk);
+        }
+    }
+
+    pub fn has_departed(&self, disk: DiskId) -> bool {
+        self.departed.contains(&disk)
+    }
+
+    /// Forgets the goodbyes of the other disks.
+    pub fn retain_departed(&mut self, is_kept: impl Fn(&DiskId) -> bool) {
+        self.departed.retain(is_kept);
     }
 
     pub fn remove(&mut self, host: HostId) {

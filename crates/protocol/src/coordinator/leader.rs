@@ -8,7 +8,7 @@ use super::Context;
 use super::admission::{self, Admission};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
-use super::durability::{Durability, Protection, Snapshots};
+use super::durability::{Durability, Protection, Snapshots, lone_disk};
 use super::finish;
 use super::fleet::Peer;
 use super::inquest::Inquest;
@@ -131,7 +131,7 @@ impl Leader {
                 peer.take_roster(cx.now, *roster);
             }
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
-            ToLeader::Goodbye => peer.goodbye = peer.goodbye.or(Some(cx.now)),
+            ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
             ToLeader::Report(attempt, report) if attempt == cx.record.attempt => self.handle_report(cx, host, report),
             ToLeader::Signatures(signatures) => {
                 signatures.into_iter().for_each(|signature| self.catalogue.insert(signature));
@@ -179,7 +179,8 @@ impl Leader {
 
     /// Whether there is nothing that an operator could have to give up.
     pub fn has_all_it_needs(&self, cx: &Context) -> bool {
-        Self::has_state(cx) && !self.durability.lacks_witnesses()
+        let lacks_second_host = lone_disk::Wait::of(cx).is_some_and(|wait| wait.is_for_absent_hosts());
+        Self::has_state(cx) && !self.durability.lacks_witnesses() && !lacks_second_host
     }
 
     fn handle_report(&mut self, cx: &mut Context, host: HostId, report: Report) {

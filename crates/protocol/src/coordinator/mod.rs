@@ -335,6 +335,8 @@ impl Coordinator {
         let Record { term, agreed, .. } = cx.record;
         cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
         cx.fleet.begin_term(cx.now);
+        cx.lone_disk = Default::default();
+        cx.lone_disk.is_accepted = start.outcome.is_some();
         cx.config.store.clone_from(&start.store);
         self.remembered = None;
         self.role = Role::Leading(Box::new(Leader::new(cx, start, began)));

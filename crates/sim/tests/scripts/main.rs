@@ -7,6 +7,7 @@ mod failover;
 mod fallback;
 mod later_pieces;
 mod learners;
+mod lone_disk;
 mod lost_data;
 mod lost_store;
 mod membership;

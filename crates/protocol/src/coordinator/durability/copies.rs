@@ -1,7 +1,8 @@
 //! How many copies the snapshot and the log need without a store, and how many are left.
 //!
 //! Nothing is released until its replacement is as safe. A step is committed, and a snapshot replaces the one before,
-//! only when each part has `--copies` copies, or one on each *replica host* if those are fewer.
+//! only when each part has `--copies` copies, or one on each *replica host* if those are fewer. A single copy
+//! is enough only where [`super::lone_disk`] says so.
 //!
 //! | a host that | is a replica host |
 //! | --- | --- |
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::MEMBER_SILENT;
+use super::{MEMBER_SILENT, lone_disk};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
@@ -79,7 +80,9 @@ fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterat
 /// Whether a commit record may name a part that these hosts have synced.
 pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
     let heard: Replicas = synced.iter().copied().filter(|host| cx.fleet.is_heard(cx.now, *host)).collect();
+    let is_on_one_disk = || heard.iter().all(|host| host.disk == heard[0].disk);
     are_enough(cx.config.copies, &heard, replica_hosts(cx))
+        && (!is_on_one_disk() || lone_disk::is_enough(cx, heard[0].disk))
 }
 
 /// A host for which a new snapshot still waits, although one of its parts [has enough](has_enough) copies on `synced`.
@@ -115,7 +118,7 @@ pub fn are_on_heard_disks(cx: &Context) -> bool {
 }
 
 /// The hosts of each part of the snapshot and of the log after it.
-fn needed_replicas(commit: &CommitRecord) -> impl Iterator<Item = &Replicas> {
+pub fn needed_replicas(commit: &CommitRecord) -> impl Iterator<Item = &Replicas> {
     // A part without shards has no replica hosts.
     let log = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
     commit.snapshot.iter().flat_map(|snapshot| &snapshot.replicas).chain(log)

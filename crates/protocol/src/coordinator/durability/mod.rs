@@ -6,6 +6,7 @@
 mod copies;
 mod disk_copies;
 mod late_copies;
+pub mod lone_disk;
 mod placement;
 mod proof;
 mod read_back;
@@ -250,6 +251,7 @@ impl Durability {
         let snapshot_before = before.snapshot.as_ref().map(|snapshot| snapshot.id);
         self.deleter.handle_committed(cx, before);
         self.is_stale = true;
+        cx.lone_disk.is_accepted = false;
         self.window.handle_committed(cx.committed.step);
         let snapshot = cx.committed.snapshot.as_ref();
         if snapshot.is_some_and(|it| Some(it.id) != snapshot_before && it.owner.term == cx.record.term) {
@@ -273,6 +275,7 @@ impl Durability {
             return;
         }
         (self.last_chores, self.is_stale) = (cx.now, true);
+        lone_disk::handle_tick(cx);
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.store_change = change.and_then(|it| it.advance(cx));
         store_checks::start_due(cx, self.scrub.fence().id);
@@ -372,6 +375,15 @@ impl Durability {
         hash.filter(|hash| Some(*hash) != cx.record.commit.result_hash)
     }
 
+    /// Whether anything is on its way to a commit.
+    fn has_work(&self, cx: &Context) -> bool {
+        !self.records.is_idle()
+            || !cx.record.pending.is_empty()
+            || self.segments.first_unsaved().is_some()
+            || self.snapshot_copies.is_under_way()
+            || self.store_change.is_some()
+    }
+
     /// What saving is waiting for, if anything.
     pub fn holdup(&self, cx: &Context) -> Option<String> {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
@@ -387,6 +399,8 @@ impl Durability {
                  `instep recover`",
                 set.len()
             )
+        } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
+            wait.describe()
         } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
             cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
         } else if let Some(reason) = self.snapshot_copies.holdup(cx) {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies::takes_part;
+use super::lone_disk;
 use super::read_back::ReadBack;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Quorums, RecordId, StoreChange, Witnesses};
@@ -179,6 +180,10 @@ impl RecordWriter {
         if !self.is_idle() || self.was_out_of_touch || commit.epoch_limit < epoch_limit(cx.record.next_epoch) {
             return true;
         }
+        // Only `begin` finds out that such a host has come back.
+        if self.missing.is_some() && self.unmet(&self.witnesses(cx)).is_none() {
+            return true;
+        }
         if commit.store.is_some() {
             // So that a leader on another ledger sees that this one is alive.
             return cx.since(self.last_committed) >= takeover_wait(cx) / 4;
@@ -220,10 +225,12 @@ impl RecordWriter {
         if self.missing.is_some() || witnesses.is_empty() {
             return false;
         }
-        self.is_proving |= std::mem::take(&mut self.was_out_of_touch);
-        if self.may_be_replaced(cx, &witnesses) {
+        // A record with one witness would drop the absent hosts, and with them the reason to wait for a second copy.
+        let is_alone = witnesses.len() == 1 && witnesses.iter().all(|disk| !lone_disk::is_enough(cx, *disk));
+        if self.may_be_replaced(cx, &witnesses) || is_alone {
             return false;
         }
+        self.is_proving |= std::mem::take(&mut self.was_out_of_touch);
         let mut quorums = Quorums::after(&self.last_sets, witnesses);
         // See `CommitRecord::announces_store`.
         let is_closing = commit.is_closing || matches!(update.store, StoreChange::Move(_));

@@ -60,6 +60,10 @@ impl SnapshotCopies {
         }
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// The snapshot as a commit record may name it, once it has enough copies.
     pub fn complete(&self, cx: &Context, mut new: NewSnapshot) -> Option<NewSnapshot> {
         if cx.sink() == Sink::Disk {

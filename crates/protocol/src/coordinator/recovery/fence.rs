@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Recovery, Start, lacks_steps, resume};
 use crate::commit::{CommitRecord, Quorums, RecordId, Witnesses, store_name};
 use crate::coordinator::Context;
-use crate::coordinator::durability::epoch_limit;
+use crate::coordinator::durability::{epoch_limit, lone_disk};
 use crate::coordinator::store_scan::Listing;
 use crate::lineage::Fence;
 use crate::membership::Crew;
@@ -86,6 +86,10 @@ impl Recovery {
             Some(_) if commit.is_closing || commit.announces_store() => commit.quorums.clone(),
             Some(_) => Quorums::after([], commit.quorums.witnesses.clone()),
             None if remaining.is_empty() => commit.quorums.clone(),
+            // The leader decides whether one witness is enough, and a fence with one would commit itself.
+            None if remaining.len() == 1 && cx.config.copies > 1 && lone_disk::has_two_copies(&commit) => {
+                commit.quorums.clone()
+            }
             None => Quorums::after(commit.quorums.all(), remaining),
         };
         if store.is_some() {

@@ -1,0 +1,124 @@
+//! Without a store, a job whose data has had two copies commits nothing with one.
+//!
+//! Otherwise a host that is left alone would confirm steps, and replace the snapshot that the others have, and the loss
+//! of its disk would then lose the whole job. So no new piece counts with one copy, and no commit record is begun with
+//! one witness. Any second host ends the wait, also a new one. A majority is not demanded: after a wave of preemptions
+//! it would keep the survivors waiting while their memory is the only copy of the state.
+//!
+//! | one disk is enough if | because |
+//! | --- | --- |
+//! | the job has a store, or `--copies 1` | no second disk is asked for |
+//! | some needed piece was committed with one copy | the job depends on one disk already |
+//! | every other witness has said goodbye, or says that its disk fails | it is known that they can keep no copy |
+//! | the disk has been unable to rebuild the job for [`LONGEST_IN_MEMORY`] | its workers have the only whole state |
+//! | an operator has run `instep recover` | that gives the absent hosts up |
+//!
+//! Silence, a closed link and failed fetches are not in that table.
+
+use std::time::Duration;
+
+use super::copies::{needed_replicas, replica_hosts};
+use crate::clock::ms;
+use crate::commit::{CommitRecord, RecordId};
+use crate::coordinator::fleet::Peer;
+use crate::coordinator::{Context, Leader};
+use crate::piece::Replicas;
+use crate::{DiskId, HostId, Time};
+
+/// Half of a worker's default `timeout`, after which it ends and its state is gone.
+const LONGEST_IN_MEMORY: Duration = ms(300_000);
+
+/// What this term's leader knows about the exceptions that no record shows.
+#[derive(Clone, Debug, Default)]
+pub struct LoneDisk {
+    /// The only disk that can keep a copy, and since when it has lacked a piece while a member has had the state.
+    incomplete: Option<(DiskId, Time)>,
+    /// The term began with `instep recover`, and has not committed its first record.
+    pub is_accepted: bool,
+}
+
+pub fn handle_tick(cx: &mut Context) {
+    let lacks_a_piece = |disk: &DiskId| {
+        needed_replicas(&cx.record.commit).any(|replicas| replicas.iter().all(|host| host.disk != *disk))
+    };
+    let disk = only_replica_host(cx).map(|peer| peer.info().id.disk);
+    let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(disk) && Leader::has_state(cx));
+    let earlier = cx.lone_disk.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
+    cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
+    let commit = &cx.record.commit;
+    cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
+}
+
+/// Whether this disk may have the only copy of a new piece, and be the only witness of a record. See the table above.
+pub fn is_enough(cx: &Context, disk: DiskId) -> bool {
+    if cx.config.store.is_some() || cx.config.copies < 2 || cx.lone_disk.is_accepted {
+        return true;
+    }
+    let has_waited = |(lone, since): (DiskId, Time)| lone == disk && cx.since(since) >= LONGEST_IN_MEMORY;
+    awaited_witnesses(cx, disk).next().is_none()
+        || !has_two_copies(last_committed(cx))
+        || cx.lone_disk.incomplete.is_some_and(has_waited)
+}
+
+/// Whether the record names two disks for every piece that it needs.
+pub fn has_two_copies(commit: &CommitRecord) -> bool {
+    // What was saved before an operator's decision may have been only a cache, or found by luck.
+    let is_current = commit.snapshot.as_ref().is_some_and(|it| it.owner.generation == commit.id.generation);
+    let has_two_disks = |replicas: &Replicas| replicas.iter().any(|host| host.disk != replicas[0].disk);
+    is_current && needed_replicas(commit).all(has_two_disks)
+}
+
+/// Until the term's fence is committed, the ledger's record stands in for it.
+fn last_committed(cx: &Context) -> &CommitRecord {
+    if cx.committed.id == RecordId::default() { &cx.record.commit } else { &cx.committed }
+}
+
+/// The other witnesses, as far as they may still be able to keep a copy.
+fn awaited_witnesses(cx: &Context, lone: DiskId) -> impl Iterator<Item = DiskId> {
+    let quorums = &last_committed(cx).quorums;
+    // Before the fence is committed, any of its sets may be the last that has committed a record.
+    let earlier = quorums.earlier.iter().filter(|_| cx.committed.id == RecordId::default()).flatten();
+    let is_failing = |disk| heard_on(cx, disk).is_some_and(|peer| peer.beat.disk_failing);
+    let witnesses = quorums.witnesses.iter().chain(earlier).copied();
+    witnesses.filter(move |disk| *disk != lone && !cx.fleet.has_departed(*disk) && !is_failing(*disk))
+}
+
+fn heard_on(cx: &Context, disk: DiskId) -> Option<&Peer> {
+    cx.fleet.on_disk_of(HostId { disk, boot: 0 }).find(|peer| cx.fleet.is_heard(cx.now, peer.info().id))
+}
+
+fn only_replica_host(cx: &Context) -> Option<&Peer> {
+    let mut hosts = replica_hosts(cx);
+    hosts.next().filter(|_| hosts.next().is_none())
+}
+
+/// The wait for a second host.
+pub struct Wait<'a> {
+    lone: &'a Peer,
+    /// A witness that is heard, and can't fetch from the lone host.
+    cut_off: Option<&'a Peer>,
+}
+
+impl<'a> Wait<'a> {
+    /// `None` unless exactly one host can keep a copy, and that is not enough.
+    pub fn of(cx: &'a Context) -> Option<Self> {
+        let lone = only_replica_host(cx).filter(|peer| !is_enough(cx, peer.info().id.disk))?;
+        let cut_off = awaited_witnesses(cx, lone.info().id.disk).find_map(|disk| heard_on(cx, disk));
+        Some(Self { lone, cut_off })
+    }
+
+    /// Whether `instep recover` would end it. That command gives up only hosts that are away.
+    pub fn is_for_absent_hosts(&self) -> bool {
+        self.cut_off.is_none()
+    }
+
+    pub fn describe(&self) -> String {
+        let wait = format!("a second host, to keep a copy: only {} can, and a new one will do", self.lone.info().name);
+        match self.cut_off.map(|peer| &peer.info().name) {
+            Some(name) => {
+                format!("{wait}. {name} can't fetch from it. To go on with one copy, run `instep evict {name}`")
+            }
+            None => format!("{wait}. To go on with one copy, run `instep recover`"),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A job without a store in which only one host is left that can keep a copy.
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, DecisionKind};
+use instep_sim::script::{Node, Script, Setup, secs};
+
+const SECOND_HOST: &str = "a second host, to keep a copy";
+
+/// Runs until the job waits for a second host, and demands that it commits neither a step nor a snapshot for a while.
+fn expect_wait(job: &mut Script, seconds: u64) {
+    job.run_until_waiting_for(SECOND_HOST);
+    job.run_for(secs(1));
+    let before = (job.committed(), job.snapshot());
+    job.expect_throughout(secs(seconds), "nothing is committed", |job| (job.committed(), job.snapshot()) == before);
+    assert!(job.waiting_for().contains(SECOND_HOST), "{}", job.waiting_for());
+}
+
+fn expect_steps(job: &mut Script) {
+    let before = job.committed();
+    job.expect_within(secs(10), "the job goes on", |job| job.committed() > before + 10);
+}
+
+#[test]
+fn the_loss_of_a_host_that_was_left_alone_costs_no_step() {
+    for (hosts, are_killed) in [(2, false), (3, false), (3, true), (6, false)] {
+        for finish in [Finish::Commit, Finish::Advance] {
+            Setup { hosts, finish, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
+                job.run_for(secs(2));
+                for host in 1..hosts {
+                    if are_killed { job.kill_host(host) } else { _ = job.pause_host(host) }
+                }
+                job.run_for(secs(20));
+                job.lose_disk(0);
+                job.settle();
+            });
+        }
+    }
+}
+
+#[test]
+fn a_member_whose_only_spare_is_cut_off_waits_until_the_spare_leaves() {
+    Setup { hosts: 1, spares: 1, state_bytes: 64, timings: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        job.cut(&[Node::Host(0)], &[Node::Host(1)]);
+        expect_wait(job, 45);
+        let spare = job.status().hosts[1].name.clone();
+        assert!(job.waiting_for().ends_with(&format!("`instep evict {spare}`")));
+        job.give_notice(1);
+        job.run_until("the spare has left", |job| !job.is_running(1));
+        job.pause_host(1);
+        expect_steps(job);
+    });
+}
+
+#[test]
+fn a_new_host_ends_the_wait() {
+    for (hosts, finish) in [(3, Finish::Commit), (6, Finish::Commit), (6, Finish::Advance)] {
+        Setup { hosts, finish, late_hosts: 1, timings: 2, ..Setup::default() }.play(|job| {
+            job.run_for(secs(2));
+            (1..hosts).for_each(|host| job.power_off_host(host));
+            expect_wait(job, 20);
+            job.start_host(hosts);
+            expect_steps(job);
+        });
+    }
+}
+
+#[test]
+fn a_dry_run_changes_nothing_and_recover_ends_the_wait_without_a_loss() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { finish, ..Setup::default() }.play(|job| {
+            job.run_for(secs(2));
+            (1..3).for_each(|host| job.kill_host(host));
+            expect_wait(job, 2);
+            assert!(job.waiting_for().ends_with("`instep recover`"));
+            let answer = job.decide(DecisionKind::Recover, false);
+            assert!(format!("{answer:?}").contains("--accept-data-loss"), "{answer:?}");
+            expect_wait(job, 10);
+            let before = job.committed();
+            assert!(matches!(job.decide(DecisionKind::Recover, true), Answer::Done(_)));
+            assert!(job.committed() >= before);
+            expect_steps(job);
+        });
+    }
+}
+
+#[test]
+fn a_host_goes_on_alone_once_the_others_have_said_goodbye_or_their_disks_fail() {
+    Setup::default().play(|job| {
+        job.run_for(secs(2));
+        job.fill_disk(1);
+        job.give_notice(2);
+        job.run_until("the host has left", |job| !job.is_running(2));
+        job.pause_host(2);
+        expect_steps(job);
+        assert_eq!(job.ledger().commit.quorums.witnesses.len(), 1);
+    });
+}
+
+#[test]
+fn the_lone_hosts_own_notice_releases_nothing() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { finish, ..Setup::default() }.play(|job| {
+            job.run_for(secs(2));
+            (1..3).for_each(|host| _ = job.pause_host(host));
+            expect_wait(job, 2);
+            job.give_notice(0);
+            job.expect_within(secs(25), "the host has left", |job| !job.is_running(0));
+            job.lose_disk(0);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_state_that_only_the_lone_hosts_workers_have_is_saved_before_their_timeout() {
+    Setup { hosts: 6, copies: 2, state_bytes: 64 << 20, timings: 1, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        (1..6).for_each(|host| job.kill_host(host));
+        expect_wait(job, 290);
+        job.run_for(secs(10));
+        expect_steps(job);
+    });
+}
+
+#[test]
+fn a_lone_disk_that_has_every_piece_waits_however_long_it_takes() {
+    Setup { hosts: 2, timings: 1, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        job.kill_host(1);
+        expect_wait(job, 330);
+        job.settle();
+    });
+}
+
+#[test]
+fn below_the_least_number_of_workers_status_still_names_the_workers() {
+    Setup { min_workers: 3, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        (1..3).for_each(|host| job.kill_host(host));
+        job.run_for(secs(5));
+        assert!(job.waiting_for().starts_with("workers: 1 of at least 3"), "{}", job.waiting_for());
+        job.settle();
+    });
+}
