@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::durability::{Protection, lone_disk, retention};
+use super::durability::{Protection, do_all_disks_fail, lone_disk, retention};
 use super::leader::Leader;
 use super::{Context, Coordinator, Role, finish, liveness, moving};
 use crate::clock::ms;
@@ -244,6 +244,9 @@ fn survives(cx: &Context, protection: Protection) -> String {
             "AT RISK: the store has lost part of what is committed, until a new snapshot is saved".into()
         }
         Protection { copies: 0, .. } => "no loss: part of the snapshot or log has no copy on a reachable host".into(),
+        _ if do_all_disks_fail(cx) => {
+            "AT RISK: every disk is full or failing. Only one that is merely full is sure to have its copies".into()
+        }
         Protection { copies: 1, .. } => "any crash or power loss, but not the loss of a disk".into(),
         Protection { copies, .. } => format!("any crash or power loss, and the loss of {} disk(s) on top", copies - 1),
     }

@@ -90,6 +90,36 @@ fn a_lost_copy_is_replaced_on_a_spare_while_steps_go_on_and_the_old_snapshot_sta
 }
 
 #[test]
+fn the_copies_on_a_disk_that_dies_under_a_live_host_are_replaced_at_once() {
+    for (copies, finish) in [(3, Finish::Commit), (1, Finish::Commit), (1, Finish::Advance)] {
+        // With so large a state, no snapshot is due for a minute.
+        Setup { hosts: 4, copies, finish, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+            job.run_for(secs(3));
+            job.fill_disk(0);
+            job.damage_disk(0, |disk| disk.pieces.clear());
+            job.expect_within(secs(3), "the other disks have every copy", |job| {
+                fewest_copies(job, 1..4) >= copies as usize
+            });
+            job.run_steps(3);
+            assert_eq!(job.status().copies, copies);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_lone_disk_that_is_full_is_at_risk_and_not_lost() {
+    Setup { hosts: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.fill_disk(0);
+        job.run_for(secs(5));
+        let status = job.status();
+        assert!(status.survives.starts_with("AT RISK") && status.copies == 1 && !status.data_lost, "{status:?}");
+        job.settle();
+    });
+}
+
+#[test]
 fn a_spare_that_cannot_reach_the_member_is_left_out_until_it_can() {
     Setup { hosts: 1, spares: 2, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));

@@ -17,7 +17,8 @@
 //! A snapshot also deletes what it replaces, and as a rule no step waits for it. So with fewer than `--copies` copies it
 //! waits longer than a step does for a host that has some of the older data: see [`awaited_holder`].
 //!
-//! A copy that is lost later is replaced at once, by a new snapshot. New steps don't wait for that.
+//! A copy that is lost later is replaced at once, by a new snapshot. New steps don't wait for that. A copy on a disk
+//! that fails is taken for lost: see [`keeps_its_copies`].
 
 use std::time::Duration;
 
@@ -71,6 +72,22 @@ pub fn is_cut_off(cx: &Context, peer: &Peer) -> bool {
     has_missed_a_live_host && cx.record.membership.crew(peer.info().id).is_none()
 }
 
+/// Whether the copies on this host's disk count. A disk that fails may be only full, or may have lost its files, so its
+/// copies are replaced. They count only while no other disk could take them, when nothing is committed anyway.
+pub fn keeps_its_copies(cx: &Context, peer: &Peer) -> bool {
+    !peer.beat.disk_failing || replica_hosts(cx).next().is_none()
+}
+
+/// Whether hosts are heard, and every one says that its disk fails.
+pub fn do_all_disks_fail(cx: &Context) -> bool {
+    cx.fleet.heard(cx.now).next().is_some() && cx.fleet.heard(cx.now).all(|peer| peer.beat.disk_failing)
+}
+
+/// Whether the host is heard, and its copies count.
+pub fn counts(cx: &Context, host: HostId) -> bool {
+    cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| keeps_its_copies(cx, peer))
+}
+
 /// The rule: whether a part that is on the hosts `synced` has enough copies.
 fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterator<Item = &'a Peer>) -> bool {
     let has_copy = |peer: &Peer| synced.contains(&peer.info().id);
@@ -79,7 +96,7 @@ fn are_enough<'a>(copies: u32, synced: &[HostId], mut replica_hosts: impl Iterat
 
 /// Whether a commit record may name a part that these hosts have synced.
 pub fn has_enough(cx: &Context, synced: &[HostId]) -> bool {
-    let heard: Replicas = synced.iter().copied().filter(|host| cx.fleet.is_heard(cx.now, *host)).collect();
+    let heard: Replicas = synced.iter().copied().filter(|host| counts(cx, *host)).collect();
     let is_on_one_disk = || heard.iter().all(|host| host.disk == heard[0].disk);
     are_enough(cx.config.copies, &heard, replica_hosts(cx))
         && (!is_on_one_disk() || lone_disk::is_enough(cx, heard[0].disk))
@@ -153,7 +170,7 @@ impl Protection {
         // A silent member's copies count until it is removed, and those of a host that has said goodbye never do.
         let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         let stays = |peer: &&Peer| peer.goodbye.is_none();
-        let reachable = members.chain(cx.fleet.heard(cx.now)).filter(stays);
+        let reachable = members.chain(cx.fleet.heard(cx.now)).filter(|it| stays(it) && keeps_its_copies(cx, it));
         let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
         let staying: Vec<&Peer> = replica_hosts(cx).filter(stays).take(cx.config.copies as usize).collect();
 

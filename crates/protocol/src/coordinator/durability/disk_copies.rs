@@ -105,7 +105,7 @@ impl DiskCopies {
         for (&part, copies) in &mut parts {
             copies.retain(|copy| copy.synced.is_some() || may_still_sync(cx, copy.host));
             let late = self.shun_late(cx, copies);
-            let taken: Replicas = copies.iter().map(|it| it.host).filter(|it| cx.fleet.is_heard(cx.now, *it)).collect();
+            let taken: Replicas = copies.iter().map(|it| it.host).filter(|it| copies::counts(cx, *it)).collect();
             // A late copy still counts if it arrives, so its host stays and another is asked as well.
             let wanted = cx.config.copies.max(1) as usize + late;
             if taken.len() >= wanted {

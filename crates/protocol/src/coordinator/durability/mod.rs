@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::copies::Protection;
+pub use self::copies::{Protection, do_all_disks_fail};
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
 use self::retention::Deleter;

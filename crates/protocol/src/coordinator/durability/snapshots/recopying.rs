@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use super::super::copies::Protection;
+use super::super::copies::{self, Protection};
 use crate::coordinator::Context;
 use crate::coordinator::fleet::Peer;
 use crate::piece::Replicas;
@@ -17,7 +17,7 @@ use crate::saved::Manifest;
 pub fn remains(cx: &Context) -> Option<Arc<Manifest>> {
     let commit = &cx.record.commit;
     let snapshot = commit.snapshot.as_ref().filter(|it| it.step == cx.record.agreed && commit.store.is_none())?;
-    let stays = |peer: &Peer| peer.goodbye.is_none() && cx.fleet.is_heard(cx.now, peer.info().id);
+    let stays = |peer: &Peer| peer.goodbye.is_none() && copies::counts(cx, peer.info().id);
     let has_a_disk = |hosts: &Replicas| hosts.iter().any(|host| cx.fleet.on_disk_of(*host).any(stays));
     // One from before an operator's decision may have been only a cache, or found by luck.
     let is_usable = snapshot.owner.generation == commit.id.generation && snapshot.replicas.iter().all(has_a_disk);
