@@ -613,6 +613,8 @@ pub enum ToHost {
     Dismissed,
     /// This host can never take part.
     TurnedAway(String),
+    /// The snapshot of this step can't get its copies, so workers whose loops have ended need not stay for it.
+    SkipSnapshot(Step),
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

@@ -71,6 +71,8 @@ pub struct Node {
     pub paused_until: Time,
     /// When its process last started, or the last fault that touched this machine ends.
     pub troubled_until: Time,
+    /// Until then, no piece that it fetches for a copy arrives, although its probes pass. Only scripts set this.
+    pub copies_lost_until: Time,
     /// Its process is started with a mistake in its settings.
     pub mistake: Option<StoreMistake>,
 }
@@ -127,6 +129,8 @@ pub struct World {
     pub learning_until: Time,
     /// When the last fault ends that may keep sound machines from reaching the leader.
     pub unsettled_until: Time,
+    /// Workers whose loops have ended wait to be released however long that takes. Only scripts set this.
+    pub are_rests_endless: bool,
 
     /// The job that was last created.
     pub job: Option<JobId>,
@@ -176,6 +180,7 @@ impl World {
             learning_until: Time::ZERO,
             copy_time: CopyTime::default(),
             unsettled_until: Time::ZERO,
+            are_rests_endless: false,
             job: None,
             job_created: Time::ZERO,
             operator,

@@ -49,6 +49,11 @@ pub fn has_finished(cx: &Context) -> bool {
     (cx.record.finished && cx.record.is_over()) || (is_at_an_end(cx) && cx.record.membership.is_empty())
 }
 
+/// Whether the job has finished, and has its last steps only as a log.
+pub fn lacks_last_snapshot(cx: &Context) -> bool {
+    has_finished(cx) && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
+}
+
 /// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.
 pub fn needs_its_hosts(cx: &Context) -> bool {
     let is_resumed = || !is_at_an_end(cx) || cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_resuming);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::Action;
+use super::durability::FailedCopies;
 use crate::clock::ms;
 use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Roster, Sink};
@@ -41,6 +42,7 @@ pub struct Peer {
     pub goodbye: Option<Time>,
     /// Until then it is given only what no other host can take, since its disk or its way to the store held the job up.
     pub shunned_until: Time,
+    pub failed_copies: FailedCopies,
     pub store: StoreAccess,
     /// The log has said that it can't use the store, and it has passed no check since.
     pub is_store_failure_logged: bool,
@@ -126,6 +128,7 @@ impl Fleet {
             applied: None,
             goodbye: None,
             shunned_until: Time::ZERO,
+            failed_copies: FailedCopies::default(),
             store: StoreAccess::Unchecked,
             is_store_failure_logged: false,
         };

@@ -12,6 +12,7 @@ use super::durability::{Durability, Protection, Snapshots, lone_disk};
 use super::finish;
 use super::fleet::Peer;
 use super::inquest::Inquest;
+use super::last_snapshot::LastSnapshot;
 use super::liveness::{self, Census, Liveness};
 use super::moving::FailedDownloads;
 use super::negotiation::Negotiation;
@@ -60,6 +61,7 @@ pub struct Leader {
     pub troubles: Troubles,
     pub admission: Admission,
     pub snapshots: Snapshots,
+    last_snapshot: LastSnapshot,
     pub failed_downloads: FailedDownloads,
     pub durability: Durability,
     /// As of the last step that was agreed. Finding it out walks the whole log.
@@ -89,6 +91,7 @@ impl Leader {
             admission: Admission::default(),
             failed_downloads: FailedDownloads::default(),
             snapshots: Snapshots::new(cx),
+            last_snapshot: LastSnapshot::default(),
             durability: Durability::new(cx, start),
             protection: None,
             census: Census::default(),
@@ -234,6 +237,10 @@ impl Leader {
             } else if !cx.record.can_step() && awaits_last_snapshot(cx) {
                 self.snapshots.order_final(cx);
             }
+            let members = cx.record.membership.len();
+            let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
+            let is_dispensable = is_awaited && self.durability.is_snapshot_dispensable(cx);
+            self.last_snapshot.handle_tick(cx, is_awaited, is_dispensable);
             self.dismiss(cx);
         }
     }
@@ -441,7 +448,7 @@ impl Leader {
             return None;
         }
         let saved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == cx.record.agreed);
-        if !saved {
+        if !saved && !self.last_snapshot.is_waived() {
             // Members that have all left their loops can prove no later try either, and each would write the whole state.
             let is_hopeless = self.snapshots.was_unprovable
                 && cx.record.hash_after(cx.record.agreed).or(self.newest_result_hash(cx)).is_none()

@@ -19,6 +19,7 @@ mod fleet;
 mod handover;
 mod inquest;
 mod laggards;
+mod last_snapshot;
 mod leader;
 mod liveness;
 mod moving;
@@ -228,6 +229,10 @@ impl Coordinator {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (_, Command::Decide(decision)) => self.handle_decision(decision),
             (_, Command::FinalSnapshot) => self.final_snapshot(),
+            (Role::Leading(_), Command::Snapshot) if finish::lacks_last_snapshot(&self.cx) => Answer::Refused(format!(
+                "the job has finished at step {} without a snapshot of that step. To save one, run the job again",
+                record.agreed
+            )),
             (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {
                 Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
             }

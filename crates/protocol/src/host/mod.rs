@@ -247,6 +247,7 @@ impl Host {
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
             ToHost::Progress => self.handle_progress(),
+            ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Order(order) => {
                 self.saving = Some(Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order));
             }

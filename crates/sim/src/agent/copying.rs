@@ -36,7 +36,8 @@ impl Agent {
     pub(super) fn fetch_copy(&mut self, world: &mut World, id: CopyId, locations: Vec<Location>, peers: &[HostInfo]) {
         self.writes += 1;
         let (number, keys) = (self.writes, Vec::from_iter(locations.iter().map(|location| location.key)));
-        for peer in peers.iter().map(|peer| peer.id) {
+        let can_fetch = world.machines[self.machine].copies_lost_until <= world.now;
+        for peer in peers.iter().map(|peer| peer.id).filter(|_| can_fetch) {
             if let Some(held_up) = world.machine_of(peer).and_then(|machine| held_up(world, self.machine, machine)) {
                 let delay = held_up + world.about(world.scenario.latency);
                 world.after(delay, Event::Agent(peer.boot as Pid, Input::CopyAsked(self.id, number, keys.clone())));

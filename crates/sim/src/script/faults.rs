@@ -45,6 +45,7 @@ impl Cluster {
         for node in world.machines.iter_mut().chain(&mut world.seats) {
             visit(&mut node.paused_until);
             visit(&mut node.troubled_until);
+            visit(&mut node.copies_lost_until);
         }
         for arena in &mut world.arenas {
             visit(&mut arena.paused_until);
@@ -187,6 +188,13 @@ impl Script {
             for other in (0..world.net.ledger()).filter(|other| *other != host) {
                 world.net.cut(other, host, until);
             }
+        })
+    }
+
+    /// No piece that a host fetches for a copy arrives, although its probes pass, as on a path that loses large packets.
+    pub fn lose_copies_towards(&mut self, host: usize) -> Ongoing {
+        self.begin(&format!("m{host} can fetch no copy"), Reach::Shared, |cluster, until| {
+            cluster.world.machines[host].copies_lost_until = until;
         })
     }
 

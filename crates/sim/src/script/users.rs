@@ -12,6 +12,11 @@ impl Script {
         self.cluster.world.finishing.flush_one_in = Some(1);
     }
 
+    /// No worker whose loop ends from now on gives up waiting for its release.
+    pub fn make_all_wait_for_release(&mut self) {
+        self.cluster.world.are_rests_endless = true;
+    }
+
     /// One worker calls `flush` after its next step.
     pub fn make_flush(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} will flush"), Reach::Workers);

@@ -72,7 +72,9 @@ impl Worker {
 
     pub(super) fn begin_rest(&mut self, world: &mut World) {
         self.resting = true;
-        world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough(self.in_loop)));
+        if !world.are_rests_endless {
+            world.after(LONGEST_REST, Event::Worker(self.user.pid, Input::RestedEnough(self.in_loop)));
+        }
     }
 
     /// A worker that is released as finished hands its state to the user as the job's.

@@ -3,6 +3,7 @@
 mod copies;
 mod decisions;
 mod excuses;
+mod failed_copies;
 mod failover;
 mod fallback;
 mod later_pieces;

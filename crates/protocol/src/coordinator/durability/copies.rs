@@ -11,6 +11,7 @@
 //! | says that its disk fails or hangs | no, until it says otherwise |
 //! | is silent | no |
 //! | is no member, and can reach no host that has the pieces, although the leader can | no, until it reaches one |
+//! | is no member, and has completed no copy for 10 s | no, until it completes one. See [`super::failed_copies`] |
 //! | is leaving a job that goes on | no |
 //! | has only just connected, and has no worker yet | no, so that a host in a crash loop holds nothing up |
 //!
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
+use super::failed_copies::is_excused;
 use super::{MEMBER_SILENT, lone_disk};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
@@ -51,6 +53,11 @@ pub fn takes_part(cx: &Context, peer: &Peer) -> bool {
 
 /// The hosts that can keep a copy now. See the table above.
 pub fn replica_hosts(cx: &Context) -> impl Iterator<Item = &Peer> {
+    hosts_to_ask(cx).filter(|peer| !is_excused(cx, peer))
+}
+
+/// The hosts that are told to make copies: the replica hosts, and those that are not waited for.
+pub fn hosts_to_ask(cx: &Context) -> impl Iterator<Item = &Peer> {
     cx.fleet.heard(cx.now).filter(|peer| {
         let host = peer.info().id;
         // The later of two processes with one disk is not welcomed.
@@ -112,7 +119,7 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
         return None;
     }
     // When a job ends, all of its hosts say goodbye, and their disks are what is left of it.
-    let stays = |peer: &Peer| peer.goodbye.is_none() || is_cut_off(cx, peer);
+    let stays = |peer: &Peer| peer.goodbye.is_none() || is_cut_off(cx, peer) || is_excused(cx, peer);
     let is_there = |peer: &&Peer| cx.since(peer.heard) < MEMBER_SILENT && !peer.beat.disk_failing && stays(peer);
     let is_among = |hosts: &[HostId], host: HostId| hosts.iter().any(|other| other.disk == host.disk);
     let older = || needed_replicas(&cx.record.commit);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::copies;
+use super::failed_copies::is_excused;
 use super::late_copies::{CopyTimes, Source};
 use super::placement::Ring;
 use crate::clock::ms;
@@ -45,6 +46,8 @@ pub struct DiskCopies {
 struct Candidates {
     punctual: Ring,
     all: Ring,
+    /// No replica hosts. They are asked where those are too few, so that they can show when they are able again.
+    excused: Ring,
 }
 
 impl DiskCopies {
@@ -106,16 +109,20 @@ impl DiskCopies {
             copies.retain(|copy| copy.synced.is_some() || may_still_sync(cx, copy.host));
             let late = self.shun_late(cx, copies);
             let taken: Replicas = copies.iter().map(|it| it.host).filter(|it| copies::counts(cx, *it)).collect();
+            let is_in_vain = |copy: &&PartCopy| {
+                copy.synced.is_none() && cx.fleet.get(copy.host).is_some_and(|peer| is_excused(cx, peer))
+            };
+            let late = late.max(copies.iter().filter(is_in_vain).count());
             // A late copy still counts if it arrives, so its host stays and another is asked as well.
             let wanted = cx.config.copies.max(1) as usize + late;
             if taken.len() >= wanted {
                 continue;
             }
-            let Candidates { punctual, all } = candidates.get_or_insert_with(|| self.candidates(cx, holders));
+            let Candidates { punctual, all, excused } = candidates.get_or_insert_with(|| self.candidates(cx, holders));
             let returned =
                 restarted(cx, copies).into_iter().filter(|host| all.contains(*host) && !taken.contains(host));
             let mut added: Replicas = returned.take(wanted - taken.len()).collect();
-            for ring in [punctual, all] {
+            for ring in [punctual, all, excused] {
                 added.extend(ring.place_beside(taken.iter().chain(&added).copied().collect(), wanted));
             }
             for host in added {
@@ -150,7 +157,9 @@ impl DiskCopies {
             // A copy on a host that is leaving is better than none.
             peers.extend(holders.iter().filter(|host| may_still_sync(cx, **host)).filter_map(|it| cx.fleet.get(*it)));
         }
-        peers.retain(|peer| self.failed.get(&peer.info().id).is_none_or(|at| cx.since(*at) >= AFTER_FAILURE));
+        let is_rested = |peer: &&Peer| self.failed.get(&peer.info().id).is_none_or(|at| cx.since(*at) >= AFTER_FAILURE);
+        peers.retain(is_rested);
+        let excused = Vec::from_iter(copies::hosts_to_ask(cx).filter(|peer| is_excused(cx, peer)).filter(is_rested));
         let ring = |peers: &[&Peer]| {
             let (first, others): (Vec<_>, Vec<_>) =
                 peers.iter().map(|peer| peer.info()).partition(|host| holders.contains(&host.id));
@@ -158,7 +167,7 @@ impl DiskCopies {
         };
         let all = ring(&peers);
         peers.retain(|peer| cx.now >= peer.shunned_until);
-        Candidates { punctual: ring(&peers), all }
+        Candidates { punctual: ring(&peers), all, excused: ring(&excused) }
     }
 
     /// The hosts that a part can be fetched from: those whose disks have synced it, and a few of the `holders`.

@@ -5,6 +5,7 @@
 
 mod copies;
 mod disk_copies;
+mod failed_copies;
 mod late_copies;
 pub mod lone_disk;
 mod placement;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::copies::{Protection, do_all_disks_fail};
+pub use self::failed_copies::FailedCopies;
 use self::records::RecordWriter;
 pub use self::records::epoch_limit;
 use self::retention::Deleter;
@@ -180,6 +182,10 @@ impl Durability {
     }
 
     pub fn handle_message(&mut self, cx: &mut Context, host: HostId, message: ToLeader) {
+        // The answer to an order that nobody waits for any more counts too.
+        if let (ToLeader::Copied { id, error }, Some(peer)) = (&message, cx.fleet.get_mut(host)) {
+            peer.failed_copies.handle_answer(cx.now, id.kind, error.as_ref());
+        }
         match message {
             ToLeader::PartSaved { segment, part, sink, error } if sink == cx.sink() => {
                 self.segments.handle_saved(cx, host, segment, part, error);
@@ -274,7 +280,11 @@ impl Durability {
         if cx.since(self.last_chores) < CHORES_EVERY {
             return;
         }
+        let elapsed = cx.since(self.last_chores).min(2 * CHORES_EVERY);
         (self.last_chores, self.is_stale) = (cx.now, true);
+        let (of_log, of_snapshot) = (self.segments.awaited(), self.snapshot_copies.awaited());
+        failed_copies::handle_tick(cx, PieceKind::Shard, elapsed, |host| of_log.contains(&host));
+        failed_copies::handle_tick(cx, PieceKind::Slice, elapsed, |host| of_snapshot.contains(&host));
         lone_disk::handle_tick(cx);
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.store_change = change.and_then(|it| it.advance(cx));
@@ -284,6 +294,15 @@ impl Durability {
         self.segments.find_holders(cx);
         self.give_up_if_stranded(cx);
         self.snapshot_copies.advance(cx, snapshots);
+    }
+
+    /// Whether a snapshot of the newest step would wait for a host that can't copy it, although the disks that are here
+    /// have every committed step without it.
+    pub fn is_snapshot_dispensable(&self, cx: &Context) -> bool {
+        let is_here = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| copies::counts(cx, peer.info().id));
+        (lone_disk::Wait::of(cx).is_some() || self.snapshot_copies.holdup(cx).is_some())
+            && cx.committed.releases_before().is_some()
+            && copies::needed_replicas(&cx.committed).all(|replicas| replicas.iter().any(is_here))
     }
 
     /// The hosts whose writes are waited for.

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use super::copies;
 use super::disk_copies::DiskCopies;
+use super::failed_copies::is_excused;
 use super::snapshots::Snapshots;
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
@@ -71,6 +72,8 @@ impl SnapshotCopies {
             let begun = self.0.as_ref().filter(|spreading| Arc::ptr_eq(&spreading.snapshot, &new.manifest));
             let spreading = match begun {
                 Some(spreading) => spreading,
+                // Only an order lets an excused host show that it can copy a snapshot again.
+                None if cx.fleet.heard(cx.now).any(|peer| is_excused(cx, peer)) => return None,
                 None => &Spreading::begin(cx, &new.manifest),
             };
             if !spreading.copies.is_complete(cx) || spreading.awaited_holder(cx).is_some() {
@@ -105,7 +108,10 @@ impl SnapshotCopies {
         let Some(spreading) = self.0.as_mut().filter(|spreading| spreading.snapshot.id == id.of) else { return };
         spreading.copies.handle_answer(cx, host, id.part, error.as_ref());
         let Some(CopyError::Fetch(missing)) = error else { return };
-        if cx.fleet.get(host).is_none_or(|peer| copies::is_cut_off(cx, peer)) {
+        // An excused host may be right that a slice is damaged, but hardly that two which were written apart both are.
+        let has_two_copies = spreading.copies.replicas(cx).any(|(part, hosts)| part == id.part && hosts.len() > 1);
+        let is_own_fault = |peer| copies::is_cut_off(cx, peer) || (has_two_copies && is_excused(cx, peer));
+        if cx.fleet.get(host).is_none_or(is_own_fault) {
             spreading.failures.retain(|(other, _), _| *other != host);
         } else if cx.since(*spreading.failures.entry((host, id.part)).or_insert(cx.now)) >= UNREADABLE {
             spreading.damage = Some(format!("{} could not copy {missing}", cx.fleet.name(host)));

@@ -14,7 +14,11 @@ impl Worker {
         let has_ended =
             self.rest == Some(Rest::Ended) && !self.released && !self.going && self.reached == cx.record.agreed;
         let is_unsaved = cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < self.reached);
-        has_ended && is_unsaved && self.is_sound() && (!cx.record.can_step() || self.checks.has_replayed())
+        has_ended
+            && is_unsaved
+            && !self.skips_snapshot
+            && self.is_sound()
+            && (!cx.record.can_step() || self.checks.has_replayed())
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -41,6 +45,7 @@ impl Worker {
     pub(super) fn stop_resting(&mut self) {
         if self.rest.take().is_some() {
             (self.released, self.ended, self.finished_by) = (false, false, None);
+            self.skips_snapshot = false;
         }
     }
 
@@ -81,6 +86,12 @@ impl Host {
     pub(in crate::host) fn handle_progress(&mut self) {
         self.workers.values_mut().for_each(|worker| worker.flush_stalled_since = None);
         self.pass_on(&ToWorker::Progress, |_| true);
+    }
+
+    pub(in crate::host) fn handle_skip_snapshot(&mut self, step: Step) {
+        for worker in self.workers.values_mut() {
+            worker.skips_snapshot |= worker.is_done() && worker.reached == step;
+        }
     }
 
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {

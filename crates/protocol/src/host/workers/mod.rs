@@ -65,6 +65,8 @@ pub struct Worker {
     /// Its loop has ended with a state that was not being replaced already. Otherwise it is about to go on.
     has_result: bool,
     released: bool,
+    /// The leader has said that it need not stay for the snapshot of the step at which its loop has ended.
+    skips_snapshot: bool,
     /// It is to leave at the next boundary; and has been told to end its loop.
     pub going: bool,
     ended: bool,
