@@ -276,6 +276,8 @@ pub struct Heartbeat {
     pub silent: Vec<(Serial, Duration)>,
     /// The oldest state that a learner is catching up from, while it is downloading or applying.
     pub lease: Option<Step>,
+    /// The id of the snapshot that it is downloading under that lease.
+    pub reads_snapshot: Option<u64>,
     /// The id of the snapshot that the commit record on its disk names.
     pub synced_snapshot: Option<u64>,
     pub disk_failing: bool,

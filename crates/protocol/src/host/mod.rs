@@ -556,6 +556,7 @@ impl Host {
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
             lease: self.supply.lease,
+            reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),
             holds: self.supply.newest_held(self.cx.committed.step),
             disk_failing: self.cx.disk.is_failing(self.cx.now),

@@ -236,6 +236,11 @@ impl Supply {
         self.image.as_ref().map_or(newest.step, |(held, _)| held.step)
     }
 
+    /// The id of the snapshot that the leader is asked to keep.
+    pub fn reads_snapshot(&self) -> Option<u64> {
+        self.lease.and(self.image.as_ref()).filter(|(_, here)| !here).map(|(manifest, _)| manifest.id)
+    }
+
     /// How far the download of a snapshot has got, if there is one. The first steps of the log count towards it too.
     pub fn image_progress(&self, cx: &Context) -> Option<Progress> {
         let (manifest, _) = self.image.as_ref().filter(|(_, here)| !here)?;

@@ -60,12 +60,12 @@ fn a_job_ends_without_a_last_snapshot_that_its_spare_cannot_copy() {
         Setup { hosts, spares: 1, last_step: Some(30), timings: 2, ..Setup::default() }.play(|job| {
             job.make_all_wait_for_release();
             job.run_until_committed(25);
+            // The spare stays, as one whose worker is still replaying does.
+            job.pause_worker(hosts, 0);
             let old = job.snapshot();
             let order = job.intercept("the order to copy the last snapshot", |request| {
                 matches!(request, Request::ToHost { message: ToHost::Copy(it), .. } if it.id.kind == PieceKind::Slice)
             });
-            // The spare stays, as one whose worker is still replaying does.
-            job.pause_worker(hosts, 0);
             if is_cut_off {
                 job.cut(&Vec::from_iter((0..hosts).map(Node::Host)), &[Node::Host(hosts)]);
             } else {

@@ -125,6 +125,24 @@ fn a_learner_that_takes_several_snapshots_time_to_load_loads_only_once() {
 }
 
 #[test]
+fn snapshots_that_no_learner_reads_are_deleted_and_do_not_end_a_hold() {
+    const STATE: u64 = 16 << 30;
+    Setup { store: true, late_hosts: 1, state_bytes: STATE, compute: secs(1), timings: 1, ..Setup::default() }.play(
+        |job| {
+            job.run_steps(5);
+            let before = job.count("snapshots loaded");
+            let load = start_slow_learner(job, 3);
+            // There is a snapshot every minute.
+            let peak = most(job, secs(540), stored);
+            assert!(peak < 5 * STATE, "the store has held {} snapshots", peak / STATE);
+            job.end(load);
+            job.run_until_members(4);
+            assert_eq!(job.count("snapshots loaded"), before + 1);
+        },
+    );
+}
+
+#[test]
 fn a_store_that_a_hold_has_filled_lets_it_go_and_the_job_goes_on() {
     for finish in [Finish::Commit, Finish::Advance] {
         Setup { late_hosts: 1, finish, ..small_state() }.play(|job| {

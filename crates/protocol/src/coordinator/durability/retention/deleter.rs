@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::fallback::{Fallback, is_snapshot_synced};
+use super::holds::Holds;
 use super::objects::Retained;
 use super::old_records::OldRecords;
 use super::room::Demand;
@@ -104,7 +105,8 @@ impl Deleter {
         let Some(snapshot) = committed.snapshot.as_ref().filter(|_| is_new) else { return };
         self.has_snapshot = true;
         cx.room.handle_committed(snapshot.bytes);
-        let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed);
+        let read = Holds::being_read(cx);
+        let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, read.as_ref());
         snapshots.extend_from_slice(cx.holds.replaced());
         self.set_fallback(cx, Fallback::Previous { record: Box::new(before.clone()), snapshots });
         cx.room.handle_snapshot();
@@ -307,6 +309,7 @@ impl Deleter {
             needed,
             issued: self.issued.keys().copied().collect(),
             held: committed.log.iter().map(|segment| segment.id).chain(replaced).collect(),
+            skipped: cx.holds.skipped(),
             exported: cx.holds.exported(cx.now, committed),
             is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
             has_snapshot: self.has_snapshot,

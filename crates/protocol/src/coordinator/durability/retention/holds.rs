@@ -32,6 +32,8 @@ pub struct Holds {
     exports: BTreeMap<u64, (ExportHold, Time)>,
     /// The snapshots that have been replaced and are still kept.
     replaced: Vec<Arc<Manifest>>,
+    /// The steps and ids of those that nobody read, and that have gone although the log from before them is kept.
+    skipped: BTreeSet<(Step, u64)>,
 }
 
 fn most_held_bytes(state_bytes: u64, commit: &CommitRecord) -> u64 {
@@ -69,14 +71,28 @@ impl Holds {
         leases.chain(exports.map(|hold| hold.step)).collect()
     }
 
+    /// The ids of the replaced snapshots that somebody is reading. A learner needs no other, however long it takes.
+    /// `None` without a store, since disks are trimmed by step and so keep them all.
+    pub fn being_read(cx: &Context) -> Option<BTreeSet<u64>> {
+        let hosts = cx.fleet.iter().filter(|peer| cx.since(peer.beaten) < LEASE_LASTS);
+        cx.config.store.as_ref().map(|_| hosts.filter_map(|peer| peer.beat.reads_snapshot).collect())
+    }
+
     /// The oldest of the `held` steps that is within the bounds once `manifest` replaces the snapshot of `commit`.
     /// Whoever wants an older one starts again from the new snapshot.
-    pub fn keep_from(&self, commit: &CommitRecord, manifest: &Manifest, held: &BTreeSet<Step>) -> Step {
+    pub fn keep_from(
+        &self,
+        commit: &CommitRecord,
+        manifest: &Manifest,
+        held: &BTreeSet<Step>,
+        read: Option<&BTreeSet<u64>>,
+    ) -> Step {
         let most = most_held_bytes(manifest.bytes, commit);
         let is_affordable = |from: &Step| {
             let log = commit.log.iter().filter(|segment| segment.last > *from);
             let steps = log.clone().flat_map(|segment| &segment.steps).filter(|step| step.step <= manifest.step);
-            let snapshots = self.replaced.iter().chain(&commit.snapshot).filter(|snapshot| snapshot.step >= *from);
+            let earlier = self.replaced.iter().filter(|snapshot| read.is_none_or(|read| read.contains(&snapshot.id)));
+            let snapshots = earlier.chain(&commit.snapshot).filter(|snapshot| snapshot.step >= *from);
             let bytes = steps.map(|step| step.bytes()).chain(snapshots.map(|it| it.bytes)).fold(0, u64::saturating_add);
             bytes <= most && log.map(encoded_len).sum::<usize>() <= MOST_LOG_DESCRIPTION
         };
@@ -91,12 +107,30 @@ impl Holds {
         &self.replaced
     }
 
+    /// The ids of the snapshots that are released although their steps are not.
+    pub fn skipped(&self) -> BTreeSet<u64> {
+        self.skipped.iter().map(|(_, id)| *id).collect()
+    }
+
     /// A committed record has replaced this snapshot. Returns the snapshots that are no longer kept.
-    pub fn handle_replaced(&mut self, old: Option<Arc<Manifest>>, committed: &CommitRecord) -> Vec<Arc<Manifest>> {
+    ///
+    /// Of the earlier ones, only those that are `read` stay. The `old` one does in any case, since a learner may only just
+    /// have begun with it.
+    pub fn handle_replaced(
+        &mut self,
+        old: Option<Arc<Manifest>>,
+        committed: &CommitRecord,
+        read: Option<&BTreeSet<u64>>,
+    ) -> Vec<Arc<Manifest>> {
+        let is_unread = |snapshot: &mut Arc<Manifest>| read.is_some_and(|read| !read.contains(&snapshot.id));
+        let mut gone: Vec<_> = self.replaced.extract_if(.., is_unread).collect();
+        self.skipped.extend(gone.iter().map(|snapshot| (snapshot.step, snapshot.id)));
+        self.skipped.retain(|(step, _)| *step >= committed.keep_from);
         self.replaced.extend(old);
         // A later one is of steps that an operator has given up.
         let is_kept = |snapshot: &Manifest| (committed.keep_from..=committed.step).contains(&snapshot.step);
-        self.replaced.extract_if(.., |snapshot| !is_kept(snapshot)).collect()
+        gone.extend(self.replaced.extract_if(.., |snapshot| !is_kept(snapshot)));
+        gone
     }
 }
 
@@ -114,6 +148,10 @@ mod tests {
 
     /// How many steps a learner that stays at step 0 keeps, in a job with a snapshot every `interval` steps.
     fn longest_hold(state_bytes: u64, step_bytes: u64, interval: u64) -> u64 {
+        longest_hold_reading(state_bytes, step_bytes, interval, None)
+    }
+
+    fn longest_hold_reading(state_bytes: u64, step_bytes: u64, interval: u64, read: Option<&BTreeSet<u64>>) -> u64 {
         let mut holds = Holds::default();
         let mut commit = CommitRecord { snapshot: Some(snapshot(0, state_bytes)), ..CommitRecord::default() };
         loop {
@@ -124,12 +162,12 @@ mod tests {
             }
             commit.step.0 += interval;
             let new = snapshot(commit.step.0, state_bytes);
-            let keep_from = holds.keep_from(&commit, &new, &[Step(0)].into());
+            let keep_from = holds.keep_from(&commit, &new, &[Step(0)].into(), read);
             if keep_from != Step(0) {
                 assert_eq!(keep_from.next(), new.step);
                 return commit.step.0 - interval;
             }
-            holds.handle_replaced(commit.snapshot.replace(new), &commit);
+            holds.handle_replaced(commit.snapshot.replace(new), &commit, read);
         }
     }
 
@@ -145,9 +183,22 @@ mod tests {
     }
 
     #[test]
+    fn the_snapshots_that_pass_during_a_download_do_not_end_its_hold() {
+        assert!(longest_hold_reading(STATE, 1 << 20, 100, Some(&[0].into())) > 2_000);
+        assert_eq!(longest_hold_reading(STATE, STEP, 7, Some(&[0].into())), 7);
+
+        let (mut holds, commit) = (Holds::default(), CommitRecord { step: Step(9), ..CommitRecord::default() });
+        for step in 0..4 {
+            holds.handle_replaced(Some(snapshot(step, STATE)), &commit, Some(&[0].into()));
+        }
+        assert_eq!(Vec::from_iter(holds.replaced().iter().map(|snapshot| snapshot.id)), [0, 3]);
+        assert_eq!(holds.skipped(), [1, 2].into());
+    }
+
+    #[test]
     fn a_hold_that_is_too_old_does_not_cost_a_later_one_its_log() {
         let commit = CommitRecord { keep_from: Step(5), ..CommitRecord::default() };
-        assert_eq!(Holds::default().keep_from(&commit, &snapshot(20, 8), &[Step(2), Step(9)].into()), Step(9));
+        assert_eq!(Holds::default().keep_from(&commit, &snapshot(20, 8), &[Step(2), Step(9)].into(), None), Step(9));
     }
 
     #[test]

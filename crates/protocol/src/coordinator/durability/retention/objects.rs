@@ -16,6 +16,8 @@ pub struct Retained<'a> {
     pub issued: BTreeSet<u64>,
     /// Kept for learners, if their steps are not released.
     pub held: BTreeSet<u64>,
+    /// Replaced snapshots that no learner reads, although their steps are not released.
+    pub skipped: BTreeSet<u64>,
     /// Kept for exports, whatever their steps.
     pub exported: BTreeSet<u64>,
     /// Room is short, and `needed` is known to include the fallback.
@@ -61,7 +63,7 @@ impl Retained<'_> {
             Class::Needed
         } else if self.exported.contains(&object.id) {
             Class::Held
-        } else if is_released(committed, object) {
+        } else if is_released(committed, object) || self.skipped.contains(&object.id) {
             Class::Released
         } else if self.held.contains(&object.id) {
             Class::Held
@@ -143,6 +145,7 @@ mod tests {
                     needed: [NEEDED].into(),
                     issued: [NEEDED, HELD, ISSUED].into(),
                     held: [HELD].into(),
+                    skipped: BTreeSet::new(),
                     exported: [EXPORTED].into(),
                     has_snapshot: column == 1,
                     is_short_of_room: column >= 2,
