@@ -10,7 +10,8 @@ replaced the snapshot that all had by one that it alone had.
 
 **Fix.** Once a committed record names two disks for every piece, no new piece counts with one copy, and no record is begun with one
 witness. Any second host ends the wait. `coordinator/durability/lone_disk.rs` has the exceptions. A starting leader's fence keeps the old
-witnesses if only one of them answers, since a dry run of `instep recover` would otherwise end the wait.
+witnesses if only one of them answers, since a dry run of `instep recover` would otherwise end the wait. While a record waits for the absent hosts, the leader
+repeats the last committed one, so that a lone host that restarts can load the state, or find that it is lost.
 
 An independent review built two other rules first. A majority of the last hosts waits for an operator after a wave of preemptions, while the survivors' memory is the
 only copy, and so loses steps (scenario 43). Waiting only for hosts whose connections are open loses everything when they are killed and not paused.
@@ -21,3 +22,4 @@ Scenarios 704 and 716 pass, and so do 21, 40, 42 and 43.
 **Cost.** Availability, without a store. A host that is left alone without warning commits nothing until a second host comes, so a job of two hosts stands still
 through a pause of either. `advance` hides up to 10 s, and `--copies 1` turns the rule off. While the wait lasts, `instep store` can't finish.
 If the lone disk lacks a piece, the job goes on with one copy after 300 s, and the loss of that disk then loses it, as before.
+The protocol has one more message, `LastCommitted`.

@@ -206,7 +206,7 @@ LOST_WRITER_AWAITED = [Edit(TAKING, "self.slices.assign(lost,", "self.slices.ass
 ORDER_NOT_REPEATED = [Edit(TAKING, "self.unsent.insert(host);", "self.unsent.remove(&host);")]
 SNAPSHOT_DEADLINE = [Edit(TAKING, "_ if is_writing ||", "_ if false ||")]
 FINISH_UNSAVED = [Edit("protocol/src/coordinator/leader.rs", "!(has_notice &&", "!((true || has_notice) &&")]
-RERUN_SAVES_NOTHING = [Edit(ENDING, "has_ended && is_unsaved &&", "false && has_ended && is_unsaved &&")]
+RERUN_SAVES_NOTHING = [Edit(ENDING, "&& is_unsaved", "&& false && is_unsaved")]
 LAST_STEP_IN_SHARES = [
     Edit(SNAPSHOTS, "Sources::choose(cx, Comparison::Whole)", "Sources::choose(cx, Comparison::Shares)")
 ]

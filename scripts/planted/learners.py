@@ -52,7 +52,7 @@ LEARNERS = [
     ),
     scripted(
         "learner-hides-its-notice",
-        [Edit(WORKER, "admitted.\n                self.report_notice(process)?;", "admitted.")],
+        [Edit(WORKER, "}\n        self.report_notice(process)?;\n        //", "}\n        //")],
         "a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted",
     ),
     scripted(

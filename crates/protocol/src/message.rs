@@ -617,6 +617,8 @@ pub enum ToHost {
     TurnedAway(String),
     /// The snapshot of this step can't get its copies, so workers whose loops have ended need not stay for it.
     SkipSnapshot(Step),
+    /// The newest committed record, while the one after it waits for a second host.
+    LastCommitted(Arc<CommitRecord>),
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

@@ -39,7 +39,7 @@ use std::time::Duration;
 
 pub use self::action::{Action, Config, Page, StoreAnswer, StoreRequest};
 use self::context::{Context, Restart};
-use self::durability::retention;
+use self::durability::{lone_disk, retention};
 use self::fleet::Peer;
 use self::handover::Handover;
 use self::leader::Leader;
@@ -273,6 +273,7 @@ impl Coordinator {
                 self.cx.send_to_all(ToHost::Progress);
             }
             self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
+            lone_disk::repeat_last_committed(&mut self.cx);
         }
         self.cx.store_calls.retry(self.cx.now, &mut self.cx.out);
         self.cx.decisions.handle_tick(self.cx.now);

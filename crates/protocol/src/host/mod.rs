@@ -207,6 +207,13 @@ impl Host {
                 self.follow_record();
             }
             ToHost::Committed(id) if id == self.cx.record.commit.id => self.handle_committed(),
+            // A host that has only just started would otherwise have nothing to give its workers until that wait ends.
+            ToHost::LastCommitted(record) => {
+                if self.cx.committed.id < record.id {
+                    self.cx.committed = record;
+                    self.tend_workers();
+                }
+            }
             ToHost::Save(order) => segments::save(&mut self.cx, &order),
             ToHost::Copy(order) => self.copying.handle_order(&mut self.cx, order),
             ToHost::CheckStore { fence, probe } => self.cx.out.push_back(Action::CheckStore { fence, probe }),

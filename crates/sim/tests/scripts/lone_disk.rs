@@ -2,7 +2,8 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Node, Script, Setup, secs};
+use instep_protocol::record::{Body, Item};
+use instep_sim::script::{Node, Request, Script, Setup, secs};
 
 const SECOND_HOST: &str = "a second host, to keep a copy";
 
@@ -120,6 +121,31 @@ fn a_state_that_only_the_lone_hosts_workers_have_is_saved_before_their_timeout()
         expect_wait(job, 290);
         job.run_for(secs(10));
         expect_steps(job);
+    });
+}
+
+/// Hosts vanish just as the ledger takes the record of a step, so that they never sync it.
+fn lose_hosts_under_a_record(job: &mut Script, hosts: std::ops::Range<usize>) {
+    let record = job.intercept("the record of a step", |request| {
+        let Request::Append { item: Item::Entry(entry), .. } = request else { return false };
+        matches!(&entry.body, Body::Commit(update) if !update.segments.is_empty())
+    });
+    hosts.for_each(|host| job.kill_host(host));
+    job.release(record);
+}
+
+#[test]
+fn a_lone_host_that_restarts_loads_the_state_although_a_record_waits_for_the_others() {
+    Setup { hosts: 2, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        lose_hosts_under_a_record(job, 1..2);
+        expect_wait(job, 2);
+        job.kill_host(0);
+        job.start_host(0);
+        job.expect_within(secs(5), "its worker has the state", |job| {
+            job.applied_on(0).first().is_some_and(|step| step.0 == job.committed())
+        });
+        job.settle();
     });
 }
 

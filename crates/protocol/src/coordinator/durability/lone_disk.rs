@@ -22,6 +22,7 @@ use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
 use crate::coordinator::fleet::Peer;
 use crate::coordinator::{Context, Leader};
+use crate::message::ToHost;
 use crate::piece::Replicas;
 use crate::{DiskId, HostId, Time};
 
@@ -47,6 +48,14 @@ pub fn handle_tick(cx: &mut Context) {
     cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
     let commit = &cx.record.commit;
     cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
+}
+
+/// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.
+pub fn repeat_last_committed(cx: &mut Context) {
+    let is_in_flight = ![RecordId::default(), cx.record.commit.id].contains(&cx.committed.id);
+    if is_in_flight && Wait::of(cx).is_some() {
+        cx.send_to_all(ToHost::LastCommitted(cx.committed.clone()));
+    }
 }
 
 /// Whether this disk may have the only copy of a new piece, and be the only witness of a record. See the table above.
