@@ -59,6 +59,11 @@ test-scenarios: build tools network-tools s3-server .venv/test.installed
 attacks: build tools network-tools s3-server .venv/test.installed
 	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
+.PHONY: promises
+# The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5', or ARGS=--self-test.
+promises: build tools network-tools s3-server
+	$(BIN)/python verification/promises/check.py $(ARGS)
+
 .PHONY: bench
 # For example ARGS=--quick. benchmarks/peers/README.md has the rest.
 bench: build tools
