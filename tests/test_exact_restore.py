@@ -114,8 +114,30 @@ def tied_later():
     return state, apply
 
 
+def tied_later_with_two_names():
+    w, best = np.ones(3), np.zeros(3)
+    state = {"w": w, "best": best}
+
+    def apply(step):
+        w[:] += step
+        if step == 1:
+            state["best"] = w
+            best[:] = -1
+
+    return state, apply
+
+
 CASES = {
-    case.__name__: case for case in (strides, torch_strides, classes, untied, untied_in_the_other_order, tied_later)
+    case.__name__: case
+    for case in (
+        strides,
+        torch_strides,
+        classes,
+        untied,
+        untied_in_the_other_order,
+        tied_later,
+        tied_later_with_two_names,
+    )
 }
 
 
@@ -128,7 +150,12 @@ def train(case, until):
     log("left", until=until, state=describe(state))
 
 
-@pytest.mark.parametrize("case", CASES)
+OPEN = {
+    "tied_later_with_two_names": pytest.mark.xfail(reason="the state doesn't say whose memory the tied entries have")
+}
+
+
+@pytest.mark.parametrize("case", [pytest.param(case, marks=OPEN.get(case, ())) for case in CASES])
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, case):
     for until in (3, 6):
         cluster.finish(cluster.host(train, 2, {"case": case, "until": until}, dir=cluster.dir / "job"))

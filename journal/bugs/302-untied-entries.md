@@ -1,7 +1,9 @@
 # 302: Of two entries that once shared memory, the first by name kept it
 
-**Status:** fixed. In the reverse case, where `apply` ties two entries and the program refers to both old arrays by
-names of its own, the choice is still a guess.
+**Status:** fixed. The reverse case is partly open: if `apply` ties two entries, and the program refers to both old
+arrays by names of its own, a load may give them the wrong one's memory. The case `tied_later_with_two_names` of the
+test shows that, and is expected to fail. Recording for every array whether `apply` has replaced it would close it, at
+the cost of two walks over the state in every step. That has not been tried.
 
 **How it showed.** An average began as the weights themselves, and `apply` replaced it. After a resume the program's `w`
 was the average, and the job finished with weights that had stopped changing.
