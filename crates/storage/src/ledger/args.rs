@@ -50,12 +50,17 @@ impl EtcdArgs {
         if self.etcd.is_empty() {
             return Err(Error::Config("--etcd needs at least one URL".into()));
         }
+        // The URL is not repeated in the error, since errors are logged.
+        if self.etcd.iter().any(|url| url.contains('@')) {
+            let hint = format!("use --etcd-user, with --etcd-password-file or {PASSWORD_VARIABLE}");
+            return Err(Error::Config(format!("an --etcd URL can't hold a user or a password; {hint}")));
+        }
         // A member that knows of no leader then refuses at once, instead of sitting on the request.
         let mut options = ConnectOptions::new().with_require_leader(true).with_connect_timeout(Duration::from_secs(1));
         if let Some(user) = &self.etcd_user {
             options = options.with_user(user, self.password()?).with_auto_token_refresh(true);
         }
-        self.etcd.iter().map(|url| self.connection(url, options.clone())).collect()
+        self.etcd.iter().map(|url| self.connection(url.trim(), options.clone())).collect()
     }
 
     fn connection(&self, given: &str, options: ConnectOptions) -> Result<(String, ConnectOptions)> {
@@ -101,6 +106,29 @@ impl EtcdArgs {
             Some(path) => Ok(fs::read_to_string(path).doing("read", path)?.trim_end_matches(['\r', '\n']).to_owned()),
             None => std::env::var(PASSWORD_VARIABLE)
                 .map_err(|_| Error::Config(format!("--etcd-user needs --etcd-password-file or {PASSWORD_VARIABLE}"))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn urls(given: &str) -> Result<Vec<String>> {
+        let args = EtcdArgs { etcd: given.split(',').map(String::from).collect(), ..EtcdArgs::default() };
+        Ok(args.connections()?.into_iter().map(|(url, _)| url).collect())
+    }
+
+    #[test]
+    fn spaces_around_a_url_are_dropped() {
+        assert_eq!(urls("http://a:1, http://b:2 , c:3").unwrap(), ["http://a:1", "http://b:2", "http://c:3"]);
+    }
+
+    #[test]
+    fn a_url_with_a_password_is_refused_without_repeating_it() {
+        for given in ["http://job:hunter2@a:1", "b:2,job:hunter2@a:1", "http://job:hunter2,x@a:1"] {
+            let error = urls(given).unwrap_err().to_string();
+            assert!(error.contains("--etcd-user") && !error.contains("hunter2"), "{error}");
         }
     }
 }

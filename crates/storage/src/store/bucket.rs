@@ -1,7 +1,8 @@
 //! A store in an S3 bucket.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
@@ -9,10 +10,12 @@ use instep_protocol::transfer::FailureKind;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::{BackoffConfig, Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use tokio::sync::Mutex;
 use url::Url;
 
 use super::backend::{Answer, Created, Listed, Unsuitable};
 use super::http::Connector;
+use super::signing::Signing;
 
 /// Rides out a dropped connection or one internal error. SlowDown and a longer outage are for the caller to see and report.
 const RETRIES: RetryConfig = RetryConfig {
@@ -25,11 +28,28 @@ const RETRIES: RetryConfig = RetryConfig {
     retry_timeout: Duration::from_secs(10),
 };
 
+/// Keys that have expired are fetched again at most this often.
+const REBUILD_INTERVAL: Duration = Duration::from_secs(1);
+
 pub const NO_BUCKET: &str = "its bucket doesn't exist";
 
 pub struct Bucket {
-    s3: AmazonS3,
+    builder: Box<AmazonS3Builder>,
+    client: Mutex<Client>,
+    signing: Arc<Signing>,
     prefix: Path,
+}
+
+struct Client {
+    s3: AmazonS3,
+    built: Instant,
+}
+
+impl Client {
+    fn new(s3: AmazonS3, signing: &Signing) -> Self {
+        signing.use_keys(s3.credentials().clone());
+        Self { s3, built: Instant::now() }
+    }
 }
 
 impl Bucket {
@@ -37,9 +57,10 @@ impl Bucket {
         // An error means that the process has chosen its cryptography already, which is as good.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds anywhere")]
         let _ = rustls::crypto::ring::default_provider().install_default();
+        let signing = Arc::new(Signing::default());
         let mut builder = AmazonS3Builder::from_env()
             .with_bucket_name(url.host_str().ok_or("the URL names no bucket")?)
-            .with_http_connector(Connector)
+            .with_http_connector(Connector::new(&signing))
             .with_retry(RETRIES);
         for (option, value) in url.query_pairs() {
             builder = builder.with_config(option.parse()?, value);
@@ -49,17 +70,29 @@ impl Bucket {
         if endpoints.any(|key| builder.get_config_value(&key).is_some_and(|url| url.starts_with("http://"))) {
             builder = builder.with_allow_http(true);
         }
-        Ok(Self { s3: builder.build()?, prefix: Path::from_url_path(url.path())? })
+        let client = Mutex::new(Client::new(builder.clone().build()?, &signing));
+        Ok(Self { builder: Box::new(builder), client, signing, prefix: Path::from_url_path(url.path())? })
+    }
+
+    /// The client, built anew if its keys have expired, which is the only way to make it fetch others.
+    async fn s3(&self) -> Answer<AmazonS3> {
+        let mut client = self.client.lock().await;
+        if self.signing.has_expired_keys() && client.built.elapsed() >= REBUILD_INTERVAL {
+            // Building reads the system's certificates, which takes too long for a thread of the runtime.
+            let builder = self.builder.clone();
+            *client = Client::new(tokio::task::spawn_blocking(|| builder.build()).await??, &self.signing);
+        }
+        Ok(client.s3.clone())
     }
 
     pub async fn put(&self, path: &str, parts: Vec<Bytes>) -> Answer<()> {
-        self.s3.put(&self.path(path), parts.into_iter().filter(|part| !part.is_empty()).collect()).await?;
+        self.s3().await?.put(&self.path(path), parts.into_iter().filter(|part| !part.is_empty()).collect()).await?;
         Ok(())
     }
 
     /// Sends `If-None-Match: *`. The client retries a 409 or a 5xx by itself, so it may be refused by its own put.
     pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
-        match self.s3.put_opts(&self.path(path), bytes.into(), PutMode::Create.into()).await {
+        match self.s3().await?.put_opts(&self.path(path), bytes.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(Created::Yes),
             Err(Error::AlreadyExists { .. }) => Ok(Created::Refused),
             Err(error) if has_code(&error, "NoSuchBucket") => Err(Unsuitable(NO_BUCKET.into()).into()),
@@ -71,7 +104,7 @@ impl Bucket {
     }
 
     pub async fn get(&self, path: &str, range: Option<Range<u64>>) -> Answer<Option<Bytes>> {
-        match self.s3.get_opts(&self.path(path), GetOptions::new().with_range(range)).await {
+        match self.s3().await?.get_opts(&self.path(path), GetOptions::new().with_range(range)).await {
             Ok(object) => Ok(Some(object.bytes().await?)),
             // A missing bucket, or a proxy with nothing behind it, says 404 too.
             Err(error) if has_code(&error, "NoSuchKey") => Ok(None),
@@ -82,7 +115,7 @@ impl Bucket {
 
     /// Reads the first byte. The answer to a HEAD has no body, so it can't tell a missing object from a missing bucket.
     pub async fn size(&self, path: &str) -> Answer<Option<u64>> {
-        match self.s3.get_opts(&self.path(path), GetOptions::new().with_range(Some(0..1))).await {
+        match self.s3().await?.get_opts(&self.path(path), GetOptions::new().with_range(Some(0..1))).await {
             Ok(object) => {
                 let size = object.meta.size;
                 // Only a connection whose answer has been read is used again.
@@ -98,7 +131,7 @@ impl Bucket {
     /// S3 lists in ascending order, and a new record sorts after all others. So however long the pages take, the listing
     /// ends with a record that was the newest at some time after it began.
     pub async fn list(&self, folder: &str) -> Answer<Option<Vec<Listed>>> {
-        let listing = match self.s3.list_with_delimiter(Some(&self.path(folder))).await {
+        let listing = match self.s3().await?.list_with_delimiter(Some(&self.path(folder))).await {
             Err(error) if has_code(&error, "NoSuchBucket") => return Ok(None),
             other => other?,
         };
@@ -109,7 +142,7 @@ impl Bucket {
 
     pub async fn delete(&self, folder: &str, names: Vec<String>) -> Answer<()> {
         let paths: Vec<_> = names.iter().map(|name| Ok(self.path(folder).join(name.as_str()))).collect();
-        let mut outcomes = self.s3.delete_stream(stream::iter(paths).boxed());
+        let mut outcomes = self.s3().await?.delete_stream(stream::iter(paths).boxed());
         while let Some(outcome) = outcomes.next().await {
             match outcome {
                 Err(error) if !has_code(&error, "NoSuchKey") => return Err(error.into()),

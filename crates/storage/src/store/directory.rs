@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use tokio::sync::Semaphore;
@@ -242,13 +242,27 @@ fn delete_old_drafts(dir: &Path, names: &[String]) {
     let is_draft = |name: &&String| {
         name.strip_prefix(DRAFT_PREFIX).is_some_and(|id| id.len() == 16 && id.bytes().all(|c| c.is_ascii_hexdigit()))
     };
-    for path in names.iter().filter(is_draft).map(|name| dir.join(name)) {
+    let drafts: Vec<_> = names.iter().filter(is_draft).map(|name| dir.join(name)).collect();
+    if drafts.is_empty() {
+        return;
+    }
+    let Ok(now) = time_of_share(dir) else { return };
+    for path in drafts {
         let modified = fs::metadata(&path).and_then(|metadata| metadata.modified());
-        if modified.is_ok_and(|at| at.elapsed().is_ok_and(|age| age > DRAFT_LIFETIME)) {
+        if modified.is_ok_and(|at| now.duration_since(at).is_ok_and(|age| age > DRAFT_LIFETIME)) {
             // If it stays, the next listing tries again.
             let _ = fs::remove_file(&path);
         }
     }
+}
+
+/// The file server sets the times of files, and its clock may differ from ours. An empty file fits in a full share.
+fn time_of_share(dir: &Path) -> io::Result<SystemTime> {
+    let probe = dir.join(format!("{DRAFT_PREFIX}{:016x}", files::random()));
+    let time = File::create_new(&probe)?.metadata().and_then(|metadata| metadata.modified());
+    // If it stays, a later listing deletes it.
+    let _ = fs::remove_file(&probe);
+    time
 }
 
 /// As much of `range` as the file has.

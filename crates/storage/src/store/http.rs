@@ -4,6 +4,7 @@
 //! over connections of our own with `TCP_NOTSENT_LOWAT`, an option that the S3 client's own HTTP client can't set.
 
 use std::pin::Pin;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -24,6 +25,7 @@ use tower::ServiceExt;
 use tower::util::MapResponse;
 
 use super::progress::Progress;
+use super::signing::Signing;
 
 /// The most that waits to be sent in the socket, and again in the HTTP library. Bytes in flight are not limited.
 const UNSENT_BYTES: usize = 128 << 10;
@@ -37,13 +39,21 @@ type Socket = TokioIo<TcpStream>;
 type UploadClient = Client<HttpsConnector<MapResponse<connect::HttpConnector, fn(Socket) -> Socket>>, Upload>;
 
 #[derive(Debug)]
-pub struct Connector;
+pub struct Connector(Weak<Signing>);
+
+impl Connector {
+    /// The reference is weak, since `signing` holds the source of the keys, which has a client of its own.
+    pub fn new(signing: &Arc<Signing>) -> Self {
+        Self(Arc::downgrade(signing))
+    }
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         // A limit on the whole request would assume a speed.
         let general = ReqwestConnector::default().connect(&options.clone().with_timeout_disabled())?;
-        Ok(HttpClient::new(Service { general, uploads: upload_client(options), proxies: Matcher::from_env() }))
+        let (uploads, signing) = (upload_client(options), self.0.clone());
+        Ok(HttpClient::new(Service { general, uploads, proxies: Matcher::from_env(), signing }))
     }
 }
 
@@ -79,13 +89,18 @@ struct Service {
     general: HttpClient,
     uploads: Option<UploadClient>,
     proxies: Matcher,
+    signing: Weak<Signing>,
 }
 
 #[async_trait::async_trait]
 impl HttpService for Service {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         // Requests for credentials may be made outside any of ours.
-        let Some(progress) = Progress::current() else { return self.general.execute(request).await };
+        let (Some(progress), Some(signing)) = (Progress::current(), self.signing.upgrade()) else {
+            return self.general.execute(request).await;
+        };
+        let unsigned = |error| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(error));
+        signing.correct(&mut request).await.map_err(unsigned)?;
         let len = request.body().content_length() as u64;
         let is_upload = request.method() == Method::PUT && len > BUFFERED_BYTES;
         let uploads = self.uploads.as_ref().filter(|_| is_upload && self.proxies.intercept(request.uri()).is_none());
@@ -99,7 +114,7 @@ impl HttpService for Service {
             }
         };
         if !response.status().is_success() {
-            return refuse_slow_down(response).await;
+            return read_refusal(response, &signing).await;
         }
         progress.moved(uncounted);
         let count = move |frame: Frame<Bytes>| {
@@ -123,15 +138,20 @@ async fn upload(client: &UploadClient, request: HttpRequest, progress: Progress)
 }
 
 /// Turns a SlowDown into an error that the S3 client doesn't retry, since it would do so within milliseconds.
-async fn refuse_slow_down(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+/// A refusal of the request's time becomes an error that it does retry.
+async fn read_refusal(response: HttpResponse, signing: &Signing) -> Result<HttpResponse, HttpError> {
     let status = response.status();
-    if ![StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&status) {
+    let is_busy = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::TOO_MANY_REQUESTS].contains(&status);
+    if !is_busy && ![StatusCode::BAD_REQUEST, StatusCode::FORBIDDEN].contains(&status) {
         return Ok(response);
     }
     let (head, body) = response.into_parts();
     let body = body.bytes().await?;
     let answer = format!("the server answered {status}: {}", String::from_utf8_lossy(&body));
-    if super::bucket::kind_of(&answer) == instep_protocol::transfer::FailureKind::SlowDown {
+    if signing.note_refusal(&head.headers, &answer) {
+        return Err(HttpError::new(HttpErrorKind::Request, std::io::Error::other(answer)));
+    }
+    if is_busy && super::bucket::kind_of(&answer) == instep_protocol::transfer::FailureKind::SlowDown {
         return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(answer)));
     }
     Ok(HttpResponse::from_parts(head, body.into()))

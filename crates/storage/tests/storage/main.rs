@@ -1,6 +1,7 @@
 //! The storage crate against the real things: etcd processes, an S3 server, and files that have been damaged.
 
 mod churn;
+mod clock_skew;
 mod cluster;
 mod disk;
 mod embedded;

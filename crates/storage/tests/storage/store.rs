@@ -27,7 +27,7 @@ use crate::s3_server::{self, Failure, Server};
 use crate::{body, edit, files, key, record, shard};
 
 /// Serves `root`, with one bucket called `bucket`. Every request goes through `answer`.
-async fn serve_s3_with<F>(
+pub async fn serve_s3_with<F>(
     root: &Path,
     answer: impl Fn(Arc<Server>, HttpRequest) -> F + Send + Sync + 'static,
 ) -> SocketAddr
@@ -46,12 +46,12 @@ async fn serve_s3(root: &Path) -> SocketAddr {
     serve_s3_with(root, Server::answer).await
 }
 
-fn s3(place: &str, endpoint: &str, secret: &str) -> Store {
+pub fn s3(place: &str, endpoint: &str, secret: &str) -> Store {
     let options = format!("aws_endpoint={endpoint}&aws_access_key_id=id&aws_secret_access_key={secret}");
     Store::open(&format!("s3://{place}?{options}")).unwrap()
 }
 
-fn s3_error(status: u16, code: &str) -> Result<HttpResponse, Failure> {
+pub fn s3_error(status: u16, code: &str) -> Result<HttpResponse, Failure> {
     Ok(hyper::Response::builder().status(status).body(format!("<Error><Code>{code}</Code></Error>").into())?)
 }
 
@@ -90,7 +90,7 @@ fn location(object: ObjectName, key: PieceKey, offset: u64, len: usize) -> Locat
 }
 
 /// Puts an object of one byte.
-async fn put(store: &Store, step: u64) -> Result<(), Error> {
+pub async fn put(store: &Store, step: u64) -> Result<(), Error> {
     store.put(object(step), vec![(shard(step), "x".into())]).await
 }
 
