@@ -100,6 +100,8 @@ pub struct Coordinator {
     outside: Time,
     last_contact: Option<Time>,
     handover: Handover,
+    /// The nonce of the last claim that this process made.
+    own_claim: Option<u64>,
 }
 
 impl Coordinator {
@@ -122,6 +124,7 @@ impl Coordinator {
             outside: Time::ZERO,
             last_contact: None,
             handover: Handover::default(),
+            own_claim: None,
         }
     }
 
@@ -369,7 +372,7 @@ impl Coordinator {
         }
     }
 
-    /// Goes back to reading the ledger. If that still names us, we claim the office again.
+    /// Goes back to reading the ledger. If its last claim is still ours, we claim the office again.
     fn step_down(&mut self, why: String) {
         if self.is_leader() {
             self.cx.note(format!("stepping down: {why}"));
@@ -388,6 +391,7 @@ impl Coordinator {
                 Some(state) => Some(Item::Checkpoint(Box::new(state))),
                 None => recovery.take_entry(&self.cx).map(|body| Item::Entry(self.cx.record.entry(body))),
             },
+            Role::Leading(_) if self.handover.is_making_way(self.cx.now) => None,
             Role::Leading(_) if self.position - self.checkpoint >= CHECKPOINT_EVERY => {
                 Some(Item::Checkpoint(Box::new(self.cx.record.clone())))
             }

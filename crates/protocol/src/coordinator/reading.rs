@@ -11,7 +11,8 @@ use crate::record::{Body, Item};
 /// A standby takes over when the ledger has stood still for this long, and for this many reads.
 pub(super) const TAKEOVER: (Duration, u32) = (ms(550), 3);
 /// A standby with another store than the job's can only say so, and leaves the office to any other.
-const MISCONFIGURED: Duration = ms(3_000);
+/// One that would lift an operator's stop does the same.
+const LAST_RESORT: Duration = ms(3_000);
 
 impl Coordinator {
     pub(super) fn read(&mut self, from: u64) {
@@ -101,11 +102,16 @@ impl Coordinator {
         // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
         let jitter = ms(config.seed.rotate_left(record.term.0 as u32 % 64) % 100);
         let is_misconfigured = record.job.is_some() && config.store.as_deref().map(store_name) != record.commit.store;
-        let patience = TAKEOVER.0 + jitter + if is_misconfigured { MISCONFIGURED } else { Duration::ZERO };
-        let vacant = !config.shared_ledger || record.leader.is_empty() || record.leader == config.address;
+        let would_lift_stop = record.stopped && !self.cx.has_seen_stop;
+        let patience =
+            TAKEOVER.0 + jitter + if is_misconfigured || would_lift_stop { LAST_RESORT } else { Duration::ZERO };
+        // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
+        let is_ours = self.own_claim.is_some_and(|nonce| record.claims.back() == Some(&nonce));
+        let vacant = !config.shared_ledger || record.leader.is_empty() || is_ours;
         if vacant || (self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1) {
             let (leader, limits) = (config.address.clone(), config.limits);
-            let claim = Body::Term { leader, nonce: self.cx.random(), limits };
+            let nonce = *self.own_claim.insert(self.cx.random());
+            let claim = Body::Term { leader, nonce, limits };
             self.role = Role::Claiming;
             self.handover.handle_claim();
             self.append(Item::Entry(self.cx.record.entry(claim)));

@@ -6,6 +6,7 @@ mod excuses;
 mod failed_copies;
 mod failover;
 mod fallback;
+mod handover;
 mod later_pieces;
 mod learners;
 mod lone_disk;

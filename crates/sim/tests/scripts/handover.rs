@@ -1,0 +1,85 @@
+//! Who leads: a claim to the office, and handing it to a standby that may do better.
+
+use std::time::Duration;
+
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreRequest};
+use instep_protocol::local::Finish;
+use instep_protocol::message::Command;
+use instep_protocol::record::Item;
+use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+
+/// Shows a new coordinator the ledger's items, and returns the claim that it makes at once, if any.
+fn first_claim(seed: u64, items: Vec<Item>) -> Option<Item> {
+    let config = Config { address: "control:7000".into(), shared_ledger: true, seed, ..Config::default() };
+    let mut coordinator = Coordinator::new(config);
+    coordinator.handle_page(Duration::ZERO, Page { first: 0, items, pulse: 0 });
+    std::iter::from_fn(|| coordinator.poll()).find_map(|action| match action {
+        Action::Append { item, .. } => Some(item),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_coordinator_does_not_take_another_with_its_address_for_itself() {
+    let claim = first_claim(1, Vec::new()).expect("an empty ledger has no leader");
+    assert_eq!(first_claim(2, vec![claim]), None);
+}
+
+#[test]
+fn a_leader_that_is_restarted_beside_a_standby_does_not_lift_a_stop() {
+    Setup { coordinators: 2, store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.command(Command::Stop);
+        job.run_until("the hosts have left", |job| (0..3).all(|host| !job.is_running(host)));
+        job.run_for(secs(1));
+        let leader = job.leader().unwrap();
+        job.kill_coordinator(leader);
+        job.start_coordinator(leader);
+        job.expect_throughout(secs(20), "the job stays stopped", |job| job.ledger().stopped);
+    });
+}
+
+#[test]
+fn a_leader_that_hears_too_few_hosts_hands_over() {
+    Setup { coordinators: 2, hosts: 4, min_workers: 3, store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.cut(&[Node::Coordinator(job.leader().unwrap())], &[1, 2, 3].map(Node::Host));
+        let goal = job.committed() + 10;
+        job.expect_within(secs(20), "the standby commits steps", |job| job.committed() >= goal);
+    });
+}
+
+fn cut_from_the_store(job: &mut Script, leader: usize) {
+    job.hold(move |it| matches!(it, Request::Store { coordinator, .. } if coordinator == leader));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_the_store_hands_over_although_steps_are_agreed() {
+    Setup { coordinators: 2, store: true, finish: Finish::Advance, compute: ms(100), ..Setup::default() }.play(|job| {
+        job.run_steps(10);
+        cut_from_the_store(job, job.leader().unwrap());
+        let goal = job.committed() + 5;
+        job.expect_within(secs(8), "the standby commits steps", |job| job.committed() >= goal);
+    });
+}
+
+#[test]
+fn a_leader_whose_commits_wait_for_a_listing_hands_over() {
+    Setup { coordinators: 2, store: true, finish: Finish::Commit, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let leader = job.leader().unwrap();
+        job.kill_coordinator(1 - leader);
+        // After it was out of touch with the ledger, a leader lists the records before it puts another.
+        let outage = job.stop_ledger();
+        job.hold(move |it| {
+            matches!(it, Request::Store { coordinator, request: StoreRequest::ListRecords } if coordinator == leader)
+        });
+        job.run_for(secs(1));
+        job.end(outage);
+        job.run_for(secs(1));
+        cut_from_the_store(job, leader);
+        job.start_coordinator(1 - leader);
+        let goal = job.committed() + 5;
+        job.expect_within(secs(20), "the standby commits steps", |job| job.committed() >= goal);
+    });
+}
