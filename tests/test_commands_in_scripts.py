@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 
 import pytest
 from safetensors import safe_open
@@ -134,3 +135,17 @@ def test_a_drill_needs_no_reader_and_refuses_a_used_store(cluster):
     assert run_unread(cluster, "check", out) == 0
     again = cluster.command(*drill)
     assert again.returncode == 2 and "holds a job" in again.stderr
+
+
+@pytest.mark.xfail(reason="a machine can't tell an earlier drill's job from one that the other machines have begun")
+def test_a_drill_on_many_machines_refuses_a_used_store(cluster):
+    store = cluster.store()
+    cluster.finish(cluster.host(train, args={"until": 2}, store=store))
+    machines = "--machines", cluster.free_address().partition(":")[0], "--index", 0, "--start-at", time.time() + 2
+    flags = "--out", cluster.dir / "out", "--set", "fleet.store=true", "--store", store
+    cluster.env["INSTEP_TOKEN"] = "correct horse battery staple"
+    drill = cluster.spawn("drill", [INSTEP, "drill", *map(str, [workload(cluster), *machines, *flags])])
+    wait_until(lambda: not drill.running or "starting" in drill.output(), "the drill to begin or to end")
+    drill.terminate()
+    drill.wait()
+    assert "holds a job" in drill.output()

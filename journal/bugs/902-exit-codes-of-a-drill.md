@@ -14,3 +14,5 @@ violations.
 without the fix. Scenario 902 passes.
 
 **Cost.** None.
+
+**Still open.** `test_a_drill_on_many_machines_refuses_a_used_store` shows the rest, and is expected to fail.
