@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 
@@ -62,9 +63,11 @@ fn query(from: SocketAddr, to: SocketAddr) -> io::Result<Option<Socket>> {
     let mut answer = [0; ANSWER_BYTES];
     let (len, _) = rustix::net::recv(&kernel, &mut answer, RecvFlags::empty())?;
     // A kernel without the TCP module for this query gives the same error as for a socket that is gone.
+    static HAS_WORKED: AtomicBool = AtomicBool::new(false);
     if len < ANSWER_BYTES || answer[4..6] != SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
-        return Err(io::ErrorKind::Unsupported.into());
+        return if HAS_WORKED.load(Relaxed) { Ok(None) } else { Err(io::ErrorKind::Unsupported.into()) };
     }
+    HAS_WORKED.store(true, Relaxed);
     let word = |at: usize| u32::from_ne_bytes([answer[at], answer[at + 1], answer[at + 2], answer[at + 3]]);
     // If the connection is gone, the kernel answers with a socket that listens on its port.
     let is_the_connection = answer[20..24] == ports;
@@ -118,6 +121,7 @@ mod tests {
                 && let Ok(answer) = query(peer, local)
             {
                 assert_eq!(answer, find_in_table(peer, local).unwrap());
+                assert_eq!(query(peer, SocketAddr::new(local.ip(), 1)).unwrap(), None, "the table would be read");
             }
             drop(dialler);
             assert!(matches!(check(local, peer), Err(Error::Closed)));
