@@ -15,3 +15,6 @@ host. A socket that has been closed is refused, because the kernel may list it a
 
 **Cost.** One netlink query at each end of a connection without a token. Any other user, root included, now needs a
 token to operate the job. The read-only page of `--http` stays open to every user of the machine.
+
+**A first attempt** read /proc/net/tcp whenever the query found no socket, which took 75 ms on a busy machine. A test of hosts
+that wake from a pause then failed in four runs of seven, and in none of six once the table was read only where the query never works.
