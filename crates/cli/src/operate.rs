@@ -104,7 +104,18 @@ impl Steering {
     /// Succeeds only once the change is in the ledger, whichever leader puts it there.
     fn propose(&self, client: &Client, command: Command) -> anyhow::Result<ExitCode> {
         let (began, timeout) = (Instant::now(), self.timeout.unwrap_or(DEFAULT_TIMEOUT_S));
-        let mut answer = self.target.ask(client, command)?;
+        let mut answer = self.target.ask(client, command.clone())?;
+        // The leader is starting, and may yet be replaced by another.
+        while let Answer::Waiting(reason) = &answer {
+            if began.elapsed().as_secs() >= timeout {
+                bail!("nothing has been changed, since the leader is still waiting for {reason}");
+            }
+            sleep(RETRY_PAUSE);
+            answer = match self.target.ask(client, command.clone()) {
+                Ok(newer) => newer,
+                Err(error) => Answer::Waiting(format!("its successor ({})", why_no_leader(error)?)),
+            };
+        }
         while let Answer::Pending(demand) = &answer {
             let outcome = self.target.ask(client, Command::Insist(demand.clone()));
             if !matches!(outcome, Ok(Answer::Met(_))) && began.elapsed().as_secs() >= timeout {

@@ -12,6 +12,7 @@ use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use instep_agent::fetch::Fetcher;
@@ -25,11 +26,15 @@ use instep_protocol::saved::Manifest;
 use instep_storage::{Disk, Store};
 use instep_worker::Image;
 use safetensors::tensor::TensorView;
+use tokio::time::{Instant, sleep};
 
 use self::hold::{Hold, Route};
 
 /// A running job may let its snapshot go before it has heard of our hold, or because it is short of room.
 const TRIES: usize = 5;
+/// How long a leader that is starting is waited for, and how often it is asked meanwhile.
+const TAKEOVER: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").args(["join", "dir", "store"]).required(true).multiple(true))]
@@ -125,7 +130,13 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
 }
 
 async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Store>) -> anyhow::Result<Found> {
-    match client.ask(coordinators, &Command::Snapshot).await? {
+    let began = Instant::now();
+    let mut answer = client.ask(coordinators, &Command::Snapshot).await?;
+    while matches!(answer, Answer::Waiting(_)) && began.elapsed() < TAKEOVER {
+        sleep(ASK_EVERY).await;
+        answer = client.ask(coordinators, &Command::Snapshot).await?;
+    }
+    match answer {
         Answer::Snapshot { record, hosts, store: url } => {
             let mut fetcher = Fetcher::new(client.security().clone(), []);
             fetcher.peers = Arc::new(hosts);
@@ -141,6 +152,7 @@ async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Stor
             })
         }
         Answer::Refused(why) => bail!(why),
+        Answer::Waiting(reason) => bail!("the leader is still waiting for {reason}"),
         _ => bail!("the leader's answer makes no sense"),
     }
 }

@@ -240,7 +240,10 @@ impl Coordinator {
                 Answer::Snapshot { record: committed.clone(), hosts: fleet.directory(), store: config.store.clone() }
             }
             (Role::Leading(_), Command::Snapshot) => Answer::Refused("the job has no committed state yet".into()),
-            (Role::Leading(_), Command::Hold(hold)) => {
+            (Role::Recovering(recovery), Command::Snapshot) if let Some(record) = recovery.exportable.clone() => {
+                Answer::Snapshot { record, hosts: fleet.directory(), store: config.store.clone() }
+            }
+            (Role::Leading(_) | Role::Recovering(_), Command::Hold(hold)) => {
                 self.cx.holds.handle_export(self.cx.now, hold);
                 Answer::Done(String::new())
             }
@@ -248,11 +251,8 @@ impl Coordinator {
             (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
             // It may be in the entry that is on its way, and must not make a second epoch.
             (Role::Leading(_), Command::Insist(demand)) if proposing => Answer::Pending(demand),
-            (Role::Recovering(_), Command::Insist(demand)) => Answer::Pending(demand),
             (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
-            (Role::Recovering(recovery), _) => {
-                Answer::Refused(format!("the leader is still waiting for {}", recovery.holdup.reason))
-            }
+            (Role::Recovering(recovery), command) => recovery.handle_command(self.cx.now, command),
             (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.leader_address()),
         }
     }

@@ -65,6 +65,14 @@ impl Script {
         self.cluster.world.after(ms(1), Event::Control(leader, Input::Command(command)));
     }
 
+    /// Puts a command to the leader at once, and returns its answer. The oracle doesn't learn of it.
+    #[track_caller]
+    pub fn ask(&mut self, command: Command) -> Answer {
+        let (pid, now) = (self.cluster.leader().expect("a coordinator leads").pid, self.now());
+        let leader = self.cluster.controls[pid].as_mut().expect("it is running");
+        leader.machine.handle_command(now, command)
+    }
+
     /// Coordinators that start from now on get another job's `--store`.
     pub fn set_foreign_store_flag(&mut self) {
         self.set_store_flag(Some(crate::storage::FOREIGN_STORE));

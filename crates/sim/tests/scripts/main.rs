@@ -31,4 +31,5 @@ mod stuck_disk;
 mod takeovers;
 mod transfers;
 mod users_loop;
+mod without_hosts;
 mod witnesses;

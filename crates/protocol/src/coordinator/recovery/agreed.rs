@@ -1,6 +1,8 @@
 //! How long a starting leader waits for hosts that may hold steps which are agreed and not committed.
 //!
 //! These are the only waits of recovery that a timer ends, and they can cost only steps that were never committed.
+//! While no host at all has answered, no timer ends the wait. An operator's command does, and the term then begins with
+//! the agreed steps, in the state of a running leader that has lost all its hosts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +12,7 @@ use super::{Recovery, resume};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
-use crate::message::Holdup;
+use crate::message::{DecisionKind, Holdup};
 use crate::record::Record;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, DiskId, HostId};
@@ -25,8 +27,16 @@ const ANSWER: Duration = ms(250);
 const ANSWER_BEFORE_GIVING_UP: Duration = ms(1_000);
 /// How long hosts may take to notice that a coordinator died without a word, and to dial the one that took its address.
 pub const REDIAL: Duration = ms(3_500);
+/// A command that waits is repeated within this time.
+const COMMAND_REPEATS: Duration = ms(3_000);
 
 impl Recovery {
+    /// Whether an operator waits for the term to begin, and no host is there to say which steps it holds.
+    fn is_asked_to_begin_alone(&self, cx: &Context) -> bool {
+        let has_decision = cx.decisions.current().is_some_and(|it| it.kind != DecisionKind::Init);
+        self.answers.is_empty() && (has_decision || self.change_asked.is_some_and(|at| cx.since(at) < COMMAND_REPEATS))
+    }
+
     /// Whether a host that is alive has been asked only a moment ago, and has yet to answer.
     pub(super) fn is_any_answer_due(&self, cx: &Context) -> bool {
         let has_answered = |host| self.answers.get(&host).is_some_and(|answer| answer.asked == self.ballot);
@@ -45,8 +55,14 @@ impl Recovery {
 
     /// The agreed steps after `commit` that the hosts can still save.
     pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
-        let is_held = |attempt| !self.holders(attempt).is_empty();
-        self.known_state(cx, commit).map(|known| resume::savable_steps(known, commit, is_held)).unwrap_or_default()
+        let Some(known) = self.known_state(cx, commit) else { return Vec::new() };
+        if !self.is_asked_to_begin_alone(cx) {
+            return resume::savable_steps(known, commit, |attempt| !self.holders(attempt).is_empty());
+        }
+        // The hosts may yet return. But a step that a member waits for would hold up a change of the store until then.
+        let mut steps = resume::savable_steps(known, commit, |_| true);
+        steps.truncate(steps.iter().take_while(|step| !step.finishes.commit).count());
+        steps
     }
 
     /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but
@@ -73,7 +89,8 @@ impl Recovery {
             return wait("the last members' hosts, to say which steps they hold");
         }
         let waited = cx.since(self.asked.max(self.holder_left));
-        let is_patient = self.answers.is_empty() || waited < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
+        let awaits_any_host = self.answers.is_empty() && !self.is_asked_to_begin_alone(cx);
+        let is_patient = awaits_any_host || waited < ANSWER_BEFORE_GIVING_UP || may_be_redialling;
         match unheld.filter(|_| is_patient) {
             Some(known) => wait(format!("a host, since step {} is agreed and may yet be saved", known.agreed)),
             None => Ok(()),

@@ -18,6 +18,7 @@ mod search;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::agreed::REDIAL;
@@ -31,7 +32,7 @@ use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::lineage::Ballot;
 use crate::loss::Forecast;
-use crate::message::{Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
+use crate::message::{Answer, Command, Holdup, Inquiry, Inventory, PieceList, Promise, ToHost};
 use crate::record::{Body, LaterPieces, Record};
 use crate::{AttemptId, HostId, JobId, Step, Time};
 
@@ -102,6 +103,10 @@ pub struct Recovery {
     forecast: Option<Forecast>,
     phase: Phase,
     pub holdup: Holdup,
+    /// The store's record, once only agreed steps are waited for. An export needs no more.
+    pub exportable: Option<Arc<CommitRecord>>,
+    /// When an operator last asked for a change that only a running leader can make.
+    change_asked: Option<Time>,
     /// This coordinator was started with another store than the job's, so a standby should take over.
     pub is_misconfigured: bool,
     /// The wait is for hosts or records that are out of this coordinator's sight, and that a standby may see.
@@ -135,6 +140,8 @@ impl Recovery {
             forecast: None,
             phase: Phase::Gathering,
             holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
+            exportable: None,
+            change_asked: None,
             is_misconfigured: false,
             lacks_access: false,
             fence_failures: None,
@@ -226,6 +233,18 @@ impl Recovery {
     pub fn handle_out_of_touch(&mut self, now: Time) {
         self.last_out_of_touch = Some(now);
         (self.is_trusted, self.was_out_of_touch) = (false, true);
+    }
+
+    /// Answers a command that needs a running leader. The client asks again.
+    pub fn handle_command(&mut self, now: Time, command: Command) -> Answer {
+        if matches!(command, Command::Resize { .. } | Command::Evict(_) | Command::Stop | Command::Insist(_)) {
+            self.change_asked = Some(now);
+        }
+        match command {
+            Command::Insist(demand) => Answer::Pending(demand),
+            Command::Timeline(_) => Answer::Refused(format!("the leader is still waiting for {}", self.holdup.reason)),
+            _ => Answer::Waiting(self.holdup.reason.clone()),
+        }
     }
 
     pub fn handle_pieces(&mut self, host: HostId, pieces: PieceList) {

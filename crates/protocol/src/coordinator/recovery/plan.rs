@@ -40,6 +40,7 @@ impl Recovery {
             cx.decisions.allow_giving_up_store();
         }
         (self.is_misconfigured, self.lacks_access) = (false, false);
+        self.exportable = None;
         // An operator who gives the job's store up names the one to go on with.
         let (store, abandons_store) = match &decision {
             Some(Decision { kind: DecisionKind::Store(url), .. }) if cx.decisions.gives_up_store() => {
@@ -131,6 +132,7 @@ impl Recovery {
             self.lacks_access = quorum.is_err() && cx.record.commit.id == commit.id;
             overrule(Doubt::AbsentHosts, quorum)?;
         }
+        self.exportable = (is_stored && commit.snapshot.is_some() && recovering.is_none()).then(|| commit.clone());
         self.check_hosts_had_time(cx, &commit)?;
 
         let Some(decision) = recovering else {
