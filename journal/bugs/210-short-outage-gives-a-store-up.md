@@ -13,6 +13,10 @@ be given up. The bytes of the copy were no sign of life.
 silent for 10 s, or have met SlowDown for 60 s, and the same must hold for every copy out of that store. Only the answer that the
 folder or bucket doesn't exist counts after a second. A fence that the store refuses must also have failed for 10 s.
 
+A store that is full or read-only fails that test, and still has every step. If leaving it would take the job back to the
+beginning, the command is refused and says to copy the store by hand, after which it loses nothing
+(`a_store_that_can_still_be_read_is_not_given_up_for_an_empty_one`).
+
 **Test.** `a_store_that_is_away_for_some_seconds_is_not_given_up` in `crates/sim/tests/scripts/lost_store.rs`, which fails without
 the fix, and a unit test of each limit in `store_calls.rs`. Scenario 210 passes.
 

@@ -23,6 +23,8 @@ pub struct Decisions {
     concluded: Option<(u64, Answer)>,
     /// The id of the last one during which the job's store was found to be of no use.
     store_failed_during: Option<u64>,
+    /// That store took no writes, and could still be read.
+    pub was_store_readable: bool,
     /// The id of the one that waits for its bound, and what it is told.
     announcement: Option<(u64, Answer)>,
 }
@@ -33,8 +35,11 @@ impl Decisions {
     }
 
     /// The job's store is of no use, so the present decision may give it up.
-    pub fn allow_giving_up_store(&mut self) {
-        self.store_failed_during = self.current().map(|decision| decision.id);
+    pub fn allow_giving_up_store(&mut self, is_readable: bool) {
+        let id = self.current().map(|decision| decision.id);
+        if std::mem::replace(&mut self.store_failed_during, id) != id {
+            self.was_store_readable = is_readable;
+        }
     }
 
     pub fn gives_up_store(&self) -> bool {
@@ -146,7 +151,8 @@ impl Coordinator {
             cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
         } else if leader.is_some() && decision.may_give_up_store() && is_store_lost && !is_carried_out {
             // Only recovery can go on without a closing record, in another place or in the same one.
-            cx.decisions.allow_giving_up_store();
+            cx.decisions
+                .allow_giving_up_store(cx.store_health.is_sound() && cx.store_calls.do_only_writes_fail(cx.now));
             self.step_down("an operator has asked to go on without the store".into());
         }
         let reason = self.holdup().map(|holdup| holdup.reason).or_else(|| self.cx.store_calls.trouble(self.cx.now));

@@ -238,6 +238,17 @@ impl StoreCalls {
             && self.calls.values().filter(is_copy).all(|copy| copy.is_hopeless(now))
     }
 
+    /// Whether the store is there and answers reads and listings, as one that is full or read-only does.
+    pub fn do_only_writes_fail(&self, now: Time) -> bool {
+        self.calls.values().all(|call| match &call.request {
+            _ if call.failure.as_ref().is_some_and(|(failure, _)| failure.kind == FailureKind::NoStore) => false,
+            StoreRequest::ListObjects | StoreRequest::ListRecords | StoreRequest::GetRecord(_) => {
+                now.saturating_sub(call.since) <= SLOW
+            }
+            _ => true,
+        })
+    }
+
     /// The request that has been failing for longest, or else the one that has waited longest, if that is a while.
     pub fn delay(&self, now: Time, is_picked: impl Fn(&str) -> bool) -> Option<Delay> {
         let late = || self.calls.values().filter(|call| is_picked(&call.url) && now.saturating_sub(call.since) > SLOW);

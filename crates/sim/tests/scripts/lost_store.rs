@@ -150,3 +150,23 @@ fn a_fence_that_gives_only_errors_is_replaced_by_that_of_a_new_term() {
         job.settle();
     });
 }
+
+#[test]
+fn a_store_that_can_still_be_read_is_not_given_up_for_an_empty_one() {
+    for is_leader_starting in [false, true] {
+        Setup { store: true, ..Setup::default() }.play(|job| {
+            let (committed, empty) = (lose_all_hosts(job), job.new_store());
+            job.limit_store(0, false);
+            if is_leader_starting {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(20));
+            let answer = job.decide(DecisionKind::Store(Some(empty.url())), true);
+            assert!(matches!(&answer, Answer::Refused(why) if why.contains("can still be read")), "{answer:?}");
+            let copy = job.clone_store();
+            job.begin_decision(DecisionKind::Store(Some(copy.url())), true);
+            expect_move_without_loss(job, committed);
+        });
+    }
+}

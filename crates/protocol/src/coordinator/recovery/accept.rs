@@ -4,6 +4,7 @@
 //! | the command | the leader |
 //! | --- | --- |
 //! | would lose steps that an unreadable object or a hung disk may hold | fails it |
+//! | would start again from the beginning, although the store that it leaves can be read | fails it |
 //! | is a dry run | puts its forecast in the ledger, and answers with it |
 //! | accepts a loss beyond the ledger's forecast, or beyond its own bound | fails it |
 //! | has no bound for this job | announces the loss, and waits for the command to come back with one |
@@ -14,7 +15,7 @@ use super::plan::{IF_GONE, wait};
 use super::salvage::{alternatives, newest_in_memory, reach};
 use super::search::Search;
 use crate::Step;
-use crate::commit::CommitRecord;
+use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Decision, Holdup};
@@ -58,6 +59,12 @@ impl Recovery {
         let obstacle = self.search.as_ref().and_then(|search| search.obstacle(cx));
         if let Some(why) = obstacle.filter(|_| loss.kept < loss.had) {
             return self.end(cx, id, Answer::Refused(format!("nothing has been given up, since {why}")));
+        }
+        let leaves_store = cx.decisions.gives_up_store() && chosen.store != store.map(store_name);
+        if leaves_store && cx.decisions.was_store_readable && loss.kept.is_none() && loss.had > Some(Step(0)) {
+            let why = "nothing has been given up, since the old store takes no writes and can still be read\nhint: copy all \
+                       of it to a new store, and run this command with that one's URL";
+            return self.end(cx, id, Answer::Refused(why.into()));
         }
         let is_new_generation = !loss.is_nothing() || salvaged.record != *chosen;
         let retried = replay_limit(cx, chosen).filter(|limit| self.may_replay_again() && Some(*limit) < loss.kept);

@@ -29,6 +29,16 @@ impl Recovery {
         cx.config.store.is_none() || self.is_misconfigured || is_empty || is_failing
     }
 
+    /// Whether the store has shown its record of the job, and has refused only the fence.
+    pub(super) fn is_own_store_readable(&self, cx: &Context) -> bool {
+        let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
+        let has_record = own_scan.is_none_or(|scan| scan.result().is_none_or(|listing| listing.record.is_some()));
+        self.fence_failures.is_some()
+            && !self.is_misconfigured
+            && has_record
+            && cx.store_calls.do_only_writes_fail(cx.now)
+    }
+
     /// Whether the newest record closes a move to this store. Any coordinator may then finish the operator's command.
     pub(super) fn is_moving_to(&self, cx: &Context, url: Option<&str>) -> bool {
         let Some(job) = cx.record.job else { return false };

@@ -37,7 +37,7 @@ impl Recovery {
     pub(super) fn plan(&mut self, cx: &mut Context) -> Result<Plan, Holdup> {
         let decision = cx.decisions.current().cloned();
         if self.is_own_store_of_no_use(cx) {
-            cx.decisions.allow_giving_up_store();
+            cx.decisions.allow_giving_up_store(self.is_own_store_readable(cx));
         }
         (self.is_misconfigured, self.lacks_access) = (false, false);
         self.exportable = None;
