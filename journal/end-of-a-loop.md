@@ -21,14 +21,14 @@ The simulator saw neither. Its programs had one loop and never left it early, an
 | Nothing is passed on. A loop ends at its `until`, at the last sample, by `instep stop`, or by a notice | Chosen. It removes a message and two flags. |
 
 The price: a `break` ends only that worker's part, and a spare goes on. Early stopping still works if the condition is in the state
-and is tested at the top of the loop, or with `instep stop`. A spare that can't reach `--min-workers` waits for its `timeout`.
+and is tested at the top of the loop, or with `instep stop`. A spare that can never be offered a step [ends as `"stopped"`](bugs/705-709-712-the-end-of-a-job.md).
 
 The job itself is finished by its last sample, or when all members rest and one has reached its loop's end (`coordinator/finish.rs`).
 Members that leave early still save a last snapshot.
 A worker that steps aside after its last step is no member when its loop ends. A later review found that such a job was never called
 finished. So a host also reports a worker that has ended at the newest step and exited, and that finishes a job with no members.
 
-The leader can't know whether another loop will follow. So while samples are left, `status` says "finished" only once the members have gone and no
+The leader can't know whether another loop will follow. So while samples are left, `status` says "finished" only once a worker has closed the job, the members have gone and no
 spare is ready to take over. Our first version asked only that they had gone, and a scripted test found the moment in which a spare is
 about to replace a member that evaluates between two loops.
 

@@ -5,6 +5,7 @@ import contextlib
 import numbers
 import os
 import shutil
+import sys
 import sysconfig
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
@@ -55,8 +56,9 @@ class Job:
         """Why `steps` has ended, or `None` if it has not.
 
         It is "finished" only if this worker has the job's state after step `until` or the last sample. It is "stopped"
-        after `instep stop`, or if the job finished while this worker was away and that state can't be had. It is
-        "preempted" if this worker was told to leave.
+        after `instep stop`, if the job finished while this worker was away and that state can't be had, or if the
+        members have left their loops early and no step can be offered to this worker. It is "preempted" if this worker
+        was told to leave.
         """
         return self._outcome
 
@@ -128,7 +130,8 @@ class Job:
         self._close(leave=is_clean_exit(error))
 
     def _at_exit(self) -> None:
-        self._close(leave=self._outcome is not None)
+        has_crashed = hasattr(sys, "last_value")  # Set when an exception ends the program.
+        self._close(leave=self._outcome is not None and not has_crashed)
 
     def _close(self, *, leave: bool) -> None:
         atexit.unregister(self._at_exit)

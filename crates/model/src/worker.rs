@@ -3,7 +3,7 @@
 
 use instep_protocol::audit::Hashes;
 use instep_protocol::cursor::Samples;
-use instep_protocol::local::{AttemptStart, Chore, Copied, SliceHashes, ToAgent, ToWorker};
+use instep_protocol::local::{AttemptStart, Chore, Copied, JobEnd, SliceHashes, ToAgent, ToWorker};
 use instep_protocol::message::Holdup;
 use instep_protocol::piece::Buffer;
 use instep_protocol::tensor::Key;
@@ -99,7 +99,7 @@ impl Process for Modelled<'_> {
 
     fn note_given_up(&mut self, _: Step) {}
 
-    fn note_missed_end(&mut self, _: Step, _: Step) {}
+    fn note_missed_end(&mut self, _: JobEnd, _: Step) {}
 
     fn note_drift(&mut self, step: Step) {
         unreachable!("the step after {step} was not the next to be replayed");

@@ -80,6 +80,8 @@ pub enum ToAgent {
         request: u32,
         passed: bool,
     },
+    /// Its last loop has reached its end, and the program has closed the job.
+    Closed,
 }
 
 /// How a worker ends a step.
@@ -192,7 +194,7 @@ pub enum ToWorker<B> {
     Progress,
     /// End the loop.
     End(Ending),
-    /// The job has finished, and its state can't be fetched. Answered with [`ToAgent::Resume`] by a loop that goes further.
+    /// The job has ended, and will offer this worker no step. Answered with [`ToAgent::Resume`] by a loop that goes further.
     MissedEnd(JobEnd),
     /// The job's state after `step` has this hash. The worker compares its own, and answers with [`ToAgent::Verified`].
     /// Also says that any earlier attempt is void.
@@ -215,18 +217,20 @@ pub enum ToWorker<B> {
     StopWaiting,
 }
 
-/// Where a job has finished.
+/// Where a job has finished, or was deserted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct JobEnd {
     pub last: Step,
     /// No further step can run, since the samples are consumed or an operator has stopped the job.
     pub is_over: bool,
+    /// The members have left their loops early. That ends the loop of a worker that can't be offered a step.
+    pub is_deserted: bool,
 }
 
 impl JobEnd {
     /// Whether a loop that ends after step `until` would compute further steps.
     pub fn is_before(self, until: Option<Step>) -> bool {
-        !self.is_over && until.is_none_or(|until| until > self.last)
+        !self.is_over && !self.is_deserted && until.is_none_or(|until| until > self.last)
     }
 }
 
@@ -235,7 +239,7 @@ impl JobEnd {
 pub enum Ending {
     /// It has the job's state after its loop's last step, or after the last sample.
     Finished,
-    /// An operator has stopped the job, or the job has finished and this worker can't get its state.
+    /// An operator has stopped the job, or the job has ended without this worker. See [`ToWorker::MissedEnd`].
     Stopped,
     /// This worker was told to leave, by a notice or by an operator.
     Preempted,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Duty, Hashes};
 use crate::commit::{CommitRecord, RecordId};
-use crate::cursor::Pace;
+use crate::cursor::{Cursor, Pace};
 use crate::demand::Demand;
 use crate::lineage::Ballot;
 use crate::local::Copied;
@@ -332,7 +332,7 @@ pub struct Roster {
     pub replay_limit: Option<ReplayLimit>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
-    /// The job's last step, if the host knows that the job has finished. Its candidates then have that step.
+    /// The job's last step, if the host knows that the job has finished or is deserted. Its candidates then have that step.
     pub finished_at: Option<Step>,
     pub pace: Pace,
     /// Workers that are starting or catching up.
@@ -347,6 +347,8 @@ pub struct Roster {
     pub is_resuming: bool,
     /// The attempt of the step at which a worker last reached the end of its last loop, and exited.
     pub finished_by: Option<AttemptId>,
+    /// The same for a worker that then closed the job, and had had no notice.
+    pub closed_by: Option<AttemptId>,
 }
 
 /// How a host's part in a snapshot is getting on. Any report may be repeated.
@@ -423,6 +425,8 @@ pub struct Inventory {
     pub applied: Option<Step>,
     /// It has a worker, or is starting one, that has not been given up.
     pub has_workers: bool,
+    /// As in [`Roster`].
+    pub is_resuming: bool,
 }
 
 /// How far a host has got with writing its promise.
@@ -526,6 +530,13 @@ pub struct Order {
     pub required: Sink,
 }
 
+/// Where a ledger says that the job has finished.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LastStep {
+    pub step: Step,
+    pub cursor: Cursor,
+}
+
 /// Why the job isn't moving.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Holdup {
@@ -619,6 +630,10 @@ pub enum ToHost {
     SkipSnapshot(Step),
     /// The newest committed record, while the one after it waits for a second host.
     LastCommitted(Arc<CommitRecord>),
+    /// From a starting leader that waits for the hosts of a finished job, to a host that has missed that end.
+    Finished(LastStep),
+    /// The job has ended, and no host has left with its state. Repeated twice a second.
+    StateIsHere,
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

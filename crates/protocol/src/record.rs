@@ -73,6 +73,10 @@ pub enum Body {
     ReplayLimit(Option<ReplayLimit>),
     /// A starting leader has seen further [`Record::later_pieces`].
     LaterPieces(LaterPieces),
+    /// A worker whose last loop had reached its end at the newest step has closed the job.
+    Closed,
+    /// The last members have left before the end of their loop, without a notice.
+    Deserted,
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
@@ -169,6 +173,11 @@ pub struct Record {
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
+    /// It has finished, and a worker has said by closing the job that no other loop follows.
+    pub closed: bool,
+    /// The last members have left in the middle of their loop by their own choice, as at an early stop, and no step has
+    /// been able to run since.
+    pub deserted: bool,
 
     /// The most that `--accept-data-loss` may give up. It holds until such a command is carried out or another step is
     /// agreed. One that found nothing lost is usually of a running job, and outlasts steps.
@@ -192,6 +201,11 @@ impl Record {
     /// The job has finished without a store, so it is in order that no running host has its state.
     pub fn has_left_state_on_hosts(&self) -> bool {
         self.finished && self.commit.store.is_none()
+    }
+
+    /// The members have ended or left their loops, and their hosts may have exited since.
+    pub fn has_ended(&self) -> bool {
+        self.finished || self.deserted
     }
 
     pub fn can_step(&self) -> bool {
@@ -297,6 +311,8 @@ impl Record {
             }
             Body::Finish => self.finished = true,
             Body::LaterPieces(pieces) => self.later_pieces.clone_from(pieces),
+            Body::Closed => self.closed = true,
+            Body::Deserted => self.deserted = true,
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
         }
@@ -310,7 +326,7 @@ impl Record {
         self.pending.push_back(step.clone());
         self.newcomers.clear();
         self.deal.hands.clear();
-        self.finished = false;
+        (self.finished, self.closed, self.deserted) = (false, false, false);
         self.forecast.take_if(|forecast| !forecast.loss.is_nothing());
         self.replay_limit = None;
     }
@@ -326,6 +342,7 @@ impl Record {
         let members = crews.flat_map(|crew| crew.members.iter().zip(crew.workers()));
         let members: Vec<_> = members.map(|(member, id)| (member.batch, held.get(&id).copied())).collect();
         self.deal = Deal::new(&self.cursor, self.pace, &members);
+        self.deserted &= !(self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()));
         self.attempt = self.head;
         self.cause = cause;
     }
@@ -346,6 +363,7 @@ impl Record {
         self.limits = proposal.limits.unwrap_or(self.limits);
         self.stopped |= proposal.stop;
         self.finished &= proposal.join.is_empty();
+        self.closed &= self.finished;
 
         let (step, reason) = (self.agreed.next(), proposal.reason.clone());
         self.history.push_back(EpochNote { epoch: next.epoch, step, members: next.len() as u32, reason });
@@ -385,6 +403,7 @@ impl Body {
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
             Self::LaterPieces(_) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
+            Self::Closed | Self::Deserted => None,
         }
     }
 }

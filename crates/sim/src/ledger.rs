@@ -301,6 +301,8 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::Commit(_) => describe_record(&state.commit),
         Body::Finish => "finish".into(),
         Body::LaterPieces(pieces) => format!("later pieces {pieces:?}"),
+        Body::Closed => "closed".into(),
+        Body::Deserted => "deserted".into(),
         Body::Forecast(forecast) => format!("{forecast:?}"),
         Body::ReplayLimit(limit) => format!("replays end after {:?}", limit.map(|limit| limit.step)),
     };

@@ -184,6 +184,10 @@ impl<R: Replica> Job<R> {
         if left.is_ok() {
             self.process.link.status.note_left();
         }
+        if left.is_ok() && !self.process.link.is_closed() {
+            // The program's work is done, whether or not its agent is still there to hear of it.
+            self.machine.close(&mut self.process).ok();
+        }
         self.process.link.close();
         left
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use instep_protocol::audit::{Duty, Hashes};
-use instep_protocol::local::{AttemptStart, Chore, Span, ToAgent};
+use instep_protocol::local::{AttemptStart, Chore, JobEnd, Span, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::tensor::{Key, Signature};
 use instep_protocol::worker::{AuditTask, LocalAttempt, Process, Snapshot, StepResults};
@@ -130,7 +130,15 @@ impl<R: Replica> Process for RealProcess<R> {
         ));
     }
 
-    fn note_missed_end(&mut self, last: Step, applied: Step) {
+    fn note_missed_end(&mut self, end: JobEnd, applied: Step) {
+        let last = end.last;
+        if end.is_deserted {
+            return tell_user(&format!(
+                "warning: the job's members have left their loops after step {last}, and no step can be offered to worker \
+                 {}, which has applied {applied} steps. Its loop ends as \"stopped\"\nhint: to go on, run the job again",
+                self.name
+            ));
+        }
         tell_user(&format!(
             "warning: the job has finished at step {last}, and the hosts that have its state have left. Worker {} has \
              applied only {applied} steps, so its state is not the job's result\nhint: unless its loop goes beyond step \

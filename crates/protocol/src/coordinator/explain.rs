@@ -152,7 +152,9 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         let is_both = lacks_workers && !record.finished && lone_disk::Wait::of(cx).is_some();
         return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
     }
-    if finish::is_at_an_end(cx) || record.is_over() {
+    // Members that were lost between two loops must be replaced.
+    let is_lost_between_loops = !record.closed && record.membership.is_empty();
+    if (finish::is_at_an_end(cx) && !is_lost_between_loops) || record.is_over() {
         return None;
     }
     let Some(negotiation) = &leader.negotiation else {

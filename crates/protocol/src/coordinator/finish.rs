@@ -1,6 +1,9 @@
 //! When a job has finished, and when its members have only left it. See journal/end-of-a-loop.md.
 
+use std::collections::BTreeSet;
+
 use super::Context;
+use crate::DiskId;
 use crate::message::{Rest, Roster};
 use crate::record::Record;
 
@@ -22,10 +25,23 @@ pub fn is_finished_without_members(cx: &Context) -> bool {
         && rosters().all(|roster| roster.candidates.is_empty() && roster.resting.is_empty())
 }
 
-/// A joiner starts a finished job again, so it must have the last state: the hosts that could give it that may have left.
+/// Whether a worker has closed a finished job at its newest step, and the ledger has yet to say so.
+pub fn is_closed_by_a_worker(cx: &Context) -> bool {
+    let record = &cx.record;
+    let mut rosters = cx.fleet.awake(cx.now).map(|(_, roster)| roster);
+    record.finished && !record.closed && rosters.any(|roster| roster.closed_by == Some(record.last_agreed))
+}
+
+/// Whether the members, which all rest, leave their loops early by their own choice, and the ledger has yet to say so.
+pub fn is_deserted_by(cx: &Context, mut rests: impl Iterator<Item = Rest>) -> bool {
+    let has_notice = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.going.is_empty());
+    !cx.record.deserted && !cx.record.is_over() && !has_notice && rests.all(|rest| rest == Rest::Left)
+}
+
+/// A joiner starts a finished or deserted job again, so it must have the last state: the hosts that could give it that may have left.
 /// The roster of a host that has just woken up may be from before the end.
 pub fn may_join(record: &Record, roster: &Roster) -> bool {
-    !record.finished || roster.finished_at == Some(record.agreed)
+    !record.has_ended() || roster.finished_at == Some(record.agreed)
 }
 
 /// Whether the members have reached the end of a loop, and no worker is ready to go further.
@@ -44,9 +60,11 @@ pub fn has_member_in_a_loop(cx: &Context) -> bool {
     })
 }
 
-/// Whether `status` calls the job finished. While samples are left, members that stay may begin another loop.
+/// Whether `status` calls the job finished. While samples are left, another loop may follow, until a worker has closed
+/// the job and the members have gone.
 pub fn has_finished(cx: &Context) -> bool {
-    (cx.record.finished && cx.record.is_over()) || (is_at_an_end(cx) && cx.record.membership.is_empty())
+    (cx.record.finished && cx.record.is_over())
+        || (cx.record.closed && is_at_an_end(cx) && cx.record.membership.is_empty())
 }
 
 /// Whether the job has finished, and has its last steps only as a log.
@@ -55,9 +73,21 @@ pub fn lacks_last_snapshot(cx: &Context) -> bool {
 }
 
 /// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.
+/// While they are all here, a state that can't be fetched is missing as in any other job.
 pub fn needs_its_hosts(cx: &Context) -> bool {
     let is_resumed = || !is_at_an_end(cx) || cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_resuming);
-    !cx.record.has_left_state_on_hosts() || is_resumed()
+    !cx.record.has_left_state_on_hosts() || is_resumed() || is_state_here(cx)
+}
+
+/// Whether the job has ended without a store, and every disk that should have its state is here. A worker that can't fetch
+/// the state then has not merely missed the end: the state is lost or out of reach.
+pub fn is_state_here(cx: &Context) -> bool {
+    let commit = &cx.record.commit;
+    if !cx.record.has_ended() || commit.store.is_some() {
+        return false;
+    }
+    let present: BTreeSet<DiskId> = cx.fleet.heard(cx.now).map(|peer| peer.info().id.disk).collect();
+    commit.needed().all(|location| location.replicas.iter().all(|host| present.contains(&host.disk)))
 }
 
 #[cfg(test)]

@@ -300,7 +300,8 @@ impl Leader {
         let is_uncommitted = !cx.record.pending.is_empty() || cx.committed.state() != cx.record.commit.state();
         // A finished job's hosts have left, and no other host can commit a record in their place.
         let is_committing = is_uncommitted && !(cx.record.finished && self.durability.missing_witnesses().is_some());
-        let is_committing = is_committing || finish::is_finished_without_members(cx);
+        let is_committing =
+            is_committing || finish::is_finished_without_members(cx) || finish::is_closed_by_a_worker(cx);
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
@@ -339,6 +340,9 @@ impl Leader {
         }
         if let Some(body) = self.replays.decide(cx) {
             return Some(body);
+        }
+        if finish::is_closed_by_a_worker(cx) {
+            return Some(Body::Closed);
         }
         if let Some(proposal) = self.liveness.losses(cx, self.census) {
             return Some(Body::Propose(proposal));
@@ -465,6 +469,9 @@ impl Leader {
         if !cx.record.finished && finish::is_finished_by(&cx.record, rests.iter().map(|(_, rest)| *rest)) {
             return Some(Body::Finish);
         }
+        if finish::is_deserted_by(cx, rests.iter().map(|(_, rest)| *rest)) {
+            return Some(Body::Deserted);
+        }
         let leave = rests.iter().map(|(worker, _)| *worker).collect();
         let proposal = Proposal {
             changes: cx.record.epoch(),
@@ -510,6 +517,8 @@ impl Leader {
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
+            Body::Closed => {}
+            Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.record.agreed)),
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }

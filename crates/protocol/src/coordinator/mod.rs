@@ -275,6 +275,9 @@ impl Coordinator {
             if holdup.is_some() && matches!(&self.role, Role::Leading(leader) if is_advancing(leader)) {
                 self.cx.send_to_all(ToHost::Progress);
             }
+            if matches!(self.role, Role::Leading(_)) && finish::is_state_here(&self.cx) {
+                self.cx.send_to_all(ToHost::StateIsHere);
+            }
             self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
             lone_disk::repeat_last_committed(&mut self.cx);
         }

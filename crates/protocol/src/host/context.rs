@@ -9,7 +9,7 @@ use super::disk::DiskHealth;
 use crate::commit::CommitRecord;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
-use crate::message::{Cadence, Sink, ToLeader};
+use crate::message::{Cadence, LastStep, Sink, ToLeader};
 use crate::piece::Buffer;
 use crate::record::Record;
 use crate::transfer::{Activity, Backlog, Flow, Progress};
@@ -25,6 +25,8 @@ pub struct Context {
     pub leader: Option<Link>,
     /// The host has told a starting leader which steps it holds, and has heard from no leader since.
     pub has_answered_inquiry: bool,
+    /// Where a starting leader has said that the job has finished, until the host follows a leader.
+    pub reported_finish: Option<LastStep>,
     pub disk: DiskHealth,
     /// When this host last moved bytes.
     pub activity: Activity,

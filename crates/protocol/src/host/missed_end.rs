@@ -1,11 +1,35 @@
-//! Workers that were away when the job finished. See journal/end-of-a-loop.md.
+//! Workers that the job has ended without. See journal/end-of-a-loop.md.
 //!
 //! Without a store, a finished job's state is on the disks of hosts that have exited. Nothing is lost, but nothing says
 //! that they will be started again, so a worker that can't fetch that state is told so and decides whether to wait.
 
 use super::Context;
+use crate::cursor::Pace;
+use crate::local::JobEnd;
 use crate::transfer::Flow;
 use crate::{Step, Time};
+
+/// The end that a worker has missed, if it is given nothing more. `sent` is the last step that it has been sent.
+///
+/// | the job | the worker |
+/// | --- | --- |
+/// | is deserted, and can take no step | has seen it run; and has the last state, or there is no store to get that from |
+/// | has finished without a store | lacks the last state |
+///
+/// A worker that has never seen a deserted job run may be one of those that start it again, so it waits for the others.
+pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool) -> Option<JobEnd> {
+    let record = &cx.record;
+    if let Some(last) = &cx.reported_finish {
+        let end = JobEnd { last: last.step, is_over: last.cursor.is_exhausted(pace), is_deserted: false };
+        return (sent != Some(last.step)).then_some(end);
+    }
+    let lacks_state = sent != Some(record.agreed);
+    let is_left_behind = record.deserted && !record.can_step() && has_seen_job_run;
+    let is_deserted = is_left_behind && (!lacks_state || record.commit.store.is_none());
+    let is_over = record.stopped || record.cursor.is_exhausted(pace);
+    let is_missed = is_deserted || (lacks_state && record.has_left_state_on_hosts());
+    is_missed.then_some(JobEnd { last: record.agreed, is_over, is_deserted })
+}
 
 /// How long one worker has been waiting for a finished job's state.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,12 +43,11 @@ pub enum MissedEnd {
 }
 
 impl MissedEnd {
-    /// Takes what the worker has been sent, and whether it is in its loop with nothing left to apply. Returns `true` when
-    /// it is to be told that the state can't be had.
-    pub fn update(&mut self, cx: &Context, sent: Option<Step>, is_idle: bool) -> bool {
-        let lacks_state = cx.record.has_left_state_on_hosts() && sent != Some(cx.record.agreed);
+    /// Takes whether [`find`] has found an end, what the worker has been sent, and whether it is in its loop with nothing
+    /// left to apply. Returns `true` when it is to be told of that end.
+    pub fn update(&mut self, cx: &Context, has_ended: bool, sent: Option<Step>, is_idle: bool) -> bool {
         match *self {
-            _ if !lacks_state => *self = Self::NotWaiting,
+            _ if !has_ended => *self = Self::NotWaiting,
             Self::Told { sent: before, .. } if before == sent => {}
             _ if !is_idle => *self = Self::NotWaiting,
             Self::Waiting { sent: before, since } if before == sent => {
@@ -69,7 +92,8 @@ mod tests {
         let is_told = |second: &u64| {
             cx.now = ms(second * 1_000);
             let (sent, is_idle) = worker(*second);
-            missed.update(&cx, Some(Step(sent)), is_idle)
+            let end = find(&cx, Some(Step(sent)), Pace::default(), true);
+            missed.update(&cx, end.is_some(), Some(Step(sent)), is_idle)
         };
         (0..60).filter(is_told).collect()
     }

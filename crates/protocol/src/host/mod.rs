@@ -97,6 +97,8 @@ pub struct Host {
     gathering: Option<Time>,
     /// The attempt of the step at which a worker last reached the end of its last loop, and exited.
     finished_by: Option<AttemptId>,
+    /// The same for a worker that closed the job.
+    closed_by: Option<AttemptId>,
     failed_replays: failed_replays::FailedReplays,
     roster_sent: Option<Roster>,
     last_heartbeat: Time,
@@ -134,6 +136,7 @@ impl Host {
             must_reach: Vec::new(),
             gathering: None,
             finished_by: None,
+            closed_by: None,
             failed_replays: Default::default(),
             roster_sent: None,
             last_heartbeat: Time::ZERO,
@@ -188,6 +191,7 @@ impl Host {
                 self.last_holdup = self.cx.now;
                 self.pass_on(&ToWorker::Holdup(holdup), |_| true);
             }
+            ToHost::Finished(last) => self.cx.reported_finish = (!self.has_live_leader()).then_some(last),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
             ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Some(why))),
@@ -253,8 +257,15 @@ impl Host {
                 let known = keys.iter().filter_map(|key| self.catalogue.get(*key));
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
-            ToHost::Progress => self.handle_progress(),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
+            ToHost::Progress => {
+                self.workers.values_mut().for_each(Worker::keep_waiting);
+                self.handle_progress();
+            }
+            ToHost::StateIsHere => {
+                let last = Some(self.cx.record.agreed);
+                self.workers.values_mut().filter(|worker| worker.applied() != last).for_each(Worker::keep_waiting);
+            }
             ToHost::Order(order) => {
                 self.saving = Some(Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order));
             }
@@ -320,6 +331,7 @@ impl Host {
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
+            is_resuming: self.workers.values().any(Worker::is_resuming),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));
@@ -350,6 +362,7 @@ impl Host {
         }
         (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
         self.cx.has_answered_inquiry = false;
+        self.cx.reported_finish = None;
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());

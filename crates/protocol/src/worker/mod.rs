@@ -282,6 +282,7 @@ impl<B> Worker<B> {
             // They may replace the offer.
             return Ok(Next::Pending);
         } else if let Some(start) = self.offer.take() {
+            self.missed_end = None;
             self.begin(process, start, None)?;
         } else if process.has_notice() {
             self.ending = Some(Ending::Preempted);
@@ -321,6 +322,10 @@ impl<B> Worker<B> {
     /// Tells the agent that the worker takes no part in steps until it polls for one again. Flush first.
     pub fn rest<P: Process<Buffer = B>>(&mut self, process: &mut P, rest: Rest) -> Result<(), P::Error> {
         self.presence = Presence::Resting(rest);
+        if rest == Rest::Left {
+            // A job is deserted only by members that leave without a notice.
+            self.report_notice(process)?;
+        }
         process.send(ToAgent::Rest(rest, self.applied()))
     }
 
@@ -330,6 +335,15 @@ impl<B> Worker<B> {
         // The hashes of the last result must reach the host before it hears of the end.
         process.finish_audit();
         self.rest(process, Rest::Left)
+    }
+
+    /// The program closes the job. After a loop that has reached its end, that shows that no other follows, unless a
+    /// notice may have cut the program short.
+    pub fn close<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        if self.ended == Some(Ending::Finished) && !process.has_notice() {
+            process.send(ToAgent::Closed)?;
+        }
+        Ok(())
     }
 
     /// Helps with the last snapshot until the job needs nothing more from a worker whose loop has ended.
@@ -436,7 +450,7 @@ impl<B> Worker<B> {
             ToWorker::End(ending) => self.ending = Some(ending),
             ToWorker::MissedEnd(end) => {
                 (self.missed_end, self.resume_reported) = (Some(end), false);
-                process.note_missed_end(end.last, self.applied());
+                process.note_missed_end(end, self.applied());
             }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),

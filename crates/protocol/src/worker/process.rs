@@ -2,7 +2,7 @@
 
 use super::{Error, LocalAttempt};
 use crate::audit::{Duty, Hashes};
-use crate::local::{Chore, ToAgent};
+use crate::local::{Chore, JobEnd, ToAgent};
 use crate::message::Holdup;
 use crate::tensor::Key;
 use crate::{AttemptId, Epoch, Step};
@@ -81,8 +81,8 @@ pub trait Process {
     /// The state after `applied` has steps that the job has given up, and will be loaded again if the loop goes on.
     fn note_given_up(&mut self, applied: Step);
 
-    /// The job has finished at step `last`, and that state can't be had. The worker keeps the state after `applied`.
-    fn note_missed_end(&mut self, last: Step, applied: Step);
+    /// The job has ended without this worker, which keeps the state after `applied`.
+    fn note_missed_end(&mut self, end: JobEnd, applied: Step);
 
     fn load(&mut self, snapshot: Snapshot<Self::Buffer>) -> Result<(), Self::Error>;
 

@@ -77,7 +77,7 @@ impl Process for Recorder {
         self.effects.push(format!("warn of {step}"));
     }
 
-    fn note_missed_end(&mut self, last: Step, applied: Step) {
+    fn note_missed_end(&mut self, JobEnd { last, .. }: JobEnd, applied: Step) {
         self.effects.push(format!("warn that it has {applied} of {last}"));
     }
 

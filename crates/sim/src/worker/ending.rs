@@ -87,6 +87,7 @@ impl Worker {
     /// The library has returned. The program exits, or evaluates for a while and begins its second loop.
     pub(super) fn go_on_after_loop(&mut self, world: &mut World) {
         if self.in_loop == Loop::Last || self.machine.ended() == Some(Ending::Preempted) {
+            self.machine.close(&mut Simulated::new(self.id, &mut self.user, world)).ok();
             self.exit = Some(false);
             return;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::audit::{BLOCK_BYTES, Duty, Hashes, Plan};
-use instep_protocol::local::{AttemptStart, Chore, Copied, Finish, ToAgent};
+use instep_protocol::local::{AttemptStart, Chore, Copied, Finish, JobEnd, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::part_hash;
@@ -162,7 +162,7 @@ impl Process for Simulated<'_> {
 
     fn note_holdup(&mut self, _: Holdup) {}
 
-    fn note_missed_end(&mut self, last: Step, applied: Step) {
+    fn note_missed_end(&mut self, JobEnd { last, .. }: JobEnd, applied: Step) {
         trace!(self.world, Story, "{} has step {applied}, and can't get the last step, {last}", name(&self.id));
         self.world.count("ends missed");
     }

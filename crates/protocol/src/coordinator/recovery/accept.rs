@@ -53,6 +53,14 @@ impl Recovery {
         overruled: &Overruled,
     ) -> Result<Accepted, Holdup> {
         let id = decision.id;
+        if decision.is_dry_run && self.answers.is_empty() && store.is_none() && cx.record.has_left_state_on_hosts() {
+            let why = format!(
+                "the job has finished at step {}, and its state is on the disks of hosts that have exited, so nothing can \
+                 be checked\nhint: to see what those disks hold, start the hosts and run this command again",
+                cx.record.agreed
+            );
+            return self.end(cx, id, Answer::Refused(why));
+        }
         let salvaged = self.salvage(cx, id, chosen, store)?;
         let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
         let loss = Loss { had: chosen.state(), kept: salvaged.kept, doubts };

@@ -8,6 +8,7 @@ mod accept;
 mod agreed;
 mod checks;
 mod fence;
+mod finished;
 mod history;
 mod job;
 mod plan;
@@ -113,6 +114,8 @@ pub struct Recovery {
     lacks_access: bool,
     /// When a fence was first given up because the store kept failing it, and when last.
     fence_failures: Option<RangeInclusive<Time>>,
+    /// When hosts that have missed the job's end were last told of it.
+    finish_reported: Time,
 }
 
 impl Recovery {
@@ -145,6 +148,7 @@ impl Recovery {
             is_misconfigured: false,
             lacks_access: false,
             fence_failures: None,
+            finish_reported: Time::ZERO,
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");

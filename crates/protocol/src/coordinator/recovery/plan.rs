@@ -130,6 +130,10 @@ impl Recovery {
             let quorum = self.check_quorum(cx, &commit);
             // What shows that the ledger is behind may be known to this process alone.
             self.lacks_access = quorum.is_err() && cx.record.commit.id == commit.id;
+            let quorum = match quorum {
+                Err(holdup) if recovering.is_none() => Err(self.report_finish(cx, &commit, holdup)),
+                other => other,
+            };
             overrule(Doubt::AbsentHosts, quorum)?;
         }
         self.exportable = (is_stored && commit.snapshot.is_some() && recovering.is_none()).then(|| commit.clone());

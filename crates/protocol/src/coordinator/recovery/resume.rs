@@ -49,7 +49,7 @@ pub fn resume(
         // The membership is of another step, and so is what the state remembers of removed hosts.
         disband(&mut state);
         state.farewells.clear();
-        state.finished = false;
+        (state.finished, state.closed, state.deserted) = (false, false, false);
         state.agreed = agreed;
         state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
         state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());

@@ -1,9 +1,10 @@
 //! The end of a worker's loop: when it is told to end, and when it may leave. See journal/end-of-a-loop.md.
 
 use super::Worker;
+use crate::host::missed_end::{self, MissedEnd};
 use crate::host::state_checks::LastCheck;
 use crate::host::{Context, Host};
-use crate::local::{Ending, JobEnd, ToWorker};
+use crate::local::{Ending, ToWorker};
 use crate::message::Rest;
 use crate::{Serial, Step};
 
@@ -38,6 +39,18 @@ impl Worker {
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
             LastCheck::Wait if has_result => self.going,
             _ => true,
+        }
+    }
+
+    /// Whether it waits for a finished job's state, to take further steps.
+    pub fn is_resuming(&self) -> bool {
+        self.rest.is_none() && self.missed_end.resumes()
+    }
+
+    /// The leader has given a reason to wait on, so the time until it is told of a missed end starts again.
+    pub fn keep_waiting(&mut self) {
+        if matches!(self.missed_end, MissedEnd::Waiting { .. }) {
+            self.missed_end = MissedEnd::NotWaiting;
         }
     }
 
@@ -111,9 +124,12 @@ impl Host {
             worker.end(cx, serial, Ending::Stopped);
         }
         let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();
-        if worker.missed_end.update(cx, worker.sent, is_in_loop && worker.sent <= Some(worker.reached)) {
-            let is_over = cx.record.stopped || cx.record.cursor.is_exhausted(worker.introduction.pace);
-            cx.tell(serial, ToWorker::MissedEnd(JobEnd { last: cx.record.agreed, is_over }));
+        worker.has_seen_job_run |= cx.record.can_step();
+        let end = missed_end::find(cx, worker.sent, worker.introduction.pace, worker.has_seen_job_run);
+        let is_idle = is_in_loop && worker.sent <= Some(worker.reached);
+        let has_stalled = worker.missed_end.update(cx, end.is_some(), worker.sent, is_idle);
+        if let Some(end) = end.filter(|_| has_stalled) {
+            cx.tell(serial, ToWorker::MissedEnd(end));
         }
     }
 }

@@ -75,6 +75,8 @@ pub struct Worker {
     /// Since when it has been due to leave, and in a flush in which nothing has been committed or saved.
     flush_stalled_since: Option<Time>,
     missed_end: MissedEnd,
+    /// Steps could run at some time since it attached.
+    has_seen_job_run: bool,
     /// It has been told that it has drifted too often.
     pub given_up: bool,
 }
@@ -252,6 +254,7 @@ impl Host {
                 cx.send(ToLeader::Flush);
             }
             ToAgent::Noticed => worker.going = true,
+            ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.going).or(self.closed_by),
             ToAgent::Drifted { passed } => {
                 worker.checks.handle_failed_replay(&cx.committed, passed);
                 worker.heal();

@@ -38,7 +38,7 @@ impl Host {
         let is_learner = |serial: &Serial| !crew.contains(serial) && !stalled.contains(serial);
         let learners = || self.workers.iter().filter(|(serial, worker)| is_learner(serial) && active(worker));
         let pace = learners().next().map_or(cx.record.pace, |(_, worker)| worker.introduction.pace);
-        let finished_at = cx.record.finished.then_some(cx.record.agreed);
+        let finished_at = cx.record.has_ended().then_some(cx.record.agreed);
         let is_ready = |worker: &Worker| worker.candidate && finished_at.is_none_or(|last| worker.reached == last);
         let ready = learners().filter(|(_, worker)| is_ready(worker) && worker.introduction.pace == pace);
         let member = |(&serial, worker): (&Serial, &Worker)| Member {
@@ -86,6 +86,7 @@ impl Host {
             flushing,
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,
+            closed_by: self.closed_by,
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self

@@ -4,7 +4,7 @@ use super::*;
 use crate::local::JobEnd;
 
 fn missed_end(is_over: bool) -> ToWorker<Key> {
-    ToWorker::MissedEnd(JobEnd { last: Step(9), is_over })
+    ToWorker::MissedEnd(JobEnd { last: Step(9), is_over, is_deserted: false })
 }
 
 #[test]

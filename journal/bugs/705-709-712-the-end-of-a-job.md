@@ -1,0 +1,25 @@
+# 705, 709, 712: A job had no end but `until`, and the end of any loop counted as one
+
+**Status:** fixed, but for the waits named under **Left**.
+
+**How it showed.** After an early stop by `break`, a spare below `--min-workers` and a host that had been paused waited for their whole `timeout` (705). So did a host
+that came back after the end to a restarted coordinator, whose quorum had left with the other hosts (709). A job whose only host was lost between two loops was
+called finished (712). A dry run of `instep recover` on a finished job without a store waited for a host.
+
+**Cause.** The ledger had one fact, `finished`, which is set when the members reach the end of any loop, and only a leader with a quorum passed it on.
+
+**Fix.** `finished` stays, since it releases the members. Two facts stand beside it.
+- `closed` is set when a worker that has had no notice closes the job after a loop's end at the newest step. While samples are left, `status` says "finished" only then.
+- `deserted` is set when the last members leave their loops early without a notice. A worker that has seen the job run, and can be offered no step for 10 s, ends as
+  `"stopped"`. A new worker waits, or no such job could be run again. A download anywhere in the job starts the 10 s again.
+
+A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished. It never passes on an operator's stop.
+The dry run answers at once that the job has finished and that its hosts are needed for a check.
+
+**Test.** `tests/test_job_ends.py`, whose tests fail without the fix. Scenarios 705, 709 and 712 pass.
+
+**Left.** These still wait for their `timeout`: without a store, a worker that is first started after an early stop, since it can't be told from one that runs the job
+again; and, under a leader without its quorum, a host that was a witness of the last record, or whose worker was paused in the middle of a step.
+
+**Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
+called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.

@@ -1,0 +1,120 @@
+"""The end of a job: early stops, hosts that come back afterwards, and when `status` says "finished"."""
+
+import time
+
+import numpy as np
+import pytest
+
+import instep
+from harness import await_flag, log, wait_until
+
+
+def count(loops, stop_at=None, ends_between=False, timeout=600):
+    """Runs one loop for each `until`, and leaves it by `break` once the state has counted `stop_at` steps."""
+    state = {"count": np.zeros(1000)}
+
+    def apply(update):
+        state["count"] += 1
+
+    with instep.join(state, apply, batch=1, timeout=timeout) as job:
+        for until in loops:
+            for step in job.steps(until):
+                if step.number == 10:
+                    await_flag("go")
+                if state["count"][0] == stop_at:
+                    break
+                step.commit()
+            log("ended", outcome=job.outcome, count=state["count"][0])
+            if ends_between:
+                await_flag("evaluated")
+                return
+
+
+def outcomes(cluster, host) -> list[str | None]:
+    return [end.outcome for end in cluster.events("ended", host=host.name)]
+
+
+def test_a_spare_that_can_never_be_offered_a_step_ends_after_an_early_stop_and_the_job_can_be_run_again(cluster):
+    cluster.coordinator(min_workers=2, max_workers=2, store=cluster.store())
+    hosts = [cluster.host(count, 1, {"loops": [None], "stop_at": 20}) for _ in range(3)]
+    cluster.wait_status(lambda status: status["members"] and status["learners"], "two members and a spare")
+    cluster.flag("go")
+    cluster.finish(*hosts, timeout=60)
+    assert all(end.count == 20 and end.outcome in (None, "stopped") for end in cluster.events("ended"))
+    assert not cluster.status()["finished"]
+
+    # A new worker waits for the others, for longer than the spare did.
+    first = cluster.host(count, 1, {"loops": [30]})
+    cluster.wait_members(1)
+    time.sleep(11)
+    cluster.finish(first, cluster.host(count, 1, {"loops": [30]}))
+    assert outcomes(cluster, first) == ["finished"]
+
+
+def start_and_lose_one(cluster, args, lose):
+    """Three hosts without a store take part in a job. One is lost, and the others go on until they exit."""
+    cluster.coordinator(min_workers=3)
+    late, *others = [cluster.host(count, 1, args) for _ in range(3)]
+    cluster.wait_committed(9)
+    lose(late)
+    cluster.operate("resize", "--min-workers", 2)
+    cluster.flag("go")
+    cluster.finish(*others)
+    return late
+
+
+def test_a_host_that_was_paused_during_an_early_stop_ends(cluster):
+    late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40}, lambda host: host.pause())
+    late.resume()
+    cluster.finish(late, timeout=60)
+    assert outcomes(cluster, late) == ["stopped"]
+
+
+def test_a_leader_without_a_quorum_tells_a_late_host_that_the_job_has_finished(cluster):
+    late = start_and_lose_one(cluster, {"loops": [40]}, lambda host: host.kill())
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    late.start()
+    cluster.finish(late, timeout=60)
+    assert outcomes(cluster, late) == ["stopped"]
+    status = cluster.status()
+    assert status["finished"] and not status["data_lost"] and "recover" not in status["waiting_for"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "notice"])
+def test_a_job_that_loses_its_members_between_two_loops_is_not_called_finished(cluster, fault):
+    cluster.flag("go")
+    cluster.coordinator(store=cluster.store())
+    host = cluster.host(count, 1, {"loops": [5, 20], "ends_between": True})
+    cluster.wait_events("ended")
+    if fault == "kill":
+        host.kill()
+    else:
+        host.terminate()
+        wait_until(lambda: "notice" in host.output(), "the notice")
+    cluster.flag("evaluated")
+    wait_until(lambda: not host.running, "the host to exit")
+    status = cluster.wait_members(0)
+    assert status["committed"] == 5 and not status["finished"]
+    cluster.finish(cluster.host(count, 1, {"loops": [5, 20]}))
+    cluster.wait_status(lambda status: status["finished"], "the end")
+
+
+def test_a_finished_job_whose_only_snapshot_is_damaged_fails(cluster):
+    cluster.flag("go")
+    directory = cluster.dir / "job"
+    cluster.finish(cluster.host(count, 1, {"loops": [20]}, dir=directory))
+    path = max((directory / "pieces").glob("snapshot-*"), key=lambda path: path.stat().st_mtime_ns)
+    data = bytearray(path.read_bytes())
+    data[len(data.rstrip(b"\0")) - 100] ^= 1
+    path.write_bytes(data)
+    again = cluster.host(count, 1, {"loops": [20], "timeout": 15}, dir=directory)
+    assert again.wait() != 0 and "DataLost" in again.output()
+    assert outcomes(cluster, again) == []
+
+
+def test_a_dry_run_of_recover_answers_for_a_finished_job_whose_hosts_have_exited(cluster):
+    cluster.flag("go")
+    cluster.run(count, hosts=2, workers=1, args={"loops": [5]})
+    cluster.wait_status(lambda status: not status["hosts"], "the hosts to leave")
+    assert "the job has finished at step 5" in cluster.attempt("recover").stderr
