@@ -20,6 +20,7 @@ def count(loops, stop_at=None, ends_between=False, timeout=600):
         for until in loops:
             for step in job.steps(until):
                 if step.number == 10:
+                    log("held")
                     await_flag("go")
                 if state["count"][0] == stop_at:
                     break
@@ -111,6 +112,21 @@ def test_a_finished_job_whose_only_snapshot_is_damaged_fails(cluster):
     again = cluster.host(count, 1, {"loops": [20], "timeout": 15}, dir=directory)
     assert again.wait() != 0 and "DataLost" in again.output()
     assert outcomes(cluster, again) == []
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True], ids=["above the snapshot", "below the snapshot"])
+def test_a_loop_that_ends_before_the_newest_step_of_an_idle_job_replays_and_saves_that(cluster, has_snapshot):
+    directory = cluster.dir / "job"
+    if has_snapshot:
+        cluster.finish(cluster.host(count, 1, {"loops": [6]}, dir=directory))
+    first = cluster.host(count, 2, {"loops": [None]}, dir=directory)
+    cluster.wait_events("held", 2)
+    first.kill()
+    again = cluster.host(count, 2, {"loops": [4]}, dir=directory)
+    cluster.finish(again)
+    assert [(end.outcome, end.count) for end in cluster.events("ended", host=again.name)] == [("finished", 9)] * 2
+    export = cluster.command("export", "--dir", directory, "--out", cluster.dir / "state.safetensors")
+    assert export.returncode == 0 and "step 9" in export.stdout + export.stderr
 
 
 def test_a_dry_run_of_recover_answers_for_a_finished_job_whose_hosts_have_exited(cluster):

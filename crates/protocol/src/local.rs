@@ -215,6 +215,9 @@ pub enum ToWorker<B> {
     },
     /// It is due to leave, and the steps that it has applied can't be committed for now. It waits for them no longer.
     StopWaiting,
+    /// In place of `Released`: the job stands at this later step, so the loop goes on and replays up to it. Sent again
+    /// with an earlier step if the job goes back.
+    CatchUp(Step),
 }
 
 /// Where a job has finished, or was deserted.
@@ -285,6 +288,7 @@ impl<B> ToWorker<B> {
             Self::Progress => ToWorker::Progress,
             Self::StopWaiting => ToWorker::StopWaiting,
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
+            Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
             Self::Incompatible(why) => ToWorker::Incompatible(why),

@@ -85,6 +85,8 @@ pub struct Worker<B> {
     attempt: Option<LocalAttempt<B>>,
     /// The last step of the user's loop.
     until: Option<Step>,
+    /// The job stood at this step, beyond the loop's last, and the loop ends only there.
+    catch_up_to: Option<Step>,
     /// Why the loop ends before its next step.
     ending: Option<Ending>,
     /// Why the last loop ended, until another begins.
@@ -112,6 +114,7 @@ impl<B> Default for Worker<B> {
             offer: None,
             attempt: None,
             until: None,
+            catch_up_to: None,
             ending: None,
             ended: None,
             notice_reported: false,
@@ -262,10 +265,14 @@ impl<B> Worker<B> {
     ) -> Result<Next, P::Error> {
         assert!(self.attempt.is_none(), "the last attempt has not ended");
         self.replica.set_may_be_borrowed(false);
+        // The replay may have failed only because the program changes its settings between two loops.
+        // Nor does the loop ever compute a step beyond its own end.
+        self.catch_up_to.take_if(|_| self.replica.is_wrong() || self.offer.is_some());
         self.until = until;
         self.ended = None;
         let is_the_jobs = !self.replica.is_wrong() && !self.replica.is_initial();
         let done = is_the_jobs && until.is_some_and(|until| self.applied() >= until);
+        let done = done && self.catch_up_to <= Some(self.applied());
         if let Some(ending) = self.ending.or(done.then_some(Ending::Finished)) {
             if self.poll_committed(process)?.is_pending() {
                 return Ok(Next::Pending);
@@ -349,11 +356,13 @@ impl<B> Worker<B> {
     /// Helps with the last snapshot until the job needs nothing more from a worker whose loop has ended.
     ///
     /// Steps that arrive meanwhile stay in the inbox, for a later loop. If that snapshot or a saved hash shows that it has
-    /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state.
+    /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state. The same holds if the job
+    /// stands at a later step, which the loop must replay.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
         let applied = self.applied();
         let is_due = |message: &ToWorker<B>| match message {
             ToWorker::Verify { step, .. } => *step <= applied,
+            ToWorker::CatchUp(_) => true,
             ToWorker::Released | ToWorker::Drifted | ToWorker::Chore(_) | ToWorker::Holdup(_) => true,
             _ => false,
         };
@@ -362,6 +371,10 @@ impl<B> Worker<B> {
             let is_told_of_drift = matches!(message, ToWorker::Drifted);
             match message {
                 ToWorker::Released => return Ok(Poll::Ready(())),
+                ToWorker::CatchUp(step) => {
+                    (self.catch_up_to, self.ended) = (Some(step), None);
+                    return Ok(Poll::Ready(()));
+                }
                 ToWorker::Drifted => self.replica.handle_drifted(process),
                 other => self.handle_anytime(process, other)?,
             }
@@ -408,7 +421,7 @@ impl<B> Worker<B> {
                 self.offer = None;
                 let results = StepResults { attempt, step, epoch, rounds, replayed: true };
                 // The state at the end of the loop is the user's result, whatever steps the job has taken since.
-                let compares = hash_now || self.until == Some(step);
+                let compares = hash_now || self.until == Some(step) || self.catch_up_to == Some(step);
                 if self.replica.replay(process, results, compares.then_some(saved))? {
                     self.report_position(process)?;
                 } else {
@@ -448,6 +461,7 @@ impl<B> Worker<B> {
             // The user would take a wrong state for the job's result. The host says this again after the next load.
             ToWorker::End(Ending::Finished | Ending::Stopped) if self.replica.is_wrong() => {}
             ToWorker::End(ending) => self.ending = Some(ending),
+            ToWorker::CatchUp(step) => self.catch_up_to = self.catch_up_to.min(Some(step)),
             ToWorker::MissedEnd(end) => {
                 (self.missed_end, self.resume_reported) = (Some(end), false);
                 process.note_missed_end(end, self.applied());

@@ -22,6 +22,14 @@ impl Worker {
             && (!cx.record.can_step() || self.checks.has_replayed())
     }
 
+    /// Whether its loop has ended short of the newest step of a job that has taken none since the worker came. Nobody else
+    /// may be there to save that step, and the worker would hand on a state that the job has left behind.
+    fn must_catch_up(&self, cx: &Context) -> bool {
+        let has_ended = self.rest == Some(Rest::Ended) && self.has_result && !self.released && !self.going;
+        let is_job_idle = self.agreed_at_start >= Some(cx.record.agreed);
+        has_ended && is_job_idle && self.reached < cx.record.agreed && self.catch_up_to.is_none()
+    }
+
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
     pub fn stops_before(&self, step: Step) -> bool {
         self.is_done() && self.reached < step
@@ -110,7 +118,18 @@ impl Host {
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
         let current = worker.sent == Some(cx.record.agreed);
-        if worker.is_done() {
+        if cx.leader.is_some() {
+            worker.agreed_at_start.get_or_insert(cx.record.agreed);
+        }
+        if worker.catch_up_to > Some(cx.record.agreed) {
+            worker.catch_up_to = Some(cx.record.agreed);
+            cx.tell(serial, ToWorker::CatchUp(cx.record.agreed));
+        }
+        if worker.must_catch_up(cx) {
+            // It needs no other answer until its loop has ended again.
+            (worker.catch_up_to, worker.released) = (Some(cx.record.agreed), true);
+            cx.tell(serial, ToWorker::CatchUp(cx.record.agreed));
+        } else if worker.is_done() {
             if !worker.released && (!member || cx.record.finished) && worker.poll_last_check(cx, serial) {
                 worker.released = true;
                 cx.tell(serial, ToWorker::Released);

@@ -77,6 +77,10 @@ pub struct Worker {
     missed_end: MissedEnd,
     /// Steps could run at some time since it attached.
     has_seen_job_run: bool,
+    /// The newest step when it attached, or when its host first had a leader afterwards.
+    agreed_at_start: Option<Step>,
+    /// It has been told to replay up to this step, beyond the end of its loop. That is tried only once.
+    catch_up_to: Option<Step>,
     /// It has been told that it has drifted too often.
     pub given_up: bool,
 }
