@@ -10,7 +10,7 @@ use crate::coordinator::Context;
 use crate::coordinator::store_scan::Listing;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
 use crate::transfer::STALL;
-use crate::{Epoch, JobId};
+use crate::{Epoch, JobId, Step};
 
 impl Recovery {
     /// A store that works is never given up, whatever an operator would accept. The leader moves the job out of it.
@@ -171,6 +171,23 @@ impl Recovery {
         self.outbid(cx, job)?;
         let commit = CommitRecord { job, epoch_limit: Epoch(1), ..CommitRecord::default() };
         Ok(Plan::Begin(Box::new(self.start(cx, commit, store, None, true))))
+    }
+
+    /// Whether `commit` has only the initial state of an earlier run on one machine, which failed before its first step.
+    /// The user may have mended the program since, so this run's state takes its place.
+    ///
+    /// A fleet's initial state is kept, since its first worker may have been the only one with the pretrained weights.
+    /// `is_stored` says that the store has the record. Without that, the ledger and the host's disk must both have it.
+    pub(super) fn is_failed_first_try(&self, cx: &Context, commit: &CommitRecord, is_stored: bool) -> bool {
+        // Only a run on one machine names the job after its own claim.
+        let was_created_alone = commit.lineage.fences().any(|fence| fence.ballot.nonce == commit.job.0);
+        let is_new_run =
+            cx.config.embedded && !self.answers.is_empty() && self.answers.values().all(|it| !it.has_followed);
+        let is_on_disk =
+            cx.record.job == Some(commit.job) && self.answers.values().all(|it| it.job == Some(commit.job));
+        let has_no_step = commit.state() == Some(Step(0))
+            && self.sightings.of(commit.job).all(|sighting| sighting.record.step == Step(0));
+        was_created_alone && is_new_run && (is_stored || is_on_disk) && has_no_step && !cx.record.finished
     }
 
     /// A coordinator goes on only with the job's own store.

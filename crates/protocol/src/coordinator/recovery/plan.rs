@@ -15,6 +15,7 @@
 use super::checks::{check_newest_readable, is_rolled_back};
 use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
+use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::loss::Doubt;
 use crate::message::{Answer, Decision, DecisionKind, Holdup};
@@ -140,6 +141,13 @@ impl Recovery {
         self.check_hosts_had_time(cx, &commit)?;
 
         let Some(decision) = recovering else {
+            if self.is_failed_first_try(cx, &commit, is_stored) {
+                cx.note("the last run committed no step, so the job begins anew with this run's initial state".into());
+                let mut commit = CommitRecord::clone(&commit);
+                commit.truncate(None);
+                self.states.clear();
+                return Ok(Plan::Begin(Box::new(self.start(cx, commit, store, listing.as_ref(), true))));
+            }
             let start = self.start(cx, self.sightings.with_newest_snapshot(&commit), store, listing.as_ref(), false);
             return Ok(Plan::Begin(Box::new(start)));
         };

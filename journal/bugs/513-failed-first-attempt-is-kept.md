@@ -1,0 +1,16 @@
+# 513: The initial state of a failed first run replaced that of the mended program
+
+**Status:** fixed for a run on one machine. A fleet keeps its first state on purpose.
+
+**How it showed.** A first run died in its first forward pass. The user mended the script, changed the learning rate or the pretrained weights, and ran the same command
+again. The job trained from the old weights with the old rate, and exited with 0.
+
+**Cause.** The first run had saved the snapshot of step 0, and the job was resumed from it as from any other.
+
+**Fix.** A starting `instep run` without a coordinator drops that snapshot, by the same fence as `instep recover` uses, and says so. It does that only if the job was created by such
+a run, no record in sight has a step, and the job has not finished. The record must be in the store, or else both in the ledger and on the host's disk. In a fleet the first worker
+may be the only one that had the pretrained weights, so its state is never dropped.
+
+**Test.** `tests/test_first_try.py::test_a_run_after_failed_first_tries_begins_with_its_own_state`, which fails without the fix. Scenario 513 passes.
+
+**Cost.** The initial state is saved again. The job begins a new generation, so its epochs are numbered from the next million.
