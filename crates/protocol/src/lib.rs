@@ -21,6 +21,7 @@ mod notice;
 pub mod piece;
 pub mod plan;
 pub mod record;
+pub mod reserve;
 pub mod saved;
 pub mod status;
 pub mod tensor;

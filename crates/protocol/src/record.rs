@@ -16,6 +16,7 @@ use crate::cursor::{Cursor, Deal, Pace};
 use crate::loss::{Forecast, ReplayLimit};
 use crate::membership::{HostInfo, Limits, Membership, Proposal};
 use crate::mismatch::Mismatch;
+use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId, decode, encode};
 
@@ -77,6 +78,8 @@ pub enum Body {
     Closed,
     /// The last members have left before the end of their loop, without a notice.
     Deserted,
+    /// A host that is alone has saved a snapshot that can't be committed yet.
+    Reserve(Reserve),
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
@@ -186,6 +189,8 @@ pub struct Record {
     pub replay_limit: Option<ReplayLimit>,
     /// Signs of steps that this ledger lacks. They outlive the hosts and the leader that saw them, until a term begins.
     pub later_pieces: LaterPieces,
+    /// It is kept until a commit record names a new snapshot, or one of its steps is agreed anew.
+    pub reserve: Option<Reserve>,
 }
 
 impl Record {
@@ -308,7 +313,9 @@ impl Record {
             Body::Commit(update) => {
                 self.commit = Arc::new(self.commit.updated(update));
                 self.pending.retain(|pending| pending.step > self.commit.step);
+                self.reserve.take_if(|_| update.snapshot.is_some());
             }
+            Body::Reserve(reserve) => self.reserve = Some(reserve.clone()),
             Body::Finish => self.finished = true,
             Body::LaterPieces(pieces) => self.later_pieces.clone_from(pieces),
             Body::Closed => self.closed = true,
@@ -320,6 +327,7 @@ impl Record {
     }
 
     fn advance(&mut self, step: &Arc<AgreedStep>) {
+        self.reserve.take_if(|reserve| step.step <= reserve.snapshot.step);
         self.agreed = step.step;
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
@@ -401,7 +409,7 @@ impl Body {
         match self {
             Self::Propose(proposal) => Some(proposal),
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
-            Self::LaterPieces(_) => None,
+            Self::LaterPieces(_) | Self::Reserve(_) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
             Self::Closed | Self::Deserted => None,
         }

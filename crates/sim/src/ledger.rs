@@ -303,6 +303,7 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::LaterPieces(pieces) => format!("later pieces {pieces:?}"),
         Body::Closed => "closed".into(),
         Body::Deserted => "deserted".into(),
+        Body::Reserve(reserve) => format!("a reserve of step {}", reserve.snapshot.step),
         Body::Forecast(forecast) => format!("{forecast:?}"),
         Body::ReplayLimit(limit) => format!("replays end after {:?}", limit.map(|limit| limit.step)),
     };

@@ -523,7 +523,7 @@ impl Leader {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
             Body::Forecast(forecast) => decisions::handle_forecast_recorded(cx, forecast),
-            Body::LaterPieces(_) => {}
+            Body::LaterPieces(_) | Body::Reserve(_) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         if cx.record.attempt == cx.record.head {

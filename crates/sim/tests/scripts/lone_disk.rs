@@ -150,12 +150,57 @@ fn a_lone_host_that_restarts_loads_the_state_although_a_record_waits_for_the_oth
 }
 
 #[test]
+fn a_lone_host_that_is_killed_before_a_second_arrives_has_saved_the_state() {
+    for (finish, is_under_a_record) in [(Finish::Commit, false), (Finish::Commit, true), (Finish::Advance, false)] {
+        for kills_leader in [false, true] {
+            Setup { hosts: 6, copies: 2, finish, state_bytes: 64 << 20, ..Setup::default() }.play(|job| {
+                job.run_for(secs(3));
+                if is_under_a_record {
+                    lose_hosts_under_a_record(job, 1..6);
+                }
+                (1..6).for_each(|host| job.lose_disk(host));
+                expect_wait(job, 15);
+                let confirmed = job.committed();
+                job.kill_host(0);
+                if kills_leader {
+                    job.kill_coordinator(0);
+                }
+                job.start_all();
+                job.run_until_waiting_for("instep recover");
+                job.run_for(secs(5));
+                let answer = job.decide(DecisionKind::Recover, true);
+                assert!(matches!(answer, Answer::Done(_)) && job.ledger().commit.step.0 >= confirmed, "{answer:?}");
+                job.settle();
+            });
+        }
+    }
+}
+
+#[test]
 fn a_lone_disk_that_has_every_piece_waits_however_long_it_takes() {
     Setup { hosts: 2, timings: 1, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));
         job.kill_host(1);
         expect_wait(job, 330);
         job.settle();
+    });
+}
+
+/// An open bug: journal/bugs/k23-minority-and-a-restored-ledger.md.
+#[test]
+#[should_panic(expected = "the job has two histories")]
+fn steps_that_two_hosts_of_five_have_committed_are_not_committed_again_from_a_restored_ledger() {
+    Setup { hosts: 5, ..Setup::default() }.play(|job| {
+        job.run_for(secs(2));
+        (2..5).for_each(|host| job.kill_host(host));
+        let ledger = job.back_up_ledger();
+        job.run_steps(10);
+        job.kill_coordinator(0);
+        (0..2).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(ledger);
+        job.start_coordinator(0);
+        (2..5).for_each(|host| job.start_host(host));
+        job.run_for(secs(30));
     });
 }
 

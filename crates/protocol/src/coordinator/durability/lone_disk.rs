@@ -13,8 +13,10 @@
 //! | the disk has been unable to rebuild the job for [`LONGEST_IN_MEMORY`] | its workers have the only whole state |
 //! | an operator has run `instep recover` | that gives the absent hosts up |
 //!
-//! Silence, a closed link and failed fetches are not in that table.
+//! Silence, a closed link and failed fetches are not in that table. A lone disk that lacks a piece is given a
+//! [reserve](crate::reserve) meanwhile.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::copies::{needed_replicas, replica_hosts};
@@ -24,7 +26,10 @@ use crate::coordinator::fleet::Peer;
 use crate::coordinator::{Context, Leader};
 use crate::message::ToHost;
 use crate::piece::Replicas;
-use crate::{DiskId, HostId, Time};
+use crate::record::Body;
+use crate::reserve::Reserve;
+use crate::saved::Manifest;
+use crate::{DiskId, HostId, Step, Time};
 
 /// Half of a worker's default `timeout`, after which it ends and its state is gone.
 const LONGEST_IN_MEMORY: Duration = ms(300_000);
@@ -48,6 +53,21 @@ pub fn handle_tick(cx: &mut Context) {
     cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
     let commit = &cx.record.commit;
     cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
+}
+
+/// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it.
+pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
+    let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
+        || cx.record.commit.snapshot_id() == Some(saved.id);
+    let is_due = !is_named && cx.lone_disk.incomplete.is_some() && Wait::of(cx).is_some();
+    is_due.then(|| Body::Reserve(Reserve::new(&cx.record, saved.clone())))
+}
+
+/// The last committed step, if the members have not applied the next because its record waits for a second host.
+pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
+    let is_unapplied = cx.record.step(cx.record.agreed).is_some_and(|step| !step.finishes.advance);
+    let is_next = cx.committed.state().is_some_and(|step| step.next() == cx.record.agreed);
+    (is_unapplied && is_next && Wait::of(cx).is_some()).then_some(cx.committed.step)
 }
 
 /// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.

@@ -363,7 +363,7 @@ impl Durability {
                 self.store_change.iter_mut().filter(|_| is_closing).for_each(PendingChange::handle_closing);
             }
         }
-        self.records.take_entry().map(Body::Commit)
+        self.records.take_entry().map(Body::Commit).or_else(|| lone_disk::due_reserve(cx, snapshots.saved()?))
     }
 
     /// Everything that is ready to be committed.

@@ -63,7 +63,7 @@ impl Recovery {
         }
         let salvaged = self.salvage(cx, id, chosen, store)?;
         let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
-        let loss = Loss { had: chosen.state(), kept: salvaged.kept, doubts };
+        let loss = Loss { had: chosen.state().max(salvaged.kept), kept: salvaged.kept, doubts };
         let obstacle = self.search.as_ref().and_then(|search| search.obstacle(cx));
         if let Some(why) = obstacle.filter(|_| loss.kept < loss.had) {
             return self.end(cx, id, Answer::Refused(format!("nothing has been given up, since {why}")));
@@ -178,6 +178,15 @@ impl Recovery {
         for record in others {
             let kept = reach(&record, &search.found, limit);
             if kept > best.kept {
+                best = Salvaged { record, kept, ..best };
+            }
+        }
+        // Only now, since it may have steps that were never committed.
+        let states = self.states.values().chain([&cx.record]).filter(|state| state.job == Some(chosen.job));
+        let reserve = states.max_by_key(|state| state.attempt.index).and_then(|state| state.reserve.as_ref());
+        if let Some(record) = reserve.and_then(|reserve| reserve.in_place_of(chosen)) {
+            let kept = reach(&record, &search.found, limit);
+            if kept > best.kept && best.kept < chosen.state() {
                 best = Salvaged { record, kept, ..best };
             }
         }

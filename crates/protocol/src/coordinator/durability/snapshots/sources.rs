@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::super::MEMBER_SILENT;
 use super::super::proof::Comparison;
+use super::super::{MEMBER_SILENT, lone_disk};
 use crate::audit::Duty;
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -37,7 +37,7 @@ impl Sources {
         if copiers.is_empty() {
             return Self::of_waiting_workers(cx);
         }
-        let step = cx.record.agreed;
+        let step = lone_disk::step_of_waiting_members(cx).unwrap_or(cx.record.agreed);
         Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison })
     }
 

@@ -1,0 +1,17 @@
+# A lone host that was killed while it waited for a second lost the job
+
+**Status:** fixed, but for the time that the snapshot takes.
+
+**How it showed.** The [wait for a second host](704-716-one-copy.md) added this loss. Without a store, all hosts but one go for good, and take every copy of some piece along. The
+last host's workers have the only whole state. They are killed, or reach their `timeout`, before a second host arrives. Before that wait existed, they would have saved a snapshot.
+
+**Cause.** Only a commit record names a snapshot, and one with a single copy must not replace the snapshot that the absent hosts have.
+
+**Fix.** The lone host saves the snapshot all the same, and an entry in the ledger names it as the *reserve* (`crates/protocol/src/reserve.rs`). It releases nothing. `instep recover` goes on from it if nothing
+else rebuilds the committed steps. It is forgotten once a commit record names a new snapshot, or one of its steps is agreed anew. If members wait in `commit` for a record that the absent hosts
+never synced, the snapshot is of the step before.
+
+**Test.** `a_lone_host_that_is_killed_before_a_second_arrives_has_saved_the_state` in `crates/sim/tests/scripts/lone_disk.rs`, which fails without the fix.
+
+**Cost.** One more kind of ledger entry, and one more field in the job's state. Going on takes `instep recover`, and a ledger that was not lost. Under `advance` the reserve may have steps that were agreed
+and then given up. They are applied once, and get no receipts.
