@@ -12,6 +12,7 @@ else rebuilds the committed steps. It is forgotten once a commit record names a 
 never synced, the snapshot is of the step before.
 
 **Test.** `a_lone_host_that_is_killed_before_a_second_arrives_has_saved_the_state` in `crates/sim/tests/scripts/lone_disk.rs`, which fails without the fix.
+`tests/test_lone_host.py` does the same with real processes.
 
 **Cost.** One more kind of ledger entry, and one more field in the job's state. Going on takes `instep recover`, and a ledger that was not lost. Under `advance` the reserve may have steps that were agreed
 and then given up. They are applied once, and get no receipts.

@@ -523,7 +523,11 @@ impl Leader {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
             Body::Forecast(forecast) => decisions::handle_forecast_recorded(cx, forecast),
-            Body::LaterPieces(_) | Body::Reserve(_) => {}
+            Body::Reserve(reserve) => cx.note(format!(
+                "the only host has saved a snapshot of step {}, from which `instep recover` can go on if its workers die",
+                reserve.snapshot.step
+            )),
+            Body::LaterPieces(_) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         if cx.record.attempt == cx.record.head {

@@ -269,6 +269,23 @@ fn disks_keep_the_snapshot_of_an_export_while_that_reads() {
     });
 }
 
+/// An open bug: journal/bugs/710-slow-download-starts-again.md.
+#[test]
+#[should_panic(expected = "it is no longer true that the snapshot is kept")]
+fn without_a_store_a_snapshot_is_kept_for_as_long_as_it_is_read() {
+    Setup { state_bytes: 16 << 30, compute: secs(1), timings: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let mut hold = hold_on_snapshot(job);
+        let is_kept = |job: &Script| (0..3).any(|it| job.disk(it).pieces.keys().any(|key| key.origin == hold.snapshot));
+        // There is a snapshot every minute.
+        for _ in 0..60 {
+            hold.bytes_read += 1;
+            job.command(Command::Hold(hold));
+            job.expect_throughout(secs(10), "the snapshot is kept", is_kept);
+        }
+    });
+}
+
 #[test]
 fn a_full_disk_lets_go_of_what_is_only_held() {
     Setup { store: false, late_hosts: 1, ..small_state() }.play(|job| {

@@ -1,0 +1,27 @@
+"""A job without a store, of which all hosts but one are lost without warning."""
+
+from chronicle import kill, newest_receipt, step_on, stop_and_check, train
+from harness import wait_until
+
+ARGS = {"size": 50_000, "ballast": 3 << 20}
+
+
+def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost(cluster):
+    coordinator = cluster.coordinator(copies=2)
+    last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
+    step_on(cluster, members=5)
+    # Only a snapshot that all five take is spread so that each disk lacks a piece.
+    first = newest_receipt(cluster)
+    cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
+
+    kill(*others)
+    wait_until(lambda: "the only host has saved a snapshot" in coordinator.output(), "the lone host's snapshot")
+    confirmed = newest_receipt(cluster)
+    kill(last)
+    last.start()
+    new = cluster.host(train, 1, ARGS)
+    cluster.wait_status(lambda status: status["data_lost"], "the loss to be found")
+    cluster.operate("recover", "--accept-data-loss")
+    assert cluster.status()["committed"] >= confirmed
+    step_on(cluster, members=2)
+    stop_and_check(cluster, last, new)
