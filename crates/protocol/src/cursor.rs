@@ -26,6 +26,10 @@ impl Samples {
         self.0.iter().cloned().flatten()
     }
 
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.without(other).len() < self.len()
+    }
+
     /// Adds a range that starts no earlier than the last one.
     fn push(&mut self, range: Range<u64>) {
         match self.0.last_mut() {

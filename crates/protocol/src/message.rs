@@ -270,7 +270,7 @@ pub struct Heartbeat {
     /// Members that are not waiting for anyone.
     pub busy: Vec<Serial>,
     pub stage: Stage,
-    /// Workers that wait in `flush` for a commit.
+    /// Workers that wait in `flush` or `commit` for a step to be saved.
     pub flushing: Vec<Serial>,
     /// Members whose processes have shown no sign of life, and for how long.
     pub silent: Vec<(Serial, Duration)>,

@@ -24,7 +24,7 @@ const GAIN: f64 = 1.2;
 pub struct Runner {
     pub worker: WorkerId,
     pub samples: u64,
-    /// It was removed for being slow, and this is its first step since. One that has kept up since may only have had a hiccup.
+    /// It was removed for being slow, and has only just returned. One that has kept up since may only have had a hiccup.
     pub known: bool,
 }
 

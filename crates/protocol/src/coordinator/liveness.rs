@@ -27,6 +27,9 @@ const LATE: (u32, Duration) = (3, ms(1_000));
 const LULL: Duration = ms(5);
 const LULL_IN_WAVE: Duration = ms(100);
 const LONGEST_GATHERING: Duration = ms(400);
+/// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
+const DOUBLINGS_FOR_SAMPLES: u32 = 2;
+const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
 /// How long removals are held against anyone.
 const MEMORY: Duration = ms(30_000);
 
@@ -40,6 +43,17 @@ struct Reputation {
     slow: bool,
     /// For how long it has taken part in steps since it was last removed.
     served: Duration,
+    /// In how many.
+    steps_served: u32,
+    /// How often it was removed for a slow first step since it was found slow.
+    slow_returns: u32,
+}
+
+/// Samples that a member was late with, until a step has consumed them.
+#[derive(Clone, Debug)]
+struct SlowSamples {
+    samples: Samples,
+    doublings: u32,
 }
 
 impl Reputation {
@@ -51,7 +65,19 @@ impl Reputation {
     /// Keeps a slow worker out for about `absence`, and in any case for longer than the last time.
     fn bar(&mut self, now: Time, absence: Duration) {
         let strikes = (3 + absence.as_secs().max(2).ilog2()).max(self.strikes + 1);
-        *self = Self { strikes, last: now, slow: true, served: Duration::ZERO, ..*self };
+        *self = Self { strikes, last: now, slow: true, served: Duration::ZERO, steps_served: 0, ..*self };
+    }
+
+    /// A first step may be slow for good reason, and would be as slow the next time. So each try gets twice as long.
+    /// The strikes of a slow worker don't count here, since they also measure what its slowness has cost.
+    fn first_step_doublings(&self) -> u32 {
+        (if self.slow { 1 + self.slow_returns } else { self.strikes }).min(8)
+    }
+
+    /// Whether one lagging step is enough to remove it again. That is its first since its return, or its second if it
+    /// has been removed for a first step before, since it may just need to warm up.
+    fn is_on_trial(&self) -> bool {
+        self.slow && self.strikes > 0 && self.steps_served == if self.slow_returns == 0 { 1 } else { 2 }
     }
 }
 
@@ -76,6 +102,7 @@ pub struct Census {
 pub struct Liveness {
     took_office: Time,
     reputations: BTreeMap<WorkerId, Reputation>,
+    slow_samples: Vec<SlowSamples>,
     patience: Patience,
     laggards: Laggards,
     first_step: FirstStep,
@@ -87,6 +114,8 @@ pub struct Liveness {
     most_waiting_since: Option<Time>,
     /// When members last waited in a `flush`, or for a member that did, during the open attempt.
     held_by_flush: BTreeMap<WorkerId, Time>,
+    /// When members were last seen waiting, once most have waited long in the open attempt.
+    last_waiting: BTreeMap<WorkerId, Time>,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
     gathering: Option<(Time, Time, usize)>,
     last_loss: Option<Time>,
@@ -133,6 +162,7 @@ impl Liveness {
     pub fn next_attempt(&mut self, now: Time) {
         (self.most_waiting_since, self.gathering, self.opened) = (None, None, now);
         self.held_by_flush.clear();
+        self.last_waiting.clear();
         self.laggards.next_attempt();
         self.reputations.retain(|_, reputation| now < reputation.barred_until() + MEMORY);
     }
@@ -144,14 +174,20 @@ impl Liveness {
         self.reputations.retain(|worker, reputation| {
             if reputation.slow && membership.contains(*worker) {
                 reputation.served += ms(cx.record.typical_ms.into());
+                reputation.steps_served += 1;
             }
             reputation.served <= cost
+        });
+        let after = &cx.record.deal.after;
+        self.slow_samples.retain(|SlowSamples { samples, .. }| {
+            samples.overlaps(&after.owed) || samples.ranges().last().is_some_and(|range| range.end > after.next)
         });
     }
 
     pub fn strike(&mut self, now: Time, worker: WorkerId) {
         let reputation = self.reputations.entry(worker).or_default();
         (reputation.strikes, reputation.last, reputation.served) = (reputation.strikes + 1, now, Duration::ZERO);
+        reputation.steps_served = 0;
     }
 
     /// A worker that is likely to fail in the same way again waits even before its first return: 1 s, then 8 s, then 64 s.
@@ -219,8 +255,39 @@ impl Liveness {
         }
         self.last_loss = Some(cx.now);
         blamed[..silent].iter().for_each(|worker| self.patience.handle_removed(cx.now, *worker));
+        self.note_late(cx, &blamed[silent..]);
         blamed.into_iter().for_each(|worker| self.strike(cx.now, worker));
         Some(proposal)
+    }
+
+    /// Remembers what may have made these members late, so that the next try gets longer.
+    fn note_late(&mut self, cx: &Context, late: &[WorkerId]) {
+        let hands = cx.record.membership.workers().zip(&cx.record.deal.hands);
+        for (worker, hand) in hands.filter(|(worker, _)| late.contains(worker)) {
+            let doublings = self.doublings_for_samples(cx, worker) + DOUBLINGS_FOR_SAMPLES;
+            let doublings = doublings.min(MOST_DOUBLINGS_FOR_SAMPLES);
+            self.slow_samples.retain(|known| known.samples != *hand);
+            self.slow_samples.push(SlowSamples { samples: hand.clone(), doublings });
+            if let Some(reputation) = self.reputations.get_mut(&worker) {
+                reputation.slow_returns += u32::from(reputation.slow && cx.record.newcomers.contains(&worker));
+            }
+        }
+    }
+
+    fn doublings_for_samples(&self, cx: &Context, worker: WorkerId) -> u32 {
+        if self.slow_samples.is_empty() {
+            return 0;
+        }
+        let mut hands = cx.record.membership.workers().zip(&cx.record.deal.hands);
+        let Some((_, hand)) = hands.find(|(member, _)| *member == worker) else { return 0 };
+        let held = self.slow_samples.iter().filter(|known| known.samples.overlaps(hand));
+        held.map(|known| known.doublings).max().unwrap_or(0)
+    }
+
+    /// If the job can't go on without them, removing members gains nothing, and `status` would no longer name them.
+    fn can_spare(&self, cx: &Context, proposal: &Proposal, count: usize) -> bool {
+        let staying = cx.record.membership.len().saturating_sub(proposal.leave.len() + count);
+        staying + self.ready_learners(cx).count() >= cx.record.min_members()
     }
 
     /// Returns whether another host is well on its way to being silent, and so worth a moment's wait.
@@ -277,9 +344,7 @@ impl Liveness {
     pub fn add_laggards(&mut self, cx: &Context, proposal: &mut Proposal) {
         let record = &cx.record;
         let runner = |(worker, hand): (WorkerId, &Samples)| {
-            let was_slow =
-                self.reputations.get(&worker).is_some_and(|reputation| reputation.slow && reputation.strikes > 0);
-            let known = was_slow && record.newcomers.contains(&worker);
+            let known = self.reputations.get(&worker).is_some_and(Reputation::is_on_trial);
             Runner { worker, samples: hand.len(), known }
         };
         let members: Vec<Runner> = record.membership.workers().zip(record.deal.hands.iter()).map(runner).collect();
@@ -293,12 +358,14 @@ impl Liveness {
         let first = record.membership.whereabouts(slow[0]);
         proposal.because(format!("{} cost more time than they were worth, among them {first}", slow.len()));
         for worker in slow {
-            self.reputations.entry(worker).or_default().bar(cx.now, absence);
+            let reputation = self.reputations.entry(worker).or_default();
+            reputation.slow_returns += u32::from(record.newcomers.contains(&worker));
+            reputation.bar(cx.now, absence);
             proposal.leave.insert(worker);
         }
     }
 
-    /// A member in a `flush` looks as if it were computing, but its wait is the job's. Neither it nor those who wait for
+    /// A member in a `flush` or a `commit` looks as if it were computing, but its wait is the job's. Neither it nor those who wait for
     /// it are late for that time. A member that really computes meanwhile is, since the commit may need its removal.
     fn note_flushes(&mut self, cx: &Context) {
         let crews = &cx.record.membership.crews;
@@ -326,29 +393,39 @@ impl Liveness {
             at_work.for_each(|worker| self.laggards.handle_at_work(worker, said));
         }
         let limit = Self::lateness(cx);
+        // A member that has waited for a late one may have more to compute afterwards, and is not to blame for that wait.
+        for crew in cx.record.membership.crews.iter().filter(|_| 2 * waited >= limit) {
+            let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
+            self.last_waiting.extend(waiting.map(|(worker, _)| (worker, cx.now)));
+        }
         if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members {
             return;
         }
+        let mut late = Vec::new();
         for worker in cx.record.membership.crews.iter().flat_map(|crew| busy(cx, crew)) {
-            let waited = self.held_by_flush.get(&worker).map_or(waited, |at| waited.min(cx.since(*at)));
+            let excused_until = self.held_by_flush.get(&worker).max(self.last_waiting.get(&worker));
+            let waited = excused_until.map_or(waited, |at| waited.min(cx.since(*at)));
             if waited < limit {
                 continue;
             }
-            // A newcomer's first step may be slow for good reason, and would be as slow the next time.
+            let reputation = self.reputations.get(&worker).filter(|_| cx.record.newcomers.contains(&worker));
+            let doublings = reputation.map_or(0, Reputation::first_step_doublings);
+            let doublings = doublings.max(self.doublings_for_samples(cx, worker));
+            if waited >= limit * (1 << doublings) && !proposal.leave.contains(&worker) {
+                late.push((worker, waited));
+            }
+        }
+        if late.is_empty() || !self.can_spare(cx, proposal, late.len()) {
+            return;
+        }
+        for (worker, waited) in late {
             let reputation =
                 self.reputations.entry(worker).or_insert(Reputation { last: cx.now, ..Reputation::default() });
-            let is_new = cx.record.newcomers.contains(&worker);
-            reputation.slow |= !is_new;
-            let limit = if reputation.slow { limit } else { limit * (1 << reputation.strikes.min(8)) };
-            if waited >= limit && proposal.leave.insert(worker) {
-                if is_new && reputation.slow {
-                    // Every try to take it back costs the rest several steps, so the tries thin out twice as fast.
-                    blamed.push(worker);
-                }
-                let whereabouts = cx.record.membership.whereabouts(worker);
-                proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
-                blamed.push(worker);
-            }
+            reputation.slow |= !cx.record.newcomers.contains(&worker);
+            let whereabouts = cx.record.membership.whereabouts(worker);
+            proposal.because(format!("{whereabouts} kept the rest waiting for {} ms", waited.as_millis()));
+            proposal.leave.insert(worker);
+            blamed.push(worker);
         }
     }
 
@@ -371,13 +448,12 @@ impl Liveness {
         let mut stuck = self.first_step.stragglers();
         stuck.retain(|straggler| {
             let strikes = self.reputations.get(&straggler.worker).map_or(0, |reputation| reputation.strikes);
-            let grace = straggler.grace.max(Self::lateness(cx)) * (1 << strikes.min(8));
+            let doublings = strikes.min(8).max(self.doublings_for_samples(cx, straggler.worker));
+            let grace = straggler.grace.max(Self::lateness(cx)) * (1 << doublings);
             let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
             (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
         });
-        // If the job can't go on without them, removing them gains nothing, and `status` would no longer name them.
-        let staying = record.membership.len().saturating_sub(proposal.leave.len() + stuck.len());
-        if stuck.is_empty() || staying + self.ready_learners(cx).count() < record.min_members() {
+        if stuck.is_empty() || !self.can_spare(cx, proposal, stuck.len()) {
             return;
         }
         for straggler in stuck {
@@ -426,7 +502,7 @@ pub fn busy<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerI
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.busy.contains(&worker.serial)))
 }
 
-/// The members of a crew that waited in a `flush`, by the last heartbeat.
+/// The members of a crew that waited in a `flush` or a `commit`, by the last heartbeat.
 fn flushing<'a>(cx: &'a Context, crew: &'a Crew) -> impl Iterator<Item = WorkerId> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))

@@ -571,7 +571,7 @@ impl Host {
     fn send_heartbeat(&mut self) {
         self.last_heartbeat = self.cx.now;
         let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
-        let flushing = self.workers.iter().filter(|(_, worker)| worker.waits_for_commit());
+        let flushing = self.workers.iter().filter(|(_, worker)| worker.is_held_by_saving());
         let mut beat = Heartbeat {
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),

@@ -7,6 +7,7 @@ mod failed_copies;
 mod failover;
 mod fallback;
 mod handover;
+mod lateness;
 mod later_pieces;
 mod learners;
 mod lone_disk;

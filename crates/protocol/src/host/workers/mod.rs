@@ -142,6 +142,11 @@ impl Worker {
         self.is_flushing && self.reached > self.confirmed
     }
 
+    /// Whether it is in a `flush`, or in a `commit` whose step is agreed. Either way, its wait is the job's.
+    pub(super) fn is_held_by_saving(&self) -> bool {
+        self.waits_for_commit() || self.awaited.is_some()
+    }
+
     fn is_sound(&self) -> bool {
         self.sent.is_some() && self.checks.is_checked_at(self.reached)
     }

@@ -1,0 +1,78 @@
+//! A member is removed for lateness only if that helps, and the same remedy is not tried again unchanged.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
+use instep_sim::script::{Request, Script, Setup, ms, secs};
+
+const REMOVED_AS_LATE: &str = "kept the rest waiting";
+
+fn members(job: &Script) -> usize {
+    job.ledger().membership.len()
+}
+
+#[test]
+fn a_late_member_stays_if_the_job_cannot_go_on_without_it() {
+    Setup { hosts: 4, min_workers: 4, compute: ms(50), ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.make_slow_once(2, 0, secs(3));
+        job.run_steps(5);
+        assert!(!job.has_logged(REMOVED_AS_LATE));
+    });
+}
+
+#[test]
+fn whoever_is_dealt_the_samples_of_a_late_member_gets_longer() {
+    Setup { hosts: 4, compute: ms(50), finish: Finish::Commit, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.make_slow_once(2, 0, secs(10));
+        job.run_until("it is removed", |job| members(job) == 3);
+        // The others keep their samples in this step, and rank 0 is dealt the owed ones in the next.
+        let agreed = job.ledger().agreed;
+        job.run_until("that step is agreed", |job| job.ledger().agreed > agreed);
+        let name = job.ledger().membership.crews[0].host.name.clone();
+        let heir = (0..4).find(|host| name.starts_with(&format!("m{host}/"))).unwrap();
+        job.make_slow_once(heir, 0, secs(2));
+        job.expect_throughout(secs(4), "nobody else is removed", |job| members(job) == 3);
+    });
+}
+
+/// Has one member removed as late, and then makes its first step after each return slow, until it has stayed.
+fn expect_to_return_with_a_slow_first_step(setup: Setup) {
+    Setup { compute: ms(10), finish: Finish::Commit, ..setup }.play(|job| {
+        job.run_steps(5);
+        let all = members(job);
+        job.make_slow_once(2, 0, ms(1_500));
+        job.run_until("it is removed", |job| members(job) < all);
+        let has_stayed = (0..2).any(|_| {
+            job.make_slow_once(2, 0, ms(1_500));
+            job.expect_within(secs(70), "it is admitted", |job| members(job) == all);
+            let goal = job.committed() + 6;
+            job.run_until("it stays or goes", |job| members(job) < all || job.committed() >= goal);
+            members(job) == all
+        });
+        assert!(has_stayed);
+    });
+}
+
+#[test]
+fn a_member_that_was_late_once_still_gets_time_for_its_first_step() {
+    expect_to_return_with_a_slow_first_step(Setup { hosts: 4, ..Setup::default() });
+}
+
+#[test]
+fn so_does_one_in_a_job_that_is_large_enough_to_let_stragglers_go() {
+    expect_to_return_with_a_slow_first_step(Setup { hosts: 4, workers_per_host: 4, timings: 3, ..Setup::default() });
+}
+
+#[test]
+fn a_member_that_waits_in_commit_beside_members_that_advance_is_not_late() {
+    let fleet = Setup { hosts: 4, workers_per_host: 4, compute: ms(10), ..Setup::default() };
+    Setup { store: true, mixes_finishes: true, ..fleet }.play(|job| {
+        job.run_steps(10);
+        let records = job.hold(|it| matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+        job.run_for(secs(3));
+        job.release(records);
+        job.run_steps(5);
+        assert!(!job.has_logged(REMOVED_AS_LATE));
+    });
+}
