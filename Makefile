@@ -60,7 +60,7 @@ attacks: build tools network-tools s3-server .venv/test.installed
 	$(BIN)/python tests/attacks/run.py --jobs $(SCENARIO_JOBS) $(ARGS)
 
 .PHONY: promises
-# The check of the promises, in 10 to 15 minutes, as root. For example ARGS='--seed 5', or ARGS=--self-test.
+# The check of the promises, in about ten minutes, as root. For example ARGS='--seed 5', or ARGS=--self-test.
 promises: build tools network-tools s3-server
 	$(BIN)/python verification/promises/check.py $(ARGS)
 
