@@ -175,9 +175,8 @@ def join(
             them. It may read `job.worker`, `job.applied`, `job.committed` and the state, which is that after step
             `job.applied` and may be ahead of the receipt.
         on_resize: Gets this worker's first receipt of each epoch, as one of those calls returns. It ties no step.
-        borrows_state: The loop changes the state for a while, as to evaluate averaged weights, and puts the same bits
-            back before `advance`, `commit`, `flush`, `aside` or the next step. The state is then hashed before
-            `advance` or `commit` returns, and not while the next step is computed.
+        borrows_state: Has no effect. Any loop may change the state for a while, as to evaluate averaged weights, if it
+            puts the same bits back before `advance`, `commit`, `flush`, `aside` or the next step.
     """
     if (batch is None) == (global_batch is None):
         raise UsageError("give exactly one of batch= and global_batch=")
@@ -185,7 +184,7 @@ def join(
     limit = None if samples is None else whole_number("samples", samples)
     if not isinstance(timeout, numbers.Real) or not timeout > 0:
         raise UsageError(f"timeout must be a positive number of seconds, not {timeout!r}")
-    replica = Replica(state, apply, borrows_state=borrows_state)
+    replica = Replica(state, apply)
     _rejoining.check_may_join(replica.owners)
     callbacks = Callbacks(replica, on_commit, on_resize)
     on_receipt = callbacks.handle_receipt if callbacks.wants_receipts else None

@@ -37,7 +37,7 @@ class Replica:
     """Known once the state has been read, which `join` does first."""
 
     def __init__(
-        self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object], *, borrows_state: bool
+        self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]
     ) -> None:
         if not isinstance(state, dict) and not (hasattr(state, "state_dict") and hasattr(state, "load_state_dict")):
             raise UnsupportedType(
@@ -50,7 +50,6 @@ class Replica:
         """The program's own objects that hold the state. An adapter's state is made anew for each `join`."""
         self._apply = apply
         self._context = ApplyContext()
-        self.borrows_state = borrows_state
         self.has_own_guard = getattr(state, "_instep_has_guard", False)
         """An adapter raises an error if its state is borrowed during a flush, or when the loop ends."""
         self.applied = 0

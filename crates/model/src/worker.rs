@@ -1,13 +1,13 @@
 //! A worker: its real machine, in a process reduced to what the rules are about. That is which steps it has applied,
 //! and which samples it computed on.
 
-use instep_protocol::audit::Hashes;
+use instep_protocol::audit::{Duty, Hashes};
 use instep_protocol::cursor::Samples;
 use instep_protocol::local::{AttemptStart, Chore, Copied, JobEnd, SliceHashes, ToAgent, ToWorker};
 use instep_protocol::message::Holdup;
 use instep_protocol::piece::Buffer;
 use instep_protocol::tensor::Key;
-use instep_protocol::worker::{self, AuditTask, Error, LocalAttempt, Next, Outcome, Process, Snapshot, StepResults};
+use instep_protocol::worker::{self, Error, LocalAttempt, Next, Outcome, Process, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step};
 
 use crate::Flaw;
@@ -127,12 +127,8 @@ impl Process for Modelled<'_> {
         self.send(ToAgent::Copied { snapshot: chore.snapshot, place: 0, copied })
     }
 
-    fn start_audit(&mut self, _: AuditTask) -> Result<(), Error> {
-        Ok(())
-    }
-
-    fn finish_audit(&mut self) -> Hashes {
-        Hashes::of_one_block(STATE_BYTES, 0)
+    fn audit(&mut self, _: Step, _: Duty) -> Result<Hashes, Error> {
+        Ok(Hashes::of_one_block(STATE_BYTES, 0))
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Buffer>) {

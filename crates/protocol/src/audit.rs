@@ -1,10 +1,13 @@
 //! Hashes of the state: how members are compared with each other, and a replay with what the members had.
 //!
-//! The state is cut in blocks, and the hash of any run of blocks is the wrapping sum of theirs. Before every step:
+//! The state is cut in blocks, and the hash of any run of blocks is the wrapping sum of theirs. After every `apply`, and
+//! again as they end the next step:
 //! - The members hash the whole state between them, each share by at least two of them where there are two. The sum is
 //!   saved in the step's commit.
 //! - All of them hash one rotating window too. That finds two who have drifted alike and have the same share.
 //! - A newcomer hashes everything by itself.
+//!
+//! A step is agreed only if the two sums are equal, so a change that the loop makes in between never gets into the log.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +20,6 @@ use crate::saved::part_range;
 use crate::{Step, WorkerId};
 
 pub const BLOCK_BYTES: u64 = 256 << 10;
-/// One core hashes this much in about a millisecond, which every step can afford.
-pub const QUICK_BYTES: u64 = 8 << 20;
 /// The window covers the whole state in at most this many steps.
 const WINDOWS: u64 = 256;
 
@@ -54,11 +55,6 @@ impl Duty {
                 shares.next().unwrap_or(Self::Whole)
             }
         })
-    }
-
-    /// Whether this share of a state of so many blocks is at most [`QUICK_BYTES`].
-    pub fn is_quick(self, blocks: u64) -> bool {
-        blocks.div_ceil(self.share(Step(0), blocks).count.into()) <= QUICK_BYTES / BLOCK_BYTES
     }
 
     /// Members that have the same share are far apart in rank, and so usually on different hosts.
@@ -110,7 +106,13 @@ impl Plan {
 
     /// `hash` gives the hash of a run of blocks.
     pub fn hashes(self, state_bytes: u64, hash: impl Fn(Range<u64>) -> u64) -> Hashes {
-        Hashes { state_bytes, window: hash(self.window), share: self.share, share_hash: hash(self.share_blocks) }
+        Hashes {
+            state_bytes,
+            window: hash(self.window),
+            share: self.share,
+            share_hash: hash(self.share_blocks),
+            is_changed: false,
+        }
     }
 }
 
@@ -121,12 +123,19 @@ pub struct Hashes {
     window: u64,
     share: Share,
     share_hash: u64,
+    /// The member's own earlier hashes of this state show that it has changed since.
+    pub is_changed: bool,
 }
 
 impl Hashes {
     /// Those of a state of one block.
     pub const fn of_one_block(state_bytes: u64, hash: u64) -> Self {
-        Self { state_bytes, window: hash, share: Share::WHOLE, share_hash: hash }
+        Self { state_bytes, window: hash, share: Share::WHOLE, share_hash: hash, is_changed: false }
+    }
+
+    /// The hash of the whole state, if the member's share is all of it.
+    pub fn whole(&self) -> Option<u64> {
+        (self.share == Share::WHOLE).then_some(self.share_hash)
     }
 }
 
@@ -143,6 +152,8 @@ pub enum Finding {
     /// Someone differs, and only whole hashes can tell who.
     Disputed,
     Drifted(Vec<WorkerId>),
+    /// No veteran has the last step's result any more, and these members have a state that was changed outside `apply`.
+    Changed(Vec<WorkerId>),
     /// The members differ, and nothing says who is right. With each member's hash of its whole state.
     Tied(Vec<(WorkerId, u64)>),
 }
@@ -226,9 +237,14 @@ impl Audit {
         (votes >= 2 || self.by_worker.len() == 1).then_some(hash)
     }
 
-    /// Whether nobody differs, and somebody has hashed each block.
-    pub fn is_complete(&self) -> bool {
-        self.consensus().is_some()
+    /// The hash of the whole state if nobody differs, and somebody has hashed each block. One drifted member can spoil
+    /// it, so it is no evidence against others.
+    pub fn sum(&self) -> Option<u64> {
+        self.consensus().map(|consensus| consensus.hash)
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_worker.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -248,12 +264,21 @@ impl Audit {
 
     /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.
     pub fn judge_against(&self, record: &Record, saved: Option<u64>) -> Finding {
+        let are_whole = self.by_worker.values().all(|hashes| hashes.share == Share::WHOLE);
+        let is_any_changed = self.by_worker.values().any(|hashes| hashes.is_changed);
+        if are_whole
+            && is_any_changed
+            && let Some(finding) = self.judge_changes(record, saved)
+        {
+            return finding;
+        }
         if let Some(Consensus { hash, .. }) = self.consensus()
             && saved.is_none_or(|saved| saved == hash)
+            && (are_whole || !is_any_changed)
         {
             return Finding::Agreed(hash);
         }
-        if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
+        if !are_whole {
             return Finding::Disputed;
         }
         let mut groups: BTreeMap<u64, Vec<WorkerId>> = BTreeMap::new();
@@ -267,6 +292,29 @@ impl Audit {
         }
         groups.retain(|hash, _| Some(*hash) != believed);
         Finding::Drifted(groups.into_values().flatten().collect())
+    }
+
+    /// Judges whole hashes by what the members have seen of their own states. A change shows in only some members'
+    /// shares, so whoever has the same state as one of those has made it too.
+    ///
+    /// If some veteran still has the result, the others may have had bad luck, and load the state again. Otherwise the
+    /// program is at fault, and would only make the change again or train on without it.
+    fn judge_changes(&self, record: &Record, saved: Option<u64>) -> Option<Finding> {
+        let veterans = self.of_veterans(record);
+        let seniors = || if veterans.is_empty() { self.by_worker.values() } else { veterans.by_worker.values() };
+        let seen = seniors().filter(|hashes| hashes.is_changed && Some(hashes.share_hash) != saved);
+        let changed: BTreeSet<u64> = seen.map(|hashes| hashes.share_hash).collect();
+        if changed.is_empty() {
+            return None;
+        }
+        let may_be_result = |hash: u64| !changed.contains(&hash) && saved.is_none_or(|saved| saved == hash);
+        let culprits = self.by_worker.iter().filter(|(_, hashes)| changed.contains(&hashes.share_hash));
+        let culprits = culprits.map(|(worker, _)| *worker).collect();
+        if seniors().any(|hashes| may_be_result(hashes.share_hash)) {
+            Some(Finding::Drifted(culprits))
+        } else {
+            Some(Finding::Changed(culprits))
+        }
     }
 }
 

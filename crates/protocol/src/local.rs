@@ -110,6 +110,8 @@ pub struct AttemptStart {
     /// The cursor if the attempt commits.
     pub after: Cursor,
     pub duty: Duty,
+    /// Some members took part in the last step, and have hashed its result.
+    pub has_veterans: bool,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],
     /// The same for a last step that has fewer samples.
@@ -169,8 +171,7 @@ pub enum ToWorker<B> {
         step: Step,
         epoch: Epoch,
         saved: SavedHash,
-        /// A worker that replays the step compares its state with `saved`. One that took part in it hashes its share
-        /// of the result before it gives the receipt.
+        /// A worker that replays the step compares its state with `saved`.
         hash_now: bool,
         rounds: Vec<B>,
     },
@@ -218,6 +219,8 @@ pub enum ToWorker<B> {
     /// In place of `Released`: the job stands at this later step, so the loop goes on and replays up to it. Sent again
     /// with an earlier step if the job goes back.
     CatchUp(Step),
+    /// Its loop has changed the state outside `apply`, and it has failed.
+    StateChanged,
 }
 
 /// Where a job has finished, or was deserted.
@@ -291,6 +294,7 @@ impl<B> ToWorker<B> {
             Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
+            Self::StateChanged => ToWorker::StateChanged,
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })
     }

@@ -612,6 +612,8 @@ pub enum ToHost {
         step: Step,
         hash: u64,
     },
+    /// These workers' loops have changed the state outside `apply`, so they get an error.
+    StateChanged(Vec<Serial>),
     /// These workers must go for good.
     Evict(Vec<Serial>),
     /// Offer no candidates until this peer answers or is no longer a member.

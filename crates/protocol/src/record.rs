@@ -213,6 +213,11 @@ impl Record {
         self.finished || self.deserted
     }
 
+    /// How many members took part in the last agreed step.
+    pub fn veteran_count(&self) -> usize {
+        self.membership.len().saturating_sub(self.newcomers.len())
+    }
+
     pub fn can_step(&self) -> bool {
         let members = self.deal.hands.len();
         !self.is_over() && members >= self.min_members() && members <= self.cursor.most_members(self.pace)

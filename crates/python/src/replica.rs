@@ -14,7 +14,6 @@ use crate::results::Results;
 pub struct PythonReplica {
     /// An `instep._replica.Replica`.
     object: Py<PyAny>,
-    borrows_state: bool,
     has_own_guard: bool,
     meta: String,
     sharing: String,
@@ -26,7 +25,6 @@ pub struct PythonReplica {
 impl PythonReplica {
     pub fn new(object: Bound<'_, PyAny>) -> PyResult<Self> {
         Ok(Self {
-            borrows_state: object.getattr("borrows_state")?.is_truthy()?,
             has_own_guard: object.getattr("has_own_guard")?.is_truthy()?,
             object: object.unbind(),
             meta: String::new(),
@@ -69,10 +67,6 @@ impl Replica for PythonReplica {
             data: array.bytes(),
         });
         Image { meta: &self.meta, sharing: &self.sharing, arrays: arrays.collect() }
-    }
-
-    fn is_borrowed_by_loop(&self) -> bool {
-        self.borrows_state
     }
 
     fn has_own_guard(&self) -> bool {

@@ -14,19 +14,13 @@ pub type UserError = Box<dyn std::error::Error + Send + Sync>;
 ///
 /// It borrows nothing: threads read it in the background, and would outlive the borrow if the job were leaked.
 pub trait Replica: 'static {
-    /// Called once after each change, before `view`.
+    /// Called before `view` after each change, and again as the loop ends a step.
     fn prepare(&mut self) -> Result<(), UserError> {
         Ok(())
     }
 
-    /// The state as bytes. Another thread reads them while the worker computes, until the next change.
+    /// The state as bytes. For a snapshot, another thread reads them while the worker computes, until the next change.
     fn view(&self) -> Image<'_>;
-
-    /// Whether the loop may change those bytes within a step, and put the same ones back before it ends the step. They
-    /// are then hashed before the step is offered, and not while it is computed.
-    fn is_borrowed_by_loop(&self) -> bool {
-        false
-    }
 
     /// Whether its owner sees to it that the state is not borrowed during a flush, or when the worker leaves.
     fn has_own_guard(&self) -> bool {
@@ -171,6 +165,7 @@ impl From<worker::Error> for Error {
             worker::Error::LeftWithoutVerdict(_) => Self::Preempted(error.to_string()),
             worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
             worker::Error::NoAttempt
+            | worker::Error::StateChanged { .. }
             | worker::Error::KeptGivingUp { .. }
             | worker::Error::AbortedAfterCommit
             | worker::Error::CommitAfterAdvance

@@ -1,23 +1,17 @@
-//! Reading the user's state for audits and snapshots, in the background while the worker computes.
+//! Reading the user's state for snapshots, in the background while the worker computes.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use instep_protocol::audit::{BLOCK_BYTES, Hashes, Plan};
+use instep_protocol::audit::BLOCK_BYTES;
 use instep_protocol::local::{Chore, Copied, SliceHashes, ToAgent};
 use instep_protocol::saved::{part_hash, slice_range};
-use instep_protocol::worker::AuditTask;
 
 use crate::image::Flat;
 use crate::link::Voice;
 use crate::shm::{Mapping, SLICES};
 use crate::{Error, Image, Replica};
-
-/// Hashing up to this many blocks is quicker than starting a thread.
-const INLINE_BLOCKS: u64 = 2;
-/// Stands for an audit that never ended. No state is empty, so this agrees with none.
-const NO_HASHES: Hashes = Hashes::of_one_block(0, 0);
 
 /// The replica, and the threads that are reading it. It can't be changed or dropped before they have ended.
 pub(crate) struct Guarded<R> {
@@ -27,7 +21,6 @@ pub(crate) struct Guarded<R> {
     view: Option<Arc<Flat<'static>>>,
     /// Of the view, from before the user's loop could touch it.
     fingerprint: Option<u64>,
-    audit: Option<Audit>,
     copiers: Vec<JoinHandle<()>>,
     staging: Staging,
 }
@@ -55,18 +48,12 @@ impl Staging {
     }
 }
 
-enum Audit {
-    Running(JoinHandle<Hashes>),
-    Done(Hashes),
-}
-
 impl<R> Guarded<R> {
     pub fn new(replica: R) -> Self {
         Self {
             replica: Box::new(replica),
             view: None,
             fingerprint: None,
-            audit: None,
             copiers: Vec::new(),
             staging: Staging::default(),
         }
@@ -78,12 +65,11 @@ impl<R> Guarded<R> {
 
     pub fn get_mut(&mut self) -> &mut R {
         self.drop_view();
-        self.audit = None;
         &mut self.replica
     }
 
-    fn drop_view(&mut self) {
-        self.hashes();
+    /// Waits for the threads that read the state. Its arrays are looked up anew when it is next read.
+    pub fn drop_view(&mut self) {
         self.copiers.drain(..).for_each(|copier| drop(copier.join()));
         (self.view, self.fingerprint) = (None, None);
     }
@@ -98,17 +84,6 @@ impl<R> Guarded<R> {
         if self.is_changed() {
             self.drop_view();
         }
-    }
-
-    /// The outcome of the last audit that was started.
-    pub fn hashes(&mut self) -> Hashes {
-        let Some(audit) = self.audit.take() else { return NO_HASHES };
-        let hashes = match audit {
-            Audit::Running(thread) => thread.join().unwrap_or(NO_HASHES),
-            Audit::Done(hashes) => hashes,
-        };
-        self.audit = Some(Audit::Done(hashes));
-        hashes
     }
 }
 
@@ -131,7 +106,7 @@ impl<R: Replica> Guarded<R> {
         Ok(self.view.insert(Arc::new(flat)).clone())
     }
 
-    /// The user's loop is about to run, and may borrow the state. The view that is made here serves the next audit too.
+    /// The user's loop is about to run, and may borrow the state.
     pub fn lend(&mut self) -> Result<(), Error> {
         if self.fingerprint.is_none() && !self.replica.has_own_guard() {
             self.fingerprint = Some(self.flat()?.fingerprint());
@@ -150,24 +125,6 @@ impl<R: Replica> Guarded<R> {
                  hint: `load_state_dict` must bring back exactly what `state_dict` gave, with its classes, strides and shared memory"
             ))),
         }
-    }
-
-    /// Starts hashing the state, and tells the agent the outcome if the task asks for that.
-    pub fn start_audit(&mut self, task: AuditTask, voice: Arc<Voice>) -> Result<(), Error> {
-        let flat = self.flat()?;
-        self.hashes();
-        let plan = Plan::new(task.step, task.duty, flat.blocks());
-        let inline = plan.blocks() <= INLINE_BLOCKS;
-        let hash = move || {
-            let hashes = plan.hashes(flat.bytes, |blocks| flat.hash_blocks(blocks));
-            if let Some(attempt) = task.result_of {
-                // If the agent is gone, the worker's own next call says so.
-                voice.say(&ToAgent::Hashed { attempt, hashes }).ok();
-            }
-            hashes
-        };
-        self.audit = Some(if inline { Audit::Done(hash()) } else { Audit::Running(spawn(hash)?) });
-        Ok(())
     }
 
     /// Starts copying slices into the arena, and tells the agent when they are there. Waits for that if told to.

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use instep_protocol::audit::{Duty, Hashes};
+use instep_protocol::audit::{Duty, Hashes, Plan};
 use instep_protocol::local::{AttemptStart, Chore, JobEnd, Span, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::tensor::{Key, Signature};
-use instep_protocol::worker::{AuditTask, LocalAttempt, Process, Snapshot, StepResults};
+use instep_protocol::worker::{LocalAttempt, Process, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step};
 use rustc_hash::FxHashMap;
 
@@ -92,12 +92,8 @@ impl<R: Replica> Process for RealProcess<R> {
         self.notice.is_given()
     }
 
-    fn borrows_state(&self) -> bool {
-        self.state.get().is_borrowed_by_loop()
-    }
-
-    fn is_quick_to_hash(&mut self, duty: Duty) -> Result<bool, Error> {
-        Ok(duty.is_quick(self.state.flat()?.blocks()))
+    fn refresh_state(&mut self) {
+        self.state.drop_view();
     }
 
     fn may_read_state(&mut self) -> bool {
@@ -176,12 +172,9 @@ impl<R: Replica> Process for RealProcess<R> {
         self.state.start_copy(chore, self.model, self.link.voice.clone())
     }
 
-    fn start_audit(&mut self, task: AuditTask) -> Result<(), Error> {
-        self.state.start_audit(task, self.link.voice.clone())
-    }
-
-    fn finish_audit(&mut self) -> Hashes {
-        self.state.hashes()
+    fn audit(&mut self, step: Step, duty: Duty) -> Result<Hashes, Error> {
+        let flat = self.state.flat()?;
+        Ok(Plan::new(step, duty, flat.blocks()).hashes(flat.bytes, |blocks| flat.hash_blocks(blocks)))
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Pinned>) {

@@ -324,7 +324,6 @@ def join(
         timeout=timeout,
         on_commit=_guarded(on_commit, training) if callable(on_commit) else on_commit,
         on_resize=on_resize,
-        borrows_state=True,
     )
     gradients = Gradients(training, wire_dtype, overlap=overlap, local_edits=local_edits, shared_losses=shared_losses)
     return Job(job, training, gradients)

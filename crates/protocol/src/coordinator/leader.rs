@@ -158,7 +158,7 @@ impl Leader {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
-            ToLeader::Hashed { attempt, audit } => self.result_hashes.handle_hashed(&cx.record, attempt, audit),
+            ToLeader::Hashed { attempt, audit } => self.result_hashes.handle_hashed(cx, attempt, audit),
         }
     }
 
@@ -191,7 +191,7 @@ impl Leader {
         match report {
             Report::Progress(progress) => {
                 let suspect = progress.suspect;
-                negotiation.handle_progress(cx, &mut self.catalogue, host, progress);
+                negotiation.handle_progress(cx, &mut self.catalogue, &mut self.result_hashes, host, progress);
                 if suspect || negotiation.is_contradictory() {
                     self.inquest.hurry(cx.now);
                 }
@@ -217,7 +217,8 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
-        self.snapshots.handle_tick(cx, self.newest_result_hash(cx), self.durability.is_held_back);
+        let (hash, reported) = (self.newest_result_hash(cx), &self.result_hashes);
+        self.snapshots.handle_tick(cx, hash, reported, self.durability.is_held_back);
         if cx.record.commit.snapshot.is_none() {
             self.snapshots.found(cx);
         }
@@ -246,12 +247,12 @@ impl Leader {
     }
 
     /// The members' hash of the newest step's result, from their reports or from the open attempt.
-    fn newest_result_hash(&self, cx: &Context) -> Option<u64> {
+    fn newest_result_hash(&mut self, cx: &Context) -> Option<u64> {
         let agreed = match self.negotiation.as_ref().and_then(|negotiation| negotiation.finding.as_ref()) {
             Some(Finding::Agreed(hash)) => Some(*hash),
             _ => None,
         };
-        self.durability.newest_result_hash(cx).or(agreed)
+        self.result_hashes.known(&cx.record).or(agreed)
     }
 
     fn take_census(&self, cx: &Context) -> Census {
@@ -319,7 +320,7 @@ impl Leader {
     /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
         // Before any removal, since a lone member's hash counts only while it is one.
-        if let Some(hash) = self.result_hashes.decide(&cx.record) {
+        if let Some(hash) = self.result_hashes.decide(cx, tick, self.snapshots.step() == Some(cx.record.agreed)) {
             self.durability.save_result_hash(hash);
         }
         if let Some(body) = self.durability.decide(cx, &self.snapshots) {
@@ -376,6 +377,7 @@ impl Leader {
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
+            Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
             Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
             _ if !negotiation.is_voted() => return None,
             _ => {}
@@ -455,7 +457,7 @@ impl Leader {
         if !saved && !self.last_snapshot.is_waived() {
             // Members that have all left their loops can prove no later try either, and each would write the whole state.
             let is_hopeless = self.snapshots.was_unprovable
-                && cx.record.hash_after(cx.record.agreed).or(self.newest_result_hash(cx)).is_none()
+                && self.newest_result_hash(cx).is_none()
                 && rests.iter().all(|(_, rest)| *rest == Rest::Left);
             if !is_hopeless {
                 self.snapshots.order_final(cx);
@@ -614,7 +616,7 @@ fn awaits_last_snapshot(cx: &Context) -> bool {
 /// A snapshot also compares workers outside the membership. They load the state again, and no epoch removes them.
 fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
     let mut proposal = match finding {
-        Finding::Drifted(workers) => heal(cx, workers),
+        Finding::Drifted(workers) | Finding::Changed(workers) => heal(cx, workers),
         Finding::Tied(hashes) => reload_all(cx, hashes),
         Finding::Disputed => {
             return cx.record.can_step().then_some(Body::Retry { cause: Cause::Audit, proposal: None });
@@ -623,6 +625,16 @@ fn heal_after_snapshot(cx: &mut Context, finding: &Finding) -> Option<Body> {
     };
     proposal.leave.retain(|worker| cx.record.membership.contains(*worker));
     (!proposal.is_empty()).then_some(Body::Propose(proposal))
+}
+
+fn refuse_changes(cx: &mut Context, culprits: &[WorkerId]) -> Proposal {
+    let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+    for &worker in culprits {
+        proposal.leave.insert(worker);
+        proposal.because(format!("{} has changed the state outside `apply`", cx.record.membership.whereabouts(worker)));
+        cx.send(worker.host, ToHost::StateChanged(vec![worker.serial]));
+    }
+    proposal
 }
 
 fn heal(cx: &mut Context, drifted: &[WorkerId]) -> Proposal {

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Context;
 use super::planner::Observation;
+use super::result_hash::ResultHashes;
 use super::uncut::Uncut;
 use crate::audit::{Audit, Finding};
 use crate::catalogue::Catalogue;
@@ -115,7 +116,14 @@ impl Negotiation {
         }
     }
 
-    pub fn handle_progress(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, progress: Progress) {
+    pub fn handle_progress(
+        &mut self,
+        cx: &mut Context,
+        catalogue: &mut Catalogue,
+        results: &mut ResultHashes,
+        host: HostId,
+        progress: Progress,
+    ) {
         let Some(seat) = self.seats.get(&host).copied() else { return };
         // A host that has closed has nothing more to say, unless it was following a plan that is now cancelled.
         let left_plan =
@@ -141,7 +149,7 @@ impl Negotiation {
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
             self.trace.closed.push((host, cx.now));
             if self.closed == self.seats.len() {
-                self.finding = Some(self.audit.judge(&cx.record));
+                self.finding = Some(self.audit.judge_against(&cx.record, results.known(&cx.record)));
             }
         }
         if news {

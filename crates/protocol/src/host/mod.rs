@@ -15,6 +15,7 @@ mod disk;
 mod failed_replays;
 mod missed_end;
 mod refusals;
+mod result_hashes;
 mod saving;
 mod segments;
 mod state_checks;
@@ -33,6 +34,7 @@ pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
 use self::copying::Copying;
+use self::result_hashes::ResultHashes;
 use self::saving::Saving;
 use self::supply::Supply;
 use self::witness::Witness;
@@ -84,6 +86,7 @@ pub struct Host {
     changed_state_at: Option<Time>,
     leaving: bool,
     supply: Supply,
+    result_hashes: ResultHashes,
     saving: Option<Saving>,
     copying: Copying,
     write_failures: WriteFailures,
@@ -127,6 +130,7 @@ impl Host {
             changed_state_at: None,
             leaving: false,
             supply: Supply::default(),
+            result_hashes: ResultHashes::default(),
             saving: None,
             copying: Copying::default(),
             write_failures: WriteFailures::default(),
@@ -287,6 +291,7 @@ impl Host {
                 self.for_workers(&[serial], |worker| worker.handle_tie(step, hash));
                 self.cx.tell(serial, ToWorker::Drifted);
             }
+            ToHost::StateChanged(serials) => self.handle_state_changed(&serials),
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
@@ -363,6 +368,7 @@ impl Host {
         (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.reported_finish = None;
+        self.result_hashes.handle_new_link();
         self.cx.out.push_back(Action::UseStore(store));
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());

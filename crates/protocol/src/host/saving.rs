@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::workers::Worker;
 use super::{Action, Context, Source, Write, WriteId};
+use crate::Serial;
 use crate::audit::Hashes;
 use crate::local::{Chore, Copied, ToWorker};
 use crate::message::{Order, Sink, SnapshotReport, ToLeader};
 use crate::piece::{ObjectName, PieceKey};
 use crate::saved::{Manifest, slice_range};
 use crate::transfer::Failure;
-use crate::{Serial, Step};
 
 /// It lasts until the leader ends the snapshot, since until then any slice may have to be put in the store.
 #[derive(Clone, Debug)]
@@ -89,10 +89,6 @@ impl Saving {
 
     pub fn is(&self, snapshot: u64) -> bool {
         self.order.snapshot == snapshot
-    }
-
-    pub fn step(&self) -> Step {
-        self.order.step
     }
 
     /// Whether it was ordered by a leader that has since been replaced.

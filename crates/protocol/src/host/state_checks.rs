@@ -1,18 +1,16 @@
-//! When a worker's state is compared with a saved hash, when its own hashes go to the leader, and when it has drifted
-//! too often to go on. See journal/state-hash.md.
+//! When a worker's state is compared with a saved hash, and when it has drifted too often to go on.
+//! See journal/state-hash.md.
 
 use std::time::Duration;
 
 use super::Context;
-use crate::audit::{Audit, Hashes};
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::lineage::Shared;
 use crate::local::ToWorker;
 use crate::loss::ReplayLimit;
-use crate::message::ToLeader;
 use crate::record::Record;
-use crate::{AttemptId, Serial, Step, Term, Time, WorkerId};
+use crate::{Serial, Step, Time};
 
 /// A worker whose state is found wrong this often is given up. One flipped bit is bad luck; three are a cause.
 const MOST_DRIFTS: u32 = 3;
@@ -22,9 +20,7 @@ const MOST_TIES: u32 = 2 * MOST_DRIFTS;
 /// How much a worker that follows the members may hash for each millisecond of the job's time. It is about a fifth of
 /// what one core can, so that the worker still catches up.
 const CHECKED_BYTES_PER_MS: u64 = 1 << 20;
-/// How long a result's hashes wait for the next commit, which would save them anyway.
-const REPORT_DELAY: Duration = ms(500);
-/// How long an admitted learner waits for that hash to be saved. It never is if the other members disagree about it.
+/// How long an admitted learner waits for the newest result's hash to be saved. It never is if the other members disagree about it.
 const HASH_WAIT: Duration = ms(10_000);
 
 /// What the host knows about one worker's state.
@@ -46,7 +42,6 @@ pub struct StateChecks {
     has_skipped: bool,
     /// The furthest that a replay was right, of those that were compared at every step and then failed.
     replay_limit: Option<ReplayLimit>,
-    reported: Option<Reported>,
     drifts: u32,
     tie: Option<Tie>,
 }
@@ -64,17 +59,6 @@ struct Tie {
     hash: u64,
     /// How many ties in a row it has had with this very state.
     count: u32,
-}
-
-/// The worker's hashes of a committed attempt's result.
-#[derive(Clone, Debug)]
-struct Reported {
-    attempt: AttemptId,
-    hashes: Hashes,
-    /// When they go to the leader, unless a commit has saved the hash by then.
-    due: Time,
-    /// The term of the leader that has them.
-    sent: Option<Term>,
 }
 
 impl StateChecks {
@@ -109,10 +93,9 @@ impl StateChecks {
         is_due
     }
 
-    /// Whether the worker is to hash the result of `step`, which it took part in, before it gives the receipt.
-    pub fn commits(&mut self, record: &Record, step: Step) -> bool {
+    /// The worker is given a step that it took part in.
+    pub fn handle_took_part(&mut self) {
         (self.compared, self.has_replayed, self.verification) = (None, false, None);
-        follows_snapshot(record, step)
     }
 
     pub fn has_replayed(&self) -> bool {
@@ -171,19 +154,13 @@ impl StateChecks {
     }
 
     /// The user's code may have changed the state since its last comparison, so the end of a loop gets a new one.
-    /// A worker that leaves may take its host along, and the last snapshot may need its hashes, so those are due at once.
     pub fn handle_rest(&mut self) {
-        self.reported.iter_mut().for_each(|reported| reported.due = Time::ZERO);
         self.verification.take_if(|asked| asked.has_passed);
     }
 
     pub fn handle_loaded(&mut self) {
         (self.compared, self.verification) = (None, None);
         (self.is_deferred, self.has_replayed, self.has_skipped) = (false, false, false);
-    }
-
-    pub fn handle_hashed(&mut self, now: Time, attempt: AttemptId, hashes: Hashes) {
-        self.reported = Some(Reported { attempt, hashes, due: now + REPORT_DELAY, sent: None });
     }
 
     pub fn handle_drifted(&mut self) {
@@ -269,34 +246,6 @@ impl LastCheck {
     }
 }
 
-/// A replay of such a step alone has no earlier result to test `apply` on, so its own hash can't wait.
-pub fn follows_snapshot(record: &Record, step: Step) -> bool {
-    record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.next() == step)
-}
-
-/// Sends the leader the workers' hashes of the newest result, if they are due. They are at once if that result
-/// `is_saving` in a snapshot, since one that is taken again must have the hash that was taken for the first.
-pub fn report<'a>(cx: &mut Context, is_saving: bool, workers: impl Iterator<Item = (Serial, &'a mut StateChecks)>) {
-    let record = &cx.record;
-    if cx.leader.is_none() || record.hash_after(record.agreed).is_some() {
-        return;
-    }
-    let is_unsent =
-        |reported: &&mut Reported| reported.attempt == record.last_agreed && reported.sent != Some(record.term);
-    let unsent: Vec<_> =
-        workers.filter_map(|(serial, checks)| Some((serial, checks.reported.as_mut().filter(is_unsent)?))).collect();
-    let is_late = unsent.iter().any(|(_, reported)| cx.now >= reported.due);
-    if unsent.is_empty() || !(is_late || is_saving || follows_snapshot(record, record.agreed)) {
-        return;
-    }
-    let mut audit = Audit::default();
-    for (serial, reported) in unsent {
-        audit.add(WorkerId { host: cx.id(), serial }, reported.hashes);
-        reported.sent = Some(record.term);
-    }
-    cx.send(ToLeader::Hashed { attempt: record.last_agreed, audit });
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
@@ -367,7 +316,7 @@ mod tests {
         assert_eq!(hashed(&mut checks, record.clone()), [50]);
         checks.handle_loaded();
         assert_eq!(hashed(&mut checks, record.clone()), [50]);
-        checks.commits(&record, Step(2));
+        checks.handle_took_part();
         assert_eq!(hashed(&mut checks, record), [50]);
     }
 
@@ -402,10 +351,10 @@ mod tests {
     #[test]
     fn the_third_drift_is_the_last_whatever_was_committed_in_between() {
         let mut checks = StateChecks::default();
-        for step in 1..=3 {
+        for _ in 0..3 {
             assert_eq!(checks.verdict(), None);
             checks.handle_loaded();
-            checks.commits(&job(1, 1), Step(step));
+            checks.handle_took_part();
             checks.handle_drifted();
         }
         assert!(checks.verdict().is_some());

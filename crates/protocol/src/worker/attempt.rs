@@ -13,10 +13,9 @@ use crate::{Step, WorkerId};
 /// What became of an attempt.
 #[derive(Clone, Debug, Hash)]
 pub enum Outcome<B> {
-    /// It was agreed, with these rounds of results. `hash_now` is that of [`ToWorker::Apply`].
+    /// It was agreed, with these rounds of results.
     Agreed {
         rounds: Vec<B>,
-        hash_now: bool,
     },
     Aborted(Refusal),
     /// It ended so long ago that nobody knows how.
@@ -125,7 +124,7 @@ impl<B> Worker<B> {
             submitted: BTreeSet::new(),
             has_repeat: false,
         };
-        self.replica.audit(process, attempt.start.duty)?;
+        self.replica.prepare_for(process, &attempt.start)?;
         process.begin_attempt(&attempt);
         self.attempt = Some(attempt);
         Ok(())
@@ -155,8 +154,8 @@ impl<B> Worker<B> {
         match message {
             ToWorker::Open(next) if next.attempt == ours => {}
             ToWorker::Open(next) if local.carries_into(&next) => self.carry(process, next)?,
-            ToWorker::Apply { attempt, rounds, hash_now, .. } if attempt == ours => {
-                local.outcome = Some(Outcome::Agreed { rounds, hash_now });
+            ToWorker::Apply { attempt, rounds, .. } if attempt == ours => {
+                local.outcome = Some(Outcome::Agreed { rounds });
             }
             ToWorker::Void { attempt, mismatch } if attempt == ours => {
                 local.outcome = Some(Outcome::Aborted(mismatch.map_or(Refusal::ByJob, Refusal::Mismatch)));
@@ -179,10 +178,6 @@ impl<B> Worker<B> {
         let aborted = std::mem::replace(&mut attempt.start, next);
         attempt.members = self.members.clone();
         attempt.phase = Phase::Computing;
-        // The state may be borrowed at this moment. It is then hashed for the new attempt when the loop ends the step.
-        if !process.borrows_state() {
-            self.replica.audit(process, attempt.start.duty)?;
-        }
         process.carry_attempt(aborted.attempt, attempt);
         Ok(())
     }
@@ -271,7 +266,8 @@ impl<B> Worker<B> {
         finish: Finish,
     ) -> Result<Poll<Result<Receipt, Refusal>>, P::Error> {
         let until = self.until;
-        let attempt = self.update_attempt(process)?;
+        self.update_attempt(process)?;
+        let attempt = self.attempt.as_mut().ok_or(Error::NoAttempt)?;
         if finish == Finish::Commit && attempt.finish() == Some(Finish::Advance) {
             return Err(Error::CommitAfterAdvance.into());
         }
@@ -279,12 +275,10 @@ impl<B> Worker<B> {
             return self.conclude(process).map(Poll::Ready);
         }
         if !attempt.is_closed() {
+            let hashes = self.replica.audit(process, attempt.start.duty)?;
             let last = process.has_notice() || until.is_some_and(|until| until <= attempt.start.step);
             attempt.phase = Phase::Closed { last, finish };
-            let AttemptStart { attempt, duty, .. } = attempt.start;
-            self.replica.audit(process, duty)?;
-            let hashes = process.finish_audit();
-            process.send(ToAgent::Close { attempt, hashes, last, finish })?;
+            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last, finish })?;
         }
         self.report_notice(process)?;
         Ok(Poll::Pending)
@@ -297,16 +291,11 @@ impl<B> Worker<B> {
         let closed = local.is_closed();
         let LocalAttempt { start, members, phase, outcome, .. } = local;
         match outcome {
-            Some(Outcome::Agreed { rounds, hash_now }) => {
+            Some(Outcome::Agreed { rounds }) => {
                 let AttemptStart { attempt, step, epoch, rank, .. } = start;
                 let results = StepResults { attempt, step, epoch, rounds, replayed: false };
                 let duty = Duty::Share { member: rank.0, members: members.len() as u32 };
                 self.replica.commit(process, results, duty)?;
-                if hash_now {
-                    self.replica.audit_result(process)?;
-                    process.finish_audit();
-                }
-                self.replica.audit_result_if_free(process, duty)?;
                 if matches!(phase, Phase::Closed { last: true, .. }) && process.has_notice() {
                     self.ending = Some(Ending::Preempted);
                 }

@@ -38,6 +38,8 @@ pub enum Error {
     LeftWithoutVerdict(Step),
     /// The job can't use this worker, for the given reason.
     Incompatible(String),
+    /// The loop has changed the state since this step was applied, and not put it back.
+    StateChanged { after: Step },
     /// The worker has given up this many attempts in a row.
     KeptGivingUp { times: u32 },
     /// The call needs an attempt, and the worker is in none.
@@ -65,6 +67,13 @@ impl fmt::Display for Error {
                 "this worker was told to leave, and does so without the verdict on step {step}, which can't be saved now"
             ),
             Self::Incompatible(why) => f.write_str(why),
+            Self::StateChanged { after } => write!(
+                f,
+                "the state was changed outside `apply` after step {after}, where a replay would miss it, so step {} is \
+                 refused\nhint: make the change in `apply` (with PyTorch, in `on_apply=`). A loop that only borrows the \
+                 state must put the same bits back before `advance` or `commit`",
+                after.next()
+            ),
             Self::KeptGivingUp { times } => write!(
                 f,
                 "this worker has given its step up {times} times in a row, by `abort` or by going on without `advance` or \

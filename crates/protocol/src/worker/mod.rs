@@ -8,6 +8,7 @@
 //! has the rules for the state.
 
 mod attempt;
+mod baseline;
 mod error;
 mod process;
 mod receipts;
@@ -22,7 +23,7 @@ use std::task::Poll;
 
 pub use self::attempt::{LocalAttempt, Outcome};
 pub use self::error::{Error, Refusal};
-pub use self::process::{AuditTask, Process, Snapshot, StepResults};
+pub use self::process::{Process, Snapshot, StepResults};
 pub use self::receipts::Receipt;
 use self::receipts::Receipts;
 use self::replica::Replica;
@@ -296,8 +297,6 @@ impl<B> Worker<B> {
         } else if let Some(end) = self.missed_end {
             return self.poll_missed_end(process, end);
         } else {
-            // The next attempt may be long in coming.
-            self.replica.audit_result(process)?;
             return Ok(Next::Pending);
         }
         Ok(if self.attempt.is_some() { Next::Step } else { Next::Progress })
@@ -339,8 +338,6 @@ impl<B> Worker<B> {
     /// Tells the agent that the worker leaves before the end of a loop. Flush first, and wait with [`Self::poll_released`] next.
     pub fn leave<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
         self.replica.set_may_be_borrowed(true);
-        // The hashes of the last result must reach the host before it hears of the end.
-        process.finish_audit();
         self.rest(process, Rest::Left)
     }
 
@@ -467,6 +464,7 @@ impl<B> Worker<B> {
                 process.note_missed_end(end, self.applied());
             }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
+            ToWorker::StateChanged => return Err(Error::StateChanged { after: self.applied() }.into()),
             ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}

@@ -29,15 +29,6 @@ pub struct StepResults<B> {
     pub replayed: bool,
 }
 
-/// The hashing of the state that comes before a step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct AuditTask {
-    pub step: Step,
-    pub duty: Duty,
-    /// The attempt that the state is the result of, if this worker took part in it.
-    pub result_of: Option<AttemptId>,
-}
-
 /// Everything that [`super::Worker`] does to the world, or asks of it. No method waits for a message.
 ///
 /// The coordinator and the host queue their effects as actions. A worker's effects are calls, because its next
@@ -55,16 +46,8 @@ pub trait Process {
     /// Whether the process has been told to leave, as by SIGTERM.
     fn has_notice(&self) -> bool;
 
-    /// Whether the user's loop may change the state within a step, and put the same bits back before it ends the step.
-    /// The state is then never hashed while the loop runs.
-    fn borrows_state(&self) -> bool {
-        false
-    }
-
-    /// Whether this duty is at most [`crate::audit::QUICK_BYTES`] to hash.
-    fn is_quick_to_hash(&mut self, _duty: Duty) -> Result<bool, Self::Error> {
-        Ok(false)
-    }
+    /// The loop may have replaced parts of the state, so the next hash must not be of the arrays that were last read.
+    fn refresh_state(&mut self) {}
 
     /// Whether the state may be hashed and copied for a snapshot now. It may not if the loop is seen to have it borrowed.
     /// This only refuses. Passing it proves nothing.
@@ -95,11 +78,8 @@ pub trait Process {
     /// If the task says `hold`, this returns only then.
     fn start_copy(&mut self, chore: Chore) -> Result<(), Self::Error>;
 
-    /// Starts hashing. If the task has a `result_of`, the process sends [`ToAgent::Hashed`] when it is done.
-    fn start_audit(&mut self, task: AuditTask) -> Result<(), Self::Error>;
-
-    /// Waits for the last audit that was started, and returns its hashes.
-    fn finish_audit(&mut self) -> Hashes;
+    /// Hashes what a member with this duty does before `step`.
+    fn audit(&mut self, step: Step, duty: Duty) -> Result<Hashes, Self::Error>;
 
     /// Empties the queue of submissions, and labels it with the attempt.
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Self::Buffer>);

@@ -1,9 +1,10 @@
 //! The rules for the worker's copy of the state: loading it, replaying the log onto it, and when to distrust it.
 
-use super::{AuditTask, Process, Snapshot, StepResults};
-use crate::audit::{Duty, SavedHash};
-use crate::local::{Chore, ToAgent};
-use crate::{AttemptId, Step};
+use super::baseline::Baseline;
+use super::{Process, Snapshot, StepResults};
+use crate::Step;
+use crate::audit::{Duty, Hashes, SavedHash};
+use crate::local::{AttemptStart, Chore, ToAgent};
 
 /// Where the state has come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -15,8 +16,8 @@ enum Origin {
     Loaded,
     /// Steps have been replayed onto a snapshot's.
     Replayed,
-    /// It is the result of this attempt, in which the worker took part. `duty` is its share among that attempt's members.
-    Committed { attempt: AttemptId, duty: Duty },
+    /// It is the result of a step in which the worker took part.
+    Committed,
     /// It differs from the job's, and is useless until the next snapshot is loaded.
     Wrong,
     /// It has steps that the job has given up, and is as useless.
@@ -30,8 +31,7 @@ pub(super) struct Replica {
     /// The furthest step that the state has had since the last flush. A reload may have taken it back since.
     unflushed: Step,
     origin: Origin,
-    /// The duty of the last audit that was started of the present state.
-    audited: Option<Duty>,
+    baseline: Baseline,
     /// The loop has had the present state, and has not given it back by asking for a step.
     may_be_borrowed: bool,
     /// Snapshot tasks for steps that have not been applied yet.
@@ -139,7 +139,7 @@ impl Replica {
         Ok(true)
     }
 
-    /// Applies a step that this worker took part in.
+    /// Applies a step that this worker took part in, and reports its share of the result before the loop can change that.
     pub fn commit<P: Process>(
         &mut self,
         process: &mut P,
@@ -149,55 +149,39 @@ impl Replica {
         let StepResults { attempt, step, .. } = results;
         assert!(self.is_ready_for(step), "step {step} can't be applied to {self:?}");
         process.apply(results)?;
-        self.origin = Origin::Committed { attempt, duty };
-        self.advance(process, step)
-    }
-
-    /// The state is now that after `step`.
-    fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
-        (self.applied, self.unflushed) = (step, self.unflushed.max(step));
-        (self.audited, self.may_be_borrowed) = (None, false);
+        self.origin = Origin::Committed;
+        self.move_to(step);
+        let hashes = self.baseline.extend(process, step.next(), duty)?;
+        process.send(ToAgent::Hashed { attempt, hashes })?;
         self.start_due_chores(process, false)
     }
 
-    /// Starts hashing the state for the next step, unless that has been started with the same duty.
-    pub fn audit<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<(), P::Error> {
-        if self.audited != Some(duty) {
-            let result_of = if let Origin::Committed { attempt, .. } = self.origin { Some(attempt) } else { None };
-            process.start_audit(AuditTask { step: self.applied.next(), duty, result_of })?;
-            self.audited = Some(duty);
-            // A loop that borrows the weights must not look like a drift, even undeclared where a snapshot's hash decides.
-            if self.origin == Origin::Loaded || process.borrows_state() {
-                process.finish_audit();
-            }
+    /// The state is now that after `step`.
+    fn move_to(&mut self, step: Step) {
+        (self.applied, self.unflushed) = (step, self.unflushed.max(step));
+        (self.baseline, self.may_be_borrowed) = (Baseline::default(), false);
+    }
+
+    fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
+        self.move_to(step);
+        self.start_due_chores(process, false)
+    }
+
+    /// Hashes the state before the loop is offered a step, unless that has been done with the same duty. The loop may
+    /// borrow the state within the step, so a snapshot that is ordered meanwhile needs these hashes.
+    pub fn prepare_for<P: Process>(&mut self, process: &mut P, start: &AttemptStart) -> Result<(), P::Error> {
+        // A newcomer would keep the veterans waiting for a second hash of the whole state, and theirs say as much.
+        let is_vouched_for = start.has_veterans && self.origin != Origin::Committed;
+        if self.baseline.of(start.duty).is_none() && !is_vouched_for {
+            self.baseline.extend(process, start.step, start.duty)?;
         }
         Ok(())
     }
 
-    /// Starts hashing the result of the worker's last step ahead of the next attempt, which usually asks for the same.
-    pub fn audit_result<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
-        match self.origin {
-            Origin::Committed { duty, .. } if self.audited.is_none() => self.audit(process, duty),
-            _ => Ok(()),
-        }
-    }
-
-    /// Hashes a step's result before the loop gets it, where that costs next to nothing. If the loop then flushes or
-    /// breaks, no other hash can prove a snapshot of that step. See journal/snapshot-proof.md.
-    pub fn audit_result_if_free<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<(), P::Error> {
-        if self.audited.is_some() {
-            return Ok(());
-        }
-        if process.borrows_state() {
-            // The loop would wait for the same hashes before its next step.
-            self.audit_result(process)?;
-        } else if process.is_quick_to_hash(duty)? {
-            self.audit_result(process)?;
-            process.finish_audit();
-            // The next step hashes again, so that it finds a change that the loop makes in between.
-            self.audited = None;
-        }
-        Ok(())
+    /// Hashes the state as the loop ends a step.
+    pub fn audit<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<Hashes, P::Error> {
+        process.refresh_state();
+        self.baseline.extend(process, self.applied.next(), duty)
     }
 
     /// The loop flushes or leaves, so it may have the state borrowed; or it asks for a step, and has put it back.
@@ -222,31 +206,45 @@ impl Replica {
         Ok(())
     }
 
-    /// The state is hashed before the user's loop runs again, since that may borrow the weights and put them back.
-    /// The next attempt uses the same hashes, and one that has begun has taken them already.
     fn do_chore<P: Process>(&mut self, process: &mut P, chore: Chore, in_attempt: bool) -> Result<(), P::Error> {
         let Chore { snapshot, duty, .. } = chore;
-        let mut may_be_borrowed = false;
-        if let Some(duty) = duty.filter(|_| !in_attempt) {
-            // No next step will notice a change since the last hashing, so that is not relied on.
-            self.audited.take_if(|_| duty == Duty::Whole);
-            may_be_borrowed = self.may_be_borrowed && self.audited != Some(duty);
-            if may_be_borrowed {
-                // These hashes are neither reported as the step's result, nor used for the next step.
-                process.start_audit(AuditTask { step: self.applied.next(), duty, result_of: None })?;
-                self.audited = None;
-            } else {
-                self.audit(process, duty)?;
-            }
-        }
+        let hashed = duty.map(|duty| self.hash_for_snapshot(process, duty, in_attempt)).transpose()?;
         if !chore.copy.is_empty() {
             process.start_copy(chore)?;
         }
-        if duty.is_some() {
-            let hashes = process.finish_audit();
+        if let Some((hashes, may_be_borrowed)) = hashed {
             process.send(ToAgent::HashedForSnapshot { snapshot, hashes, may_be_borrowed })?;
         }
         Ok(())
+    }
+
+    /// Also returns whether the hashes may be of a state that the loop has borrowed.
+    fn hash_for_snapshot<P: Process>(
+        &mut self,
+        process: &mut P,
+        duty: Duty,
+        in_attempt: bool,
+    ) -> Result<(Hashes, bool), P::Error> {
+        let earlier = if in_attempt {
+            self.baseline.of(duty).or(self.baseline.newest())
+        } else {
+            // Whole hashes are asked for when no next step will notice a change since the last hashing.
+            self.baseline.of(duty).filter(|_| duty != Duty::Whole)
+        };
+        if let Some(hashes) = earlier {
+            return Ok((hashes, false));
+        }
+        let step = self.applied.next();
+        let (mut hashes, may_be_borrowed) = if in_attempt || self.may_be_borrowed {
+            let hashes = self.baseline.compare(process, step, duty)?;
+            (hashes, !self.baseline.contains(hashes))
+        } else {
+            let hashes = self.baseline.extend(process, step, duty)?;
+            (hashes, hashes.is_changed)
+        };
+        // Only a step's hashes show that the loop has changed the state for good.
+        hashes.is_changed = false;
+        Ok((hashes, may_be_borrowed))
     }
 
     /// Compares the state with the hash that is saved for `step`, and answers the host's `request`.

@@ -24,7 +24,6 @@ const SHARE: Duty = Duty::Share { member: 0, members: 2 };
 /// A process that writes down what is done to it. A buffer is the key of the one tensor in it.
 #[derive(Default)]
 struct Recorder {
-    borrows_state: bool,
     is_borrowed: bool,
     effects: Vec<String>,
     results: Vec<Key>,
@@ -39,7 +38,11 @@ impl Process for Recorder {
     type Error = Error;
 
     fn send(&mut self, message: ToAgent) -> Result<(), Error> {
+        if matches!(message, ToAgent::Hashed { .. }) && !self.shows_hashing {
+            return Ok(());
+        }
         self.effects.push(match message {
+            ToAgent::Hashed { attempt, .. } => format!("send result of #{}", attempt.index),
             ToAgent::Reached(step) => format!("send reached {step}"),
             ToAgent::Wait(attempt, key) => format!("send wait #{} for {}", attempt.index, key.0),
             ToAgent::Close { attempt, last: false, .. } => format!("send close #{}", attempt.index),
@@ -61,10 +64,6 @@ impl Process for Recorder {
 
     fn has_notice(&self) -> bool {
         self.notice
-    }
-
-    fn borrows_state(&self) -> bool {
-        self.borrows_state
     }
 
     fn may_read_state(&mut self) -> bool {
@@ -107,20 +106,19 @@ impl Process for Recorder {
         Ok(())
     }
 
-    fn start_audit(&mut self, task: AuditTask) -> Result<(), Error> {
-        if task.duty != SHARE {
-            self.effects.push(format!("audit {:?}", task.duty));
-        } else if self.shows_hashing {
-            self.effects.push(format!("audit result of {:?}", task.result_of.map(|attempt| attempt.index)));
+    fn refresh_state(&mut self) {
+        if self.shows_hashing {
+            self.effects.push("refresh".into());
         }
-        Ok(())
     }
 
-    fn finish_audit(&mut self) -> Hashes {
-        if self.shows_hashing {
-            self.effects.push("finish audit".into());
+    fn audit(&mut self, _: Step, duty: Duty) -> Result<Hashes, Error> {
+        if duty != SHARE {
+            self.effects.push(format!("audit {duty:?}"));
+        } else if self.shows_hashing {
+            self.effects.push("audit".into());
         }
-        Hashes::of_one_block(1, SOUND)
+        Ok(Hashes::of_one_block(1, SOUND))
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Key>) {
@@ -214,6 +212,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         total_samples: 4,
         after: Cursor::default(),
         duty: SHARE,
+        has_veterans: false,
         seat: [0, 2, 2],
         short_seat: [0, 2, 2],
     }
@@ -262,7 +261,7 @@ fn submissions_are_carried_into_the_next_attempt_which_is_closed_and_audited_ane
 #[test]
 fn a_state_that_the_loop_borrows_is_hashed_only_while_the_loop_stands_between_steps_or_ends_one() {
     let mut script = Script::computing();
-    (script.process.borrows_state, script.process.shows_hashing) = (true, true);
+    script.process.shows_hashing = true;
     let next = AttemptStart { duty: Duty::Whole, ..start(2, 5) };
     script.hear([ToWorker::Open(next)]);
     assert!(script.worker.prepare_submission(&mut script.process, "w", Op::Mean).is_ok());

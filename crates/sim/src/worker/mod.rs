@@ -11,7 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::audit::{Hashes, SavedHash};
+use instep_protocol::audit::SavedHash;
 use instep_protocol::local::{Chore, Introduction, ToWorker};
 use instep_protocol::message::Rest;
 use instep_protocol::tensor::Key;
@@ -117,8 +117,6 @@ pub struct User {
     /// It is in the user's code, and handles no message.
     busy: bool,
     step: UserStep,
-    /// The hashes of the last audit.
-    hashes: Hashes,
     /// Where in the arena the next slice of a snapshot goes.
     next_place: u64,
     /// Copies that have been started in the background, and have yet to read the state.
@@ -223,7 +221,6 @@ impl Worker {
             first_hung_load: None,
             busy: false,
             step: UserStep::default(),
-            hashes: Hashes::of_one_block(0, 0),
             next_place: 0,
             copies: Vec::new(),
             set_aside: None,

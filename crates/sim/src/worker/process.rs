@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::audit::{BLOCK_BYTES, Duty, Hashes, Plan};
+use instep_protocol::audit::{Duty, Hashes, Plan};
 use instep_protocol::local::{AttemptStart, Chore, Copied, Finish, JobEnd, ToAgent};
 use instep_protocol::message::Holdup;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::Key;
-use instep_protocol::worker::{AuditTask, Error, LocalAttempt, Outcome, Process, Refusal, Snapshot, StepResults};
+use instep_protocol::worker::{Error, LocalAttempt, Outcome, Process, Refusal, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step, WorkerId};
 
 use super::script::{self, Move};
@@ -155,11 +155,6 @@ impl Process for Simulated<'_> {
         self.user.noticed
     }
 
-    fn is_quick_to_hash(&mut self, duty: Duty) -> Result<bool, Error> {
-        let Scenario { words, word_bytes, .. } = self.world.scenario;
-        Ok(duty.is_quick((words * word_bytes).div_ceil(BLOCK_BYTES)))
-    }
-
     fn note_holdup(&mut self, _: Holdup) {}
 
     fn note_missed_end(&mut self, JobEnd { last, .. }: JobEnd, applied: Step) {
@@ -269,19 +264,9 @@ impl Process for Simulated<'_> {
         Ok(())
     }
 
-    fn start_audit(&mut self, task: AuditTask) -> Result<(), Error> {
+    fn audit(&mut self, step: Step, duty: Duty) -> Result<Hashes, Error> {
         let Scenario { words, word_bytes, .. } = self.world.scenario;
-        let plan = Plan::new(task.step, task.duty, words);
-        let hashes = plan.hashes(words * word_bytes, |blocks| self.user.state.hash(blocks));
-        self.user.hashes = hashes;
-        if let Some(attempt) = task.result_of {
-            self.send_after(SOCKET_DELAY, ToAgent::Hashed { attempt, hashes });
-        }
-        Ok(())
-    }
-
-    fn finish_audit(&mut self) -> Hashes {
-        self.user.hashes
+        Ok(Plan::new(step, duty, words).hashes(words * word_bytes, |blocks| self.user.state.hash(blocks)))
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Bytes>) {

@@ -133,14 +133,6 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
     (waited < LONGEST_WAIT || !(is_as_safe() || do_steps_wait())).then_some(holder)
 }
 
-/// Whether the disks of hosts that are heard can rebuild the committed steps, if those that have said goodbye count too.
-pub fn are_on_heard_disks(cx: &Context) -> bool {
-    let commit = &cx.record.commit;
-    let is_current = commit.snapshot.as_ref().is_some_and(|it| it.owner.generation == commit.id.generation);
-    let is_heard = |host: &HostId| cx.fleet.is_heard(cx.now, *host);
-    commit.store.is_none() && is_current && needed_replicas(commit).all(|replicas| replicas.iter().any(is_heard))
-}
-
 /// The hosts of each part of the snapshot and of the log after it.
 pub fn needed_replicas(commit: &CommitRecord) -> impl Iterator<Item = &Replicas> {
     // A part without shards has no replica hosts.

@@ -136,11 +136,6 @@ impl Durability {
         self.result_hash = Some(hash);
     }
 
-    /// The hash that the members have reported of the newest step's result.
-    pub fn newest_result_hash(&self, cx: &Context) -> Option<u64> {
-        self.result_hash.filter(|result| result.attempt == cx.record.last_agreed).map(|result| result.hash)
-    }
-
     pub fn is_changing_store(&self) -> bool {
         self.store_change.is_some()
     }

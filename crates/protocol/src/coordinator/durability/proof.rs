@@ -121,7 +121,7 @@ impl Proof {
             (None, _) => Verdict::Unsettled,
             (Some(_), Copied::Partly) => Verdict::Pending,
             (Some(result), Copied::Wholly(hash)) if hash == result => {
-                if known.is_some() || self.unborrowed.is_complete() {
+                if known.is_some() || self.unborrowed.sum().is_some() {
                     Verdict::Proved(hash)
                 } else {
                     Verdict::MayBeBorrowed(hash)

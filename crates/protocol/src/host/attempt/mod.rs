@@ -150,6 +150,7 @@ impl Attempt {
             total_samples: record.deal.total(),
             after: record.deal.after.clone(),
             duty: *duty,
+            has_veterans: record.veteran_count() > 0,
             seat: full,
             short_seat: around(record.pace.quotas(&batches, left_at_last)),
         }

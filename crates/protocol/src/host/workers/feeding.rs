@@ -47,7 +47,8 @@ impl Worker {
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.record.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
         let hash_now = if took_part {
-            self.checks.commits(&cx.record, step)
+            self.checks.handle_took_part();
+            false
         } else {
             let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
             self.checks.replays(&cx.record, step, cx.released(), is_member)
@@ -75,6 +76,9 @@ impl Host {
                 cx.tell(serial, ToWorker::Incompatible(why));
             }
             worker.ended = true;
+            return;
+        }
+        if worker.given_up {
             return;
         }
         let is_due = |awaited: &mut Awaited| awaited.advances || awaited.step.step <= cx.committed.step;

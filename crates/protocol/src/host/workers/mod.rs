@@ -16,8 +16,8 @@ use super::attempt::{Attempt, Scribble};
 use super::catch_up::CatchUp;
 use super::missed_end::MissedEnd;
 use super::refusals::Dropped;
-use super::state_checks::{self, StateChecks};
-use super::{Context, Host};
+use super::state_checks::StateChecks;
+use super::{Action, Context, Host};
 use crate::clock::ms;
 use crate::local::{Introduction, ToAgent, ToWorker};
 use crate::message::{Rest, ToLeader, Trouble};
@@ -214,6 +214,7 @@ impl Host {
                 return;
             }
             ToAgent::Close { attempt: id, hashes, last, finish } => {
+                self.result_hashes.report(cx);
                 if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
                     attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
                         workers.get(&serial).is_some_and(|worker| worker.going)
@@ -252,11 +253,12 @@ impl Host {
                 worker.missed_end.handle_resume();
             }
             ToAgent::Hashed { attempt, hashes } => {
-                worker.checks.handle_hashed(cx.now, attempt, hashes);
-                // This comes in every step, and can usually wait for a tick.
-                if !state_checks::follows_snapshot(&cx.record, cx.record.agreed) {
-                    return;
+                self.result_hashes.handle_hashed(cx, serial, attempt, hashes);
+                // One message serves all of the host's members. If some are slow, the next tick sends the others'.
+                if self.result_hashes.count() >= self.crew.0.len() {
+                    self.result_hashes.report(cx);
                 }
+                return;
             }
             ToAgent::Flush => {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
@@ -290,6 +292,17 @@ impl Host {
             }
         }
         self.tend_workers();
+    }
+
+    /// A worker that was started again would train on without the change, or make it again, so these are given up.
+    pub(super) fn handle_state_changed(&mut self, serials: &[Serial]) {
+        for serial in serials {
+            let Some(worker) = self.workers.get_mut(serial).filter(|worker| !worker.given_up) else { continue };
+            worker.forget_state();
+            (worker.given_up, worker.ended) = (true, true);
+            self.cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
+            self.cx.tell(*serial, ToWorker::StateChanged);
+        }
     }
 
     pub(super) fn for_workers(&mut self, serials: &[Serial], change: impl Fn(&mut Worker)) {
@@ -346,12 +359,7 @@ impl Host {
             self.offer(serial, worker, &mut crews);
             self.see_off(serial, worker, member);
         }
-        let is_saving = self.saving.as_ref().is_some_and(|saving| saving.step() == self.cx.record.agreed);
-        state_checks::report(
-            &mut self.cx,
-            is_saving,
-            workers.iter_mut().map(|(serial, worker)| (*serial, &mut worker.checks)),
-        );
+        self.result_hashes.report(&mut self.cx);
         self.workers = workers;
         self.supply.end_pass(&mut self.cx, self.starting > 0);
         self.saving.iter_mut().for_each(|saving| saving.check(&mut self.cx, &self.workers, &self.crew.0));

@@ -19,6 +19,7 @@ use super::retention;
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
+use crate::coordinator::result_hash::ResultHashes;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::message::SnapshotReport;
@@ -246,12 +247,19 @@ impl Snapshots {
 
     /// `newest_hash` is what the members have said of the newest step's result, as far as the ledger lacks it.
     /// `is_held_back` says that steps can't be committed until there is a new snapshot.
-    pub fn handle_tick(&mut self, cx: &mut Context, newest_hash: Option<u64>, is_held_back: bool) {
+    pub fn handle_tick(
+        &mut self,
+        cx: &mut Context,
+        newest_hash: Option<u64>,
+        reported: &ResultHashes,
+        is_held_back: bool,
+    ) {
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
         self.next_review = cx.now + REVIEW_EVERY;
         // A worker shows no progress while it copies, so the wait is doubled until a slow one gets there.
         let patience = (STALL + ms(cx.record.typical_ms.into()) * 2) * (1 << self.unanswered.min(6));
-        let newest = NewestResult { hash: newest_hash, comparison: Comparison::of(cx), is_held_back };
+        let unconfirmed = if newest_hash.is_none() { reported.unconfirmed(&cx.record) } else { None };
+        let newest = NewestResult { hash: newest_hash, unconfirmed, comparison: Comparison::of(cx), is_held_back };
         let outcome = taking.advance(cx, newest, patience);
         self.was_unprovable = outcome == Err(Failure::MayBeBorrowed);
         let why = match outcome {
@@ -271,9 +279,8 @@ impl Snapshots {
                 self.finding = Some(finding);
                 "not every worker has that step's result".into()
             }
-            Err(Failure::MayBeBorrowed) => "the loop had the state before it was hashed, and may have changed it. Every \
-                 step is in the log\nhint: to get this snapshot, end the loop by `until=`, test for a `break` at the top of \
-                 the loop, or join with `borrows_state=True`"
+            Err(Failure::MayBeBorrowed) => "the members that were to hash part of that step's result were lost, and \
+                 the others' loops may have changed it since"
                 .into(),
             Err(Failure::Unanswered) => {
                 self.unanswered += 1;
@@ -298,7 +305,8 @@ impl Snapshots {
         self.recopying = None;
     }
 
-    fn step(&self) -> Option<Step> {
+    /// The step of the snapshot that is being taken.
+    pub fn step(&self) -> Option<Step> {
         self.taking.as_ref().map(|taking| &taking.manifest).or(self.recopying.as_deref()).map(|manifest| manifest.step)
     }
 

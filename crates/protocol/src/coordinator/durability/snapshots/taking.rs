@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::super::copies::{self, Protection};
 use super::super::placement::Ring;
 use super::super::proof::{Comparison, Copied, Proof, Verdict};
 use super::slices::{Lost, Saved, Slices};
@@ -49,6 +48,8 @@ pub enum Failure {
 pub struct NewestResult {
     /// The hash that the members have reported of it, or have agreed on in the open attempt.
     pub hash: Option<u64>,
+    /// Otherwise the sum of their reports, if it covers every block.
+    pub unconfirmed: Option<u64>,
     /// How it is compared, which depends on whether a further step is coming.
     pub comparison: Comparison,
     /// Its commit waits for a snapshot. A member that waits for that commit takes no further step.
@@ -69,8 +70,6 @@ pub struct Taking {
     proof: Proof,
     /// Two workers have copied from states of different sizes.
     do_sizes_differ: bool,
-    /// Its state may have been borrowed, but the job has no other copy of it.
-    is_taken_on_trust: bool,
     /// Since when only a hash that is still on its way could prove it.
     unprovable_since: Option<Time>,
     began: Time,
@@ -126,7 +125,6 @@ impl Taking {
             slices,
             proof: Proof::new(comparison, hashers.into_keys()),
             do_sizes_differ: false,
-            is_taken_on_trust: false,
             unprovable_since: None,
             began: cx.now,
             half_took: None,
@@ -282,32 +280,22 @@ impl Taking {
         }
     }
 
-    /// A state that may be borrowed doesn't count while the job can do without it.
+    /// A state that may be borrowed counts only by a hash from before the loops got it, even if it is the only copy.
     ///
     /// | case | the snapshot |
     /// | --- | --- |
+    /// | the members' reports of the result add up to its hash | counts |
     /// | a further step is coming | waits for that step's hash |
-    /// | none is, and the saved data can rebuild the state | is given up, unless an earlier hash arrives |
-    /// | none is, and only the workers have the state | counts, with a warning. Waiting would lose committed steps |
-    fn judge_borrowed(&mut self, cx: &mut Context, newest: NewestResult, hash: u64) -> Result<Option<u64>, Failure> {
-        if self.is_taken_on_trust {
+    /// | none is | is given up, unless the missing reports arrive |
+    fn judge_borrowed(&mut self, cx: &Context, newest: NewestResult, hash: u64) -> Result<Option<u64>, Failure> {
+        if self.manifest.step == cx.record.agreed && newest.unconfirmed == Some(hash) {
             return Ok(Some(hash));
         }
         if !newest.is_held_back && newest.comparison == Comparison::Shares {
             return Ok(None);
         }
-        // The hosts of members that have left their loops a moment earlier have said goodbye, and have lost nothing.
-        if !newest.is_held_back && (Protection::of(cx).allows_commit(cx) || copies::are_on_heard_disks(cx)) {
-            let waited = cx.since(*self.unprovable_since.get_or_insert(cx.now));
-            return if waited < EARLIER_HASH_ARRIVES { Ok(None) } else { Err(Failure::MayBeBorrowed) };
-        }
-        self.is_taken_on_trust = true;
-        cx.note(format!(
-            "warning: the job needs a snapshot of step {}, and takes it from loops that have flushed or left. No earlier \
-             hash can check it, so it is right only if they had put back any state that they borrowed",
-            self.manifest.step
-        ));
-        Ok(Some(hash))
+        let waited = cx.since(*self.unprovable_since.get_or_insert(cx.now));
+        if waited < EARLIER_HASH_ARRIVES { Ok(None) } else { Err(Failure::MayBeBorrowed) }
     }
 
     /// Gives the slices of lost, failed and straggling writers to other holders, and looks for what has been put.
