@@ -255,7 +255,7 @@ fn submissions_are_carried_into_the_next_attempt_which_is_closed_and_audited_ane
     let next = AttemptStart { duty: Duty::Whole, ..start(2, 5) };
     assert_eq!(script.hear([ToWorker::Open(next)]).commit(), Ok(Poll::Pending));
     assert_eq!(script.hear([apply(2, 5, SOUND)]).commit(), Ok(Poll::Ready(Some(2))));
-    script.expect(&["send close #1", "audit Whole", "carry #1 into #2", "send close #2", "apply 5"]);
+    script.expect(&["send close #1", "carry #1 into #2", "audit Whole", "send close #2", "apply 5"]);
 }
 
 #[test]
@@ -267,11 +267,11 @@ fn a_state_that_the_loop_borrows_is_hashed_only_while_the_loop_stands_between_st
     assert!(script.worker.prepare_submission(&mut script.process, "w", Op::Mean).is_ok());
     script.expect(&["carry #1 into #2"]);
     assert_eq!(script.commit(), Ok(Poll::Pending));
-    script.expect(&["audit Whole", "finish audit", "finish audit", "send close #2"]);
+    script.expect(&["refresh", "audit Whole", "send close #2"]);
     let agreed = apply_with(2, 5, SavedHash::Before(SOUND), false);
     assert_eq!(script.hear([agreed]).commit(), Ok(Poll::Ready(Some(2))));
     assert_eq!(script.hear([ToWorker::Open(start(3, 6))]).next_step(None), Ok(Next::Step));
-    script.expect(&["apply 5", "audit result of Some(2)", "finish audit", "begin #3"]);
+    script.expect(&["apply 5", "audit", "send result of #2", "begin #3"]);
 }
 
 #[test]
@@ -379,21 +379,19 @@ fn a_wrong_result_of_the_last_replayed_step_is_neither_copied_nor_computed_on_no
 }
 
 #[test]
-fn a_result_is_hashed_once_and_before_the_receipt_only_if_the_host_asks() {
-    let cases: [(_, &[&str], &[&str]); 2] = [
-        (true, &["apply 5", "audit result of Some(1)", "finish audit"], &[]),
-        (false, &["apply 5"], &["audit result of Some(1)"]),
-    ];
-    for (hash_now, in_commit, while_idle) in cases {
+fn a_result_is_hashed_once_before_the_receipt_and_once_as_the_next_step_ends() {
+    for hash_now in [true, false] {
         let mut script = Script::computing();
         script.process.shows_hashing = true;
         script.hear([apply_with(1, 5, SavedHash::Before(SOUND), hash_now)]);
         assert_eq!(script.commit(), Ok(Poll::Ready(Some(1))));
-        script.expect(in_commit);
+        script.expect(&["apply 5", "audit", "send result of #1"]);
         assert_eq!(script.next_step(None), Ok(Next::Pending));
-        script.expect(while_idle);
+        script.expect(&[]);
         assert_eq!(script.hear([ToWorker::Open(start(2, 6))]).next_step(None), Ok(Next::Step));
         script.expect(&["begin #2"]);
+        assert_eq!([script.commit(), script.commit()], [Ok(Poll::Pending), Ok(Poll::Pending)]);
+        script.expect(&["refresh", "audit", "send close #2"]);
     }
 }
 
