@@ -171,8 +171,8 @@ def test_a_replica_that_drifts_by_one_bit_is_removed_and_healed(cluster, hosts, 
     step_on(cluster, worker=drifter, members=hosts * workers)
     reasons = [epoch["reason"] for epoch in cluster.status()["epochs"] if "drifted" in epoch["reason"]]
     assert len(reasons) == 1 and drifter in reasons[0]
-    # Of two, nobody can tell which is right, so both go back to the log.
-    assert reasons[0].count("drifted") == (1 if hosts == 3 else 2)
+    # The bit is flipped after the members have hashed the result, so even of two only that one goes back to the log.
+    assert reasons[0].count("drifted") == 1
     stop_and_check(cluster)
 
 

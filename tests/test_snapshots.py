@@ -130,7 +130,7 @@ def test_weights_that_are_borrowed_at_a_break_are_in_no_snapshot(cluster, how, s
 
 
 def stop_early_with_one_other_element(is_borrowed, borrows_state):
-    """The element is one that no sample of the state reads, and the state is too large to be hashed in every step."""
+    """The element is one that no sample of the state reads."""
     state = new_state(16 << 20)
 
     def apply(update):
@@ -144,9 +144,8 @@ def stop_early_with_one_other_element(is_borrowed, borrows_state):
                 break
 
 
-@pytest.mark.parametrize(
-    ("is_borrowed", "borrows_state", "snapshot"), [(True, False, (0, 0)), (True, True, (0, 0)), (False, True, (5, 5))]
-)
+@pytest.mark.parametrize("borrows_state", [False, True])
+@pytest.mark.parametrize(("is_borrowed", "snapshot"), [(True, (0, 0)), (False, (5, 5))])
 def test_a_snapshot_after_a_break_needs_a_hash_from_before_it(cluster, is_borrowed, borrows_state, snapshot):
     run(cluster, stop_early_with_one_other_element, workers=2, is_borrowed=is_borrowed, borrows_state=borrows_state)
     assert exported(cluster) == snapshot

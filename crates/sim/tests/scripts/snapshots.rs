@@ -293,7 +293,7 @@ fn a_repair_finds_a_member_that_has_drifted_outside_the_blocks_that_it_hashes() 
     });
 }
 
-/// Too large for a member to hash before its loop runs again.
+/// Too large for a member to hash at no cost.
 const LARGE: u64 = 64 << 20;
 
 /// Has every member leave after the step that it is computing, and returns that step.
@@ -329,12 +329,12 @@ fn a_borrowed_state_is_not_taken_on_trust_because_a_host_with_copies_has_left_fi
         job.run_for(ms(20));
         job.end(pause);
         job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
-        assert!(job.snapshot() < Some(last) && !job.has_logged("No earlier hash can check it"));
+        assert!(job.snapshot() < Some(last) && !job.has_logged("warning"));
     });
 }
 
 #[test]
-fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
+fn a_large_state_is_copied_once_at_a_break_and_proved() {
     Setup { state_bytes: LARGE, ..Setup::default() }.play(|job| {
         let ordered = Rc::new(RefCell::new(BTreeSet::new()));
         let seen = ordered.clone();
@@ -344,8 +344,8 @@ fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
             }
             false
         });
-        leave_together(job, 3, Script::make_leave);
-        assert_eq!((job.snapshot(), ordered.borrow().len()), (Some(0), 1));
+        let last = leave_together(job, 3, Script::make_leave);
+        assert_eq!((job.snapshot(), ordered.borrow().len()), (Some(last), 1));
     });
 }
 
@@ -358,7 +358,7 @@ fn a_break_has_a_snapshot_if_the_result_was_hashed_before_the_loop_got_it() {
 }
 
 #[test]
-fn the_only_copy_of_a_state_is_saved_at_a_flush_with_a_warning() {
+fn the_only_copy_of_a_state_is_proved_and_saved_at_a_flush() {
     Setup { store: true, state_bytes: LARGE, finish: Finish::Advance, ..Setup::default() }.play(|job| {
         job.run_steps(5);
         let puts = job.hold(|request| matches!(request, Request::Put { .. }));
@@ -368,7 +368,7 @@ fn the_only_copy_of_a_state_is_saved_at_a_flush_with_a_warning() {
         job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace them"));
         job.release(puts);
         job.expect_within(secs(8), "the store is repaired", |job| job.snapshot() > Some(0));
-        assert!(job.has_logged("No earlier hash can check it"));
+        assert!(!has_given_up(job) && job.count("flushes that failed") == 0);
         job.settle();
     });
 }
