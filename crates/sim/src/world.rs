@@ -96,6 +96,8 @@ pub enum StoreMistake {
 pub struct World {
     pub now: Time,
     pub rng: Rng,
+    /// See [`crate::script::Setup::steady`].
+    pub is_steady: bool,
     pub verbosity: Verbosity,
     pub scenario: Scenario,
     pub finishing: Finishing,
@@ -159,6 +161,7 @@ impl World {
         Self {
             now: Time::ZERO,
             rng,
+            is_steady: false,
             verbosity,
             finishing,
             queue: BinaryHeap::new(),
@@ -273,7 +276,7 @@ impl World {
 
     /// Usually near `typical`, and now and then far more, so that races go both ways.
     pub fn about(&mut self, typical: Duration) -> Duration {
-        let tail = if self.one_in(50) { typical * 10 } else { typical };
+        let tail = if !self.is_steady && self.one_in(50) { typical * 10 } else { typical };
         typical / 2 + self.up_to(tail)
     }
 

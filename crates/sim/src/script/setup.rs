@@ -65,6 +65,9 @@ pub struct Setup {
     pub takeover_wait: Duration,
     /// The script begins with nothing started and no job created.
     pub cold: bool,
+    /// No step or message takes ten times its usual time, and no loop leaves in the middle of a step, as one now and then
+    /// does. For a script that would otherwise meet another case than its own.
+    pub steady: bool,
     /// With how many sets of random delays the script is played.
     pub timings: u64,
 }
@@ -94,6 +97,7 @@ impl Default for Setup {
             state_bytes: 2 << 20,
             takeover_wait: secs(3),
             cold: false,
+            steady: false,
             timings: 4,
         }
     }
@@ -122,6 +126,7 @@ impl Setup {
         let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);
         let finishing = if self.mixes_finishes { finishing.mixed() } else { finishing };
         let mut world = World::with(self.scenario(), finishing, Rng::with_seed(seed), verbosity);
+        world.is_steady = self.steady;
         world.after(ms(100), Event::Inspect);
         Script { cluster: Cluster::of(world), faults: Default::default(), holds: Vec::new(), may_fork: false }
     }

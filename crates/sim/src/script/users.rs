@@ -52,6 +52,12 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Dawdle(time));
     }
 
+    /// The same after its last submission, so that the others have finished meanwhile, whatever results they wait for.
+    pub fn make_slow_to_finish_once(&mut self, host: usize, worker: usize, time: Duration) {
+        self.note(&format!("worker {worker} of m{host} will be slow to finish"), Reach::Workers);
+        self.user(host, worker).whim = Some(Whim::Linger(time));
+    }
+
     /// One worker submits a tensor of another type in every step from now on.
     pub fn make_stale(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} has another script"), Reach::Workers);

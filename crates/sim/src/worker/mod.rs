@@ -49,6 +49,8 @@ pub enum Whim {
     /// This many times running.
     Err(Mistake, u32),
     Dawdle(Duration),
+    /// The same after its last submission. Only scripts ask for this.
+    Linger(Duration),
     /// This many times running.
     Abandon(u32),
     Aside(Duration),

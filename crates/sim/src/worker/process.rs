@@ -281,6 +281,7 @@ impl Process for Simulated<'_> {
         let mut script = script::write(world, attempt.start().step, mistake);
         match whim {
             Some(Whim::Dawdle(time)) => script.push_front(Move::Compute(time)),
+            Some(Whim::Linger(time)) => script.insert(script.len() - 1, Move::Compute(time)),
             Some(Whim::Abandon(times)) => {
                 user.whim = (times > 1).then(|| Whim::Abandon(times - 1));
                 user.given_up += 1;
@@ -291,7 +292,7 @@ impl Process for Simulated<'_> {
             Some(Whim::Flush) => user.whim = whim,
             Some(Whim::Aside(_) | Whim::Leave) => {
                 user.whim = whim;
-                if world.one_in(2) {
+                if !world.is_steady && world.one_in(2) {
                     script.push_front(Move::Abandon);
                 }
             }

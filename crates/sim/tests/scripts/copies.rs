@@ -264,7 +264,7 @@ fn steps_that_wait_for_a_snapshot_do_not_wait_for_ever_for_a_spare_that_is_cut_o
 
 #[test]
 fn a_snapshot_waits_for_a_spare_that_is_silent_for_a_moment() {
-    Setup { hosts: 2, spares: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, spares: 1, state_bytes: 64, steady: true, ..Setup::default() }.play(|job| {
         job.run_for(secs(2));
         let order = job.intercept("the order to copy a snapshot", is_copy_of_snapshot);
         let pause = job.pause_host(2);

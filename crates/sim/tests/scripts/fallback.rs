@@ -178,8 +178,11 @@ fn a_deletion_that_lands_after_everything_has_gone_back_is_a_known_limit() {
         job.run_until("the job goes on", |job| job.ledger().commit.step.0 > step + 3);
         assert_eq!(job.snapshot(), snapshot);
 
+        // A read would find the same objects missing, and call them damaged.
+        let reads = job.hold(|it| matches!(it, Request::Store { request: StoreRequest::ReadObject(_), .. }));
         job.release(deletion);
         job.expect_within(secs(10), "the members have replaced what it took", |job| job.snapshot() > snapshot);
+        job.release(reads);
         assert!(job.has_logged("lost in the store"));
     });
 }

@@ -135,7 +135,7 @@ fn a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes() 
 /// member's place, before anybody has reported the hash.
 fn admit_an_unchecked_spare(drifting: &[usize], check: impl Fn(&mut Script)) {
     let setup = Setup { hosts: 3, spares: 1, min_workers: 3, state_bytes: 15 << 30, ..Setup::default() };
-    Setup { compute: secs(1), store: true, ..setup }.play(|job| {
+    Setup { compute: secs(1), store: true, steady: true, ..setup }.play(|job| {
         let is_current = |job: &Script| job.applied_on(3) == [job.ledger().agreed];
         job.run_until("the spare follows", |job| job.committed() >= 7 && is_current(job));
         job.run_for(ms(100));
@@ -166,7 +166,7 @@ fn a_learner_loads_the_state_again_if_the_members_disagree_about_the_hash_that_i
 #[test]
 fn the_hash_of_a_member_that_was_removed_for_its_drift_does_not_keep_its_successor_waiting() {
     let setup = Setup { hosts: 3, spares: 1, min_workers: 3, state_bytes: 15 << 30, ..Setup::default() };
-    Setup { compute: secs(1), store: true, ..setup }.play(|job| {
+    Setup { compute: secs(1), store: true, steady: true, ..setup }.play(|job| {
         job.run_until("the spare follows", |job| job.committed() >= 7 && job.applied_on(3) == [job.ledger().agreed]);
         job.run_for(ms(100));
         job.make_drift(0, 0);

@@ -394,7 +394,8 @@ fn a_spare_saves_the_repair_that_members_who_left_with_a_borrowed_state_wait_for
 
 #[test]
 fn spares_that_replace_every_member_save_the_snapshot_that_those_could_not() {
-    Setup { hosts: 1, spares: 2, finish: Finish::Advance, state_bytes: 1 << 20, ..Setup::default() }.play(|job| {
+    let setup = Setup { hosts: 1, spares: 2, finish: Finish::Advance, state_bytes: 1 << 20, ..Setup::default() };
+    Setup { steady: true, ..setup }.play(|job| {
         job.run_steps(5);
         job.run_for(ms(10));
         let last = job.ledger().agreed.0 + 1;

@@ -31,7 +31,7 @@ fn a_member_that_has_kept_up_since_its_return_is_not_removed_for_one_slow_step()
 #[test]
 fn a_member_that_is_slow_again_in_its_first_step_is_removed_at_once() {
     play_after_a_return(|job| {
-        job.make_slow_once(2, 1, ms(700));
+        job.make_slow_to_finish_once(2, 1, ms(700));
         job.run_steps(5);
         assert!(job.has_logged(REMOVED_AS_STRAGGLER));
     });
