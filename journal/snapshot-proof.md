@@ -90,6 +90,8 @@ the state after every step. With the proof switched off, 101 of 1,000 seeds fail
 `crates/sim/tests/scripts/snapshots.rs` has a planted bug that it catches.
 
 ## A state that is borrowed at a `flush` or a `break`
+This section is history. Every result is now hashed before the loop gets it, and [no snapshot is taken on trust](bugs/703-711-snapshot-after-a-break.md).
+
 A loop that stops early on averaged weights leaves with those in the state. Nobody has hashed the last step's result by then, so if
 all members have borrowed alike, their hashes agree and the wrong snapshot is proved.
 
@@ -127,7 +129,7 @@ The first ones' hosts said goodbye, and such a host's copies don't count, so the
 called drifted. The disks of hosts that are still heard now count for this one question (`copies::are_on_heard_disks`), so the job ends without that snapshot.
 
 The price: if those hosts are being preempted, their disks go, and the snapshot might have saved the steps on the last member's disk. We chose the log, which is known to be right.
-Once they have exited, the leader can't tell them from lost ones, and the [limit](../docs/promises.md#a-state-that-is-borrowed-while-it-is-the-only-copy) now says so.
+Once they have exited, the leader can't tell them from lost ones, and that was listed as a limit.
 
 ### Spares that break in turn
 The [check from outside](outside-check.md#the-check-of-the-newer-safeguards) had every loop change one element and `break`, in a job with

@@ -36,7 +36,7 @@ but for 32 bytes. One core hashes about 8 GB/s.
 | 2 | 1 GiB | the same | 137, 127 | 159, 133 |
 | 1 | 1 GiB | for 300 ms | 304, 305 | 305, 304 |
 
-Hashing runs beside the computation, so it is a floor under the step and not an addition to it. With up to three workers
+Hashing has since [moved onto the step's path](bugs/303-503-loop-changes-the-state.md). At the time it ran beside the computation, so it was a floor under the step and not an addition to it. With up to three workers
 the floor is one pass over the state. A real step reads its frozen weights at least once, so we accepted that. With 512
 workers and 12 MiB a member hashes two blocks of 256 KiB where it hashed one, and sends its host one more small message.
 That case is counted in a test, and was not timed.
@@ -61,9 +61,7 @@ step is the only one after the snapshot.
 So members report their hashes of a result as soon as they have them, and the leader saves the sum in a commit record:
 - For the first step after a snapshot, at once. A member hashes before it gives its receipt, so the hash is saved even if
   the worker dies with that receipt.
-- For any other step, if no commit has followed within half a second. Hashing starts when the loop asks for the next step.
-  Starting right after `apply` would race with a loop that changes the state there by mistake, and save a hash that not even the
-  corrected program could match.
+- For any other step, if no commit has followed within half a second, or sooner if a snapshot or a learner needs it.
 
 **What remains.** Take a job that applies `f` at step N and loses every machine an instant later, and one that applies `g`,
 which equals `f` on all earlier steps of the log. Their disks are the same, so no design can tell which of them a restart

@@ -36,9 +36,7 @@ class Replica:
     _origins: Origins
     """Known once the state has been read, which `join` does first."""
 
-    def __init__(
-        self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]
-    ) -> None:
+    def __init__(self, state: dict[Any, Any] | Stateful, apply: Callable[[Update], object]) -> None:
         if not isinstance(state, dict) and not (hasattr(state, "state_dict") and hasattr(state, "load_state_dict")):
             raise UnsupportedType(
                 f"state is a {type(state).__name__}; it must be a dict, or have `state_dict` and `load_state_dict`"

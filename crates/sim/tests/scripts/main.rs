@@ -20,6 +20,7 @@ mod other_jobs;
 mod recover;
 mod refusals;
 mod repairs;
+mod result_hashes;
 mod retention;
 mod shared_store;
 mod silences;

@@ -1,0 +1,21 @@
+# 703, 711: After a `break`, a snapshot was saved on trust or not at all
+
+**Status:** fixed.
+
+**How it showed.** Six loops changed a few elements for an evaluation and left by `break`, and five hosts were killed. The sixth's state was saved with a warning,
+replaced the sound log, and was trained on (703). Without any fault, a lone worker with 32 MiB that left by `break` saved no last snapshot, so `instep export` gave
+step 0 (711).
+
+**Cause.** A share of over 8 MiB was not hashed before the loop got the state, so nothing could prove a snapshot of it. The leader gave such a snapshot up, unless it
+took the state for the only copy.
+
+**Fix.** Every result is [hashed right after `apply`](303-503-loop-changes-the-state.md), and a snapshot must have that hash. The rule that took one on trust is gone, and
+so is its limit in docs/promises.md. If members were lost before they had reported, one report for each block is enough to prove a snapshot, but not to call
+anybody drifted.
+
+This also ends the other case of that rule, in which a job without a store gave a sound snapshot up as unprovable while the hosts with the log were leaving.
+
+**Test.** `a_state_that_is_borrowed_at_a_break_is_not_saved_although_commits_wait_for_a_snapshot` in `crates/sim/tests/scripts/result_hashes.rs`, and
+`tests/test_snapshots.py::test_a_snapshot_after_a_break_needs_a_hash_from_before_it`. Both fail without the fix. Scenarios 703 and 711 pass.
+
+**Cost.** That of the hashes. If the saved data is lost and every loop has left with a changed state, the job now waits for the data or its operator.
