@@ -102,15 +102,16 @@ def test_a_change_in_the_loop_is_an_error_before_the_step_commits(change):
     assert job.applied == 2
 
 
-def test_a_sparse_change_that_recurs_is_found_within_one_sweep():
+def test_a_sparse_change_that_recurs_is_found_before_its_first_step_is_agreed():
     model, optimizer = wide()
     with (
-        pytest.raises(instep.UsageError, match="weight was changed outside commit"),
+        pytest.raises(instep.UsageError, match="the state was changed outside `apply` after step 0"),
         instep.torch.join(model, optimizer, batch=1) as job,
     ):
         for step in job.steps(until=4):
             model.weight.data[7, 7] += 1
             step.commit()
+    assert job.applied == 0
 
 
 def test_a_changed_setting_is_an_error():
