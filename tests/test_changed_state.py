@@ -50,7 +50,7 @@ def start(cluster, workers, **args):
     ("workers", "change"), [(1, "number"), (2, "array"), (2, "inside"), (6, "between"), (6, "inside")]
 )
 def test_a_change_that_every_loop_makes_is_an_error_before_the_next_step_is_agreed(cluster, workers, change):
-    assert start(cluster, workers, change=change).wait() == 1
+    assert start(cluster, workers, change=change).wait() == 3
     refusals = cluster.events("refused")
     assert len(refusals) == workers and all("outside `apply` after step 3" in each.message for each in refusals)
     assert max(receipt.step for receipt in cluster.events("receipt")) == 3

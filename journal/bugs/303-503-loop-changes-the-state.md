@@ -13,7 +13,7 @@ The leader agrees the step only if the two sums are equal, and no member has see
 members only two hash a changed element.
 
 If some veteran still has the result, the others load the state again, as after any drift. Otherwise every member that has the changed state gets a `UsageError`, and
-is not restarted, since it would train on without the change.
+is [not restarted](501-restart-hides-a-usage-error.md), since it would train on without the change.
 
 One gap is inherent. If both members that were to hash a block are lost inside `apply`, nobody has a hash of it, and a change to only that block between these very two
 steps goes unseen.

@@ -219,7 +219,7 @@ pub enum ToWorker<B> {
     /// In place of `Released`: the job stands at this later step, so the loop goes on and replays up to it. Sent again
     /// with an earlier step if the job goes back.
     CatchUp(Step),
-    /// Its loop has changed the state outside `apply`, and it has failed.
+    /// Its loop has changed the state outside `apply`, and gets an error. If it goes on, a `Load` follows.
     StateChanged,
 }
 

@@ -164,8 +164,12 @@ impl From<worker::Error> for Error {
             worker::Error::OutcomeUnknown(_) => Self::Unreachable(error.to_string()),
             worker::Error::LeftWithoutVerdict(_) => Self::Preempted(error.to_string()),
             worker::Error::Incompatible(_) => Self::StateMismatch(error.to_string()),
+            worker::Error::StateChanged { .. } => {
+                // A worker that was started again would train on without the change.
+                crate::status::note_changed_state();
+                Self::Misuse(error.to_string())
+            }
             worker::Error::NoAttempt
-            | worker::Error::StateChanged { .. }
             | worker::Error::KeptGivingUp { .. }
             | worker::Error::AbortedAfterCommit
             | worker::Error::CommitAfterAdvance

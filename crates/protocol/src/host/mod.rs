@@ -291,7 +291,11 @@ impl Host {
                 self.for_workers(&[serial], |worker| worker.handle_tie(step, hash));
                 self.cx.tell(serial, ToWorker::Drifted);
             }
-            ToHost::StateChanged(serials) => self.handle_state_changed(&serials),
+            ToHost::StateChanged(serials) => {
+                self.handle_changed_state();
+                self.for_workers(&serials, Worker::heal);
+                serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged));
+            }
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);

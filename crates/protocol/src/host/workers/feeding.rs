@@ -78,9 +78,6 @@ impl Host {
             worker.ended = true;
             return;
         }
-        if worker.given_up {
-            return;
-        }
         let is_due = |awaited: &mut Awaited| awaited.advances || awaited.step.step <= cx.committed.step;
         if let Some(Awaited { step, is_last, .. }) = worker.awaited.take_if(is_due) {
             worker.apply(cx, serial, &step);

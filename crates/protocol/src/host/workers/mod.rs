@@ -17,7 +17,7 @@ use super::catch_up::CatchUp;
 use super::missed_end::MissedEnd;
 use super::refusals::Dropped;
 use super::state_checks::StateChecks;
-use super::{Action, Context, Host};
+use super::{Context, Host};
 use crate::clock::ms;
 use crate::local::{Introduction, ToAgent, ToWorker};
 use crate::message::{Rest, ToLeader, Trouble};
@@ -292,17 +292,6 @@ impl Host {
             }
         }
         self.tend_workers();
-    }
-
-    /// A worker that was started again would train on without the change, or make it again, so these are given up.
-    pub(super) fn handle_state_changed(&mut self, serials: &[Serial]) {
-        for serial in serials {
-            let Some(worker) = self.workers.get_mut(serial).filter(|worker| !worker.given_up) else { continue };
-            worker.forget_state();
-            (worker.given_up, worker.ended) = (true, true);
-            self.cx.out.push_back(Action::GiveUp { launch: worker.introduction.launch });
-            self.cx.tell(*serial, ToWorker::StateChanged);
-        }
     }
 
     pub(super) fn for_workers(&mut self, serials: &[Serial], change: impl Fn(&mut Worker)) {
