@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{Cause, Record};
+use crate::record::{Cause, Dispute, Record};
 use crate::saved::part_range;
 use crate::{Step, WorkerId};
 
@@ -49,7 +49,10 @@ impl Duty {
         let members = veterans(record).count() as u32;
         let mut shares = (0..members).map(move |member| Self::Share { member, members });
         record.membership.workers().map(move |worker| {
-            if record.cause == Some(Cause::Audit) || record.newcomers.contains(&worker) {
+            if record.cause == Some(Cause::Audit)
+                || record.dispute == Dispute::Open
+                || record.newcomers.contains(&worker)
+            {
                 Self::Whole
             } else {
                 shares.next().unwrap_or(Self::Whole)
@@ -187,14 +190,12 @@ impl Audit {
 
     /// `None` if two members differ, or if some share is missing.
     fn consensus(&self) -> Option<Consensus> {
-        let first = self.by_worker.values().next()?;
+        if self.is_contradictory() {
+            return None;
+        }
         let mut shares: BTreeMap<Share, Consensus> = BTreeMap::new();
         for hashes in self.by_worker.values() {
-            let share = shares.entry(hashes.share).or_insert(Consensus { hash: hashes.share_hash, votes: 0 });
-            if (hashes.state_bytes, hashes.window, hashes.share_hash) != (first.state_bytes, first.window, share.hash) {
-                return None;
-            }
-            share.votes += 1;
+            shares.entry(hashes.share).or_insert(Consensus { hash: hashes.share_hash, votes: 0 }).votes += 1;
         }
         // Newcomers and veterans cut the state differently. Each complete cut gives a sum, and all must be equal.
         let shares: Vec<_> = shares.into_iter().collect();
@@ -214,27 +215,42 @@ impl Audit {
     }
 
     /// The hash of the whole state, if those who have answered so far are enough to save it. That takes two for every
-    /// block, so that one drifted member can't spoil it, or else the job's only veteran.
+    /// block, so that one drifted member can't spoil it, or else the job's only veteran if nobody has disputed it.
     pub fn confirmed(&self, record: &Record) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;
         let veterans: Vec<WorkerId> = veterans(record).take(2).collect();
         let is_alone = |only| self.by_worker.get(only).is_some_and(|hashes| hashes.share == Share::WHOLE);
-        (votes >= 2 || matches!(&veterans[..], [only] if is_alone(only))).then_some(hash)
+        (votes >= 2 || (record.dispute != Dispute::Open && matches!(&veterans[..], [only] if is_alone(only))))
+            .then_some(hash)
     }
 
-    /// The job's only veteran and its hash of the whole state, if all others who have hashed that differ from it.
-    pub fn disputed_veteran(&self, record: &Record) -> Option<(WorkerId, u64)> {
-        let [only] = Vec::from_iter(veterans(record).take(2))[..] else { return None };
-        let whole = |hashes: &Hashes| (hashes.share == Share::WHOLE).then_some(hashes.share_hash);
-        let own = whole(self.by_worker.get(&only)?)?;
-        let all = Vec::from_iter(self.by_worker.values().filter_map(whole));
-        (all.len() > 1 && all.iter().filter(|hash| **hash == own).count() == 1).then_some((only, own))
+    /// Whether two members differ in something that both have hashed.
+    pub fn is_contradictory(&self) -> bool {
+        let Some(first) = self.by_worker.values().next() else { return false };
+        let mut shares = BTreeMap::new();
+        self.by_worker.values().any(|hashes| {
+            let share_hash = *shares.entry(hashes.share).or_insert(hashes.share_hash);
+            (hashes.state_bytes, hashes.window, hashes.share_hash) != (first.state_bytes, first.window, share_hash)
+        })
+    }
+
+    /// The hash of the whole state, if the members besides these agree on it and two have hashed each block.
+    pub fn confirmed_without(&self, drifted: &[WorkerId]) -> Option<u64> {
+        let mut rest = self.clone();
+        drifted.iter().for_each(|worker| _ = rest.by_worker.remove(worker));
+        rest.consensus().filter(|consensus| consensus.votes >= 2).map(|consensus| consensus.hash)
+    }
+
+    pub fn get(&self, worker: WorkerId) -> Option<&Hashes> {
+        self.by_worker.get(&worker)
     }
 
     /// The hash of the whole state if nobody differs, and two have hashed each block or only one has answered at all.
-    pub fn unanimous(&self) -> Option<u64> {
+    /// In a dispute, that one must have replayed the step.
+    pub fn unanimous(&self, record: &Record) -> Option<u64> {
         let Consensus { hash, votes } = self.consensus()?;
-        (votes >= 2 || self.by_worker.len() == 1).then_some(hash)
+        let is_one_enough = record.dispute != Dispute::Open || record.must_replay();
+        (votes >= 2 || (self.by_worker.len() == 1 && is_one_enough)).then_some(hash)
     }
 
     /// The hash of the whole state if nobody differs, and somebody has hashed each block. One drifted member can spoil

@@ -82,6 +82,11 @@ pub enum ToAgent {
     },
     /// Its last loop has reached its end, and the program has closed the job.
     Closed,
+    /// The hash of its whole state after it has replayed this attempt.
+    Replayed {
+        attempt: AttemptId,
+        hash: u64,
+    },
 }
 
 /// How a worker ends a step.
@@ -173,6 +178,8 @@ pub enum ToWorker<B> {
         saved: SavedHash,
         /// A worker that replays the step compares its state with `saved`.
         hash_now: bool,
+        /// It then hashes the result too, and sends [`ToAgent::Replayed`].
+        reports: bool,
         rounds: Vec<B>,
     },
     /// Also says that any earlier attempt is void.
@@ -273,9 +280,9 @@ impl<B> ToWorker<B> {
     pub fn resolve<C>(self, mut find: impl FnMut(B) -> Option<C>) -> Option<ToWorker<C>> {
         Some(match self {
             Self::Load { step, model, image, healing } => ToWorker::Load { step, model, image: find(image)?, healing },
-            Self::Apply { attempt, step, epoch, saved, hash_now, rounds } => {
+            Self::Apply { attempt, step, epoch, saved, hash_now, reports, rounds } => {
                 let rounds = rounds.into_iter().map(find).collect::<Option<_>>()?;
-                ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds }
+                ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds }
             }
             Self::Result { attempt, round } => ToWorker::Result { attempt, round: find(round)? },
             Self::Open(opening) => ToWorker::Open(opening),

@@ -202,6 +202,8 @@ pub enum ToLeader {
     Hashed {
         attempt: AttemptId,
         audit: Audit,
+        /// The whole hashes of spares that have replayed it, after they had passed the saved hash before it.
+        replays: BTreeSet<u64>,
     },
 }
 

@@ -95,6 +95,20 @@ pub enum Cause {
     Trouble(String),
     /// A member called `abort`, so no member's submissions are carried.
     Abort(String),
+    /// Two workers have reported different hashes of the last step's result.
+    Dispute,
+    /// The members who were wrong in that dispute are removed, and the others have shown that they agree.
+    Settlement,
+}
+
+/// Whether workers have disagreed about the result of the last agreed step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Dispute {
+    #[default]
+    None,
+    Open,
+    /// The remaining veterans are known to be right.
+    Settled,
 }
 
 impl fmt::Display for Cause {
@@ -102,6 +116,8 @@ impl fmt::Display for Cause {
         match self {
             Self::Mismatch(mismatch) => mismatch.fmt(f),
             Self::Audit => f.write_str("replicas disagree about the state"),
+            Self::Dispute => f.write_str("workers disagree about the last step's result"),
+            Self::Settlement => f.write_str("the members with a wrong result are removed"),
             Self::Trouble(why) | Self::Abort(why) => f.write_str(why),
         }
     }
@@ -173,6 +189,8 @@ pub struct Record {
     pub deal: Deal,
     /// Why the attempt before this one was void, unless for a proposal or a new leader.
     pub cause: Option<Cause>,
+    /// See [`Self::must_replay`].
+    pub dispute: Dispute,
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
@@ -216,6 +234,23 @@ impl Record {
     /// How many members took part in the last agreed step.
     pub fn veteran_count(&self) -> usize {
         self.membership.len().saturating_sub(self.newcomers.len())
+    }
+
+    /// Whether a worker that has computed the last agreed step must load the state again. Its result is disputed, and
+    /// neither a saved hash nor a comparison of veterans can say who was right, so only a replay is believed.
+    pub fn must_replay(&self) -> bool {
+        let is_undecided = match self.dispute {
+            Dispute::None => false,
+            Dispute::Open => self.veteran_count() < 2,
+            Dispute::Settled => self.veteran_count() == 0,
+        };
+        is_undecided && self.hash_after(self.agreed).is_none()
+    }
+
+    /// Whether spares are to hash the result of the last agreed step, since no other member ever can.
+    pub fn is_checked_by_spares(&self) -> bool {
+        let is_alone = self.limits.max_workers == 1 && self.veteran_count() == 1;
+        is_alone && self.dispute == Dispute::None && self.hash_after(self.agreed).is_none()
     }
 
     pub fn can_step(&self) -> bool {
@@ -337,6 +372,7 @@ impl Record {
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
         self.pending.push_back(step.clone());
+        self.dispute = Dispute::None;
         self.newcomers.clear();
         self.deal.hands.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
@@ -357,6 +393,11 @@ impl Record {
         self.deal = Deal::new(&self.cursor, self.pace, &members);
         self.deserted &= !(self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()));
         self.attempt = self.head;
+        match cause {
+            Some(Cause::Dispute) => self.dispute = Dispute::Open,
+            Some(Cause::Settlement) => self.dispute = Dispute::Settled,
+            _ => {}
+        }
         self.cause = cause;
     }
 

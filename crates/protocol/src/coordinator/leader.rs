@@ -29,7 +29,7 @@ use crate::membership::Proposal;
 use crate::message::{Report, Rest, ToHost, ToLeader};
 use crate::mismatch::Mismatch;
 use crate::plan::Plan;
-use crate::record::{Body, Cause, Entry};
+use crate::record::{Body, Cause, Dispute, Entry};
 use crate::saved::AgreedStep;
 use crate::status::StepTimes;
 use crate::trace::{Trace, Traces};
@@ -56,6 +56,8 @@ pub struct Leader {
     blocked_since: Option<Time>,
     inquest: Inquest,
     result_hashes: ResultHashes,
+    /// What [`crate::record::Record::must_replay`] said after the last entry.
+    must_replay: bool,
     pub replays: Replays,
     pub liveness: Liveness,
     pub troubles: Troubles,
@@ -86,6 +88,7 @@ impl Leader {
             inquest: Inquest::default(),
             liveness: Liveness::new(began, cx.now),
             result_hashes: ResultHashes::default(),
+            must_replay: cx.record.must_replay(),
             replays: Replays::default(),
             troubles: Troubles::default(),
             admission: Admission::default(),
@@ -158,7 +161,9 @@ impl Leader {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
-            ToLeader::Hashed { attempt, audit } => self.result_hashes.handle_hashed(cx, attempt, audit),
+            ToLeader::Hashed { attempt, audit, replays } => {
+                self.result_hashes.handle_hashed(cx, attempt, audit, replays)
+            }
         }
     }
 
@@ -217,8 +222,11 @@ impl Leader {
             }
         }
         self.durability.handle_tick(cx, &mut self.snapshots);
-        let (hash, reported) = (self.newest_result_hash(cx), &self.result_hashes);
-        self.snapshots.handle_tick(cx, hash, reported, self.durability.is_held_back);
+        let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
+        if !(is_in_doubt && self.is_saving_newest(cx)) {
+            let hash = self.newest_result_hash(cx);
+            self.snapshots.handle_tick(cx, hash, &self.result_hashes, self.durability.is_held_back);
+        }
         if cx.record.commit.snapshot.is_none() {
             self.snapshots.found(cx);
         }
@@ -246,13 +254,17 @@ impl Leader {
         }
     }
 
+    fn is_saving_newest(&self, cx: &Context) -> bool {
+        self.snapshots.step() == Some(cx.record.agreed)
+    }
+
     /// The members' hash of the newest step's result, from their reports or from the open attempt.
     fn newest_result_hash(&mut self, cx: &Context) -> Option<u64> {
         let agreed = match self.negotiation.as_ref().and_then(|negotiation| negotiation.finding.as_ref()) {
             Some(Finding::Agreed(hash)) => Some(*hash),
             _ => None,
         };
-        self.result_hashes.known(&cx.record).or(agreed)
+        self.result_hashes.known(cx).or(agreed)
     }
 
     fn take_census(&self, cx: &Context) -> Census {
@@ -320,7 +332,10 @@ impl Leader {
     /// The next entry, if one is due. Anything that costs a look at every host is left for ticks.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
         // Before any removal, since a lone member's hash counts only while it is one.
-        if let Some(hash) = self.result_hashes.decide(cx, tick, self.snapshots.step() == Some(cx.record.agreed)) {
+        if self.result_hashes.is_dispute_due(cx, tick) {
+            return Some(Body::Retry { cause: Cause::Dispute, proposal: None });
+        }
+        if let Some(hash) = self.result_hashes.decide(cx, self.is_saving_newest(cx)) {
             self.durability.save_result_hash(hash);
         }
         if let Some(body) = self.durability.decide(cx, &self.snapshots) {
@@ -362,13 +377,6 @@ impl Leader {
         if let Some(mismatch) = self.inquest.mismatch.take() {
             return Some(self.pronounce(cx, mismatch));
         }
-        let findings = [self.snapshots.finding.as_ref(), self.negotiation.as_ref().and_then(|it| it.finding.as_ref())];
-        if findings.iter().any(|finding| matches!(finding, Some(Finding::Drifted(_)))) {
-            self.result_hashes.handle_drift_found();
-        }
-        if let Some(disputed) = self.result_hashes.disputed(&cx.record) {
-            return Some(Body::Propose(reload_all(cx, &[disputed])));
-        }
         if let Some(body) = self.snapshots.finding.take().and_then(|finding| heal_after_snapshot(cx, &finding)) {
             return Some(body);
         }
@@ -376,10 +384,17 @@ impl Leader {
         let retry = |cause| Some(Body::Retry { cause, proposal: None });
         match &negotiation.finding {
             Some(Finding::Disputed) => return retry(Cause::Audit),
+            Some(Finding::Drifted(workers))
+                if cx.record.dispute == Dispute::Open
+                    && let Some(hash) = negotiation.audit.confirmed_without(workers) =>
+            {
+                self.result_hashes.handle_settled(&cx.record, hash);
+                return Some(Body::Retry { cause: Cause::Settlement, proposal: Some(heal(cx, workers)) });
+            }
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
             Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
             Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
-            _ if !negotiation.is_voted() => return None,
+            _ if !negotiation.is_voted() || self.result_hashes.awaits_spare(cx) => return None,
             _ => {}
         }
         let Some(step) = negotiation.step(cx) else {
@@ -532,6 +547,11 @@ impl Leader {
             Body::LaterPieces(_) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
+        // The workers that a snapshot was ordered from are about to drop their states.
+        let must_replay = cx.record.must_replay();
+        if !std::mem::replace(&mut self.must_replay, must_replay) && must_replay && self.is_saving_newest(cx) {
+            self.snapshots.cancel(cx);
+        }
         if cx.record.attempt == cx.record.head {
             self.durability.segments.forget_after(cx.record.agreed);
             self.catalogue.next_attempt();
@@ -548,7 +568,7 @@ impl Leader {
         match body {
             Body::Agree { step, .. } => self.durability.handle_agreed(cx, &step),
             Body::Commit(_) => self.durability.handle_recorded(cx),
-            Body::Propose(_) => self.snapshots.order_from_successors(cx),
+            Body::Propose(_) | Body::Retry { cause: Cause::Settlement, .. } => self.snapshots.order_from_successors(cx),
             _ => {}
         }
     }

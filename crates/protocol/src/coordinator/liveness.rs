@@ -30,6 +30,8 @@ const LONGEST_GATHERING: Duration = ms(400);
 /// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
 const DOUBLINGS_FOR_SAMPLES: u32 = 2;
 const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
+/// The longest that the job waits for its last veteran to replay a disputed step.
+const LONGEST_REPLAY: Duration = ms(300_000);
 /// How long removals are held against anyone.
 const MEMORY: Duration = ms(30_000);
 
@@ -202,7 +204,18 @@ impl Liveness {
 
     /// How long most members may wait for one that is awake.
     pub fn lateness(cx: &Context) -> Duration {
-        (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1).max(cx.config.patience.unwrap_or_default())
+        Self::usual_lateness(cx).max(cx.config.patience.unwrap_or_default())
+    }
+
+    /// The same without `--patience`.
+    pub fn usual_lateness(cx: &Context) -> Duration {
+        (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1)
+    }
+
+    /// Whether the last veteran is loading the state again after a dispute. Whoever took its place would be believed
+    /// without it, so it is given far longer than a step.
+    fn awaits_replay(&self, cx: &Context) -> bool {
+        cx.record.must_replay() && cx.record.veteran_count() == 1 && cx.since(self.step_began.1) < LONGEST_REPLAY
     }
 
     /// Members that are gone for certain.
@@ -398,7 +411,8 @@ impl Liveness {
             let waiting = activities(cx, crew).filter(|(_, activity)| *activity == Activity::Waiting);
             self.last_waiting.extend(waiting.map(|(worker, _)| (worker, cx.now)));
         }
-        if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members {
+        if waited < limit || cx.record.typical_ms == 0 || cx.record.newcomers.len() == members || self.awaits_replay(cx)
+        {
             return;
         }
         let mut late = Vec::new();
@@ -468,7 +482,7 @@ impl Liveness {
 
     fn is_overdue(&self, cx: &Context) -> bool {
         let limit = (ms(cx.record.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(Self::lateness(cx));
-        self.step_began.0 == cx.record.agreed && cx.since(self.step_began.1) >= limit
+        self.step_began.0 == cx.record.agreed && cx.since(self.step_began.1) >= limit && !self.awaits_replay(cx)
     }
 
     /// The learners that could be admitted now.

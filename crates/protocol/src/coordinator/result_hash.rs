@@ -1,92 +1,142 @@
 //! The hash of the newest step's result, as its members report it right after `apply`. The next step is judged by it,
 //! and it is saved if that step is not about to save it. See journal/state-hash.md.
+//!
+//! | the reports | what follows |
+//! | --- | --- |
+//! | agree, two on each block | the hash is known |
+//! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
+//! | of the only veteran | it is known, unless there is a dispute |
+//! | the same under `--max-workers 1`, while a spare follows | it waits a while for that spare's hash |
+//! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Context;
+use super::durability::Protection;
+use super::liveness::Liveness;
 use crate::audit::Audit;
 use crate::clock::ms;
 use crate::commit::ResultHash;
-use crate::record::{Cause, Record};
-use crate::{AttemptId, Epoch, Time, WorkerId};
+use crate::record::{Cause, Dispute, Record};
+use crate::{AttemptId, Time};
 
 /// How long the hash waits for the next step, which would save it without a commit record of its own.
 const SAVE_AFTER: Duration = ms(500);
 
-/// The hashes that members have reported of one agreed attempt's result.
+/// The hashes that workers have reported of one agreed attempt's result.
 #[derive(Clone, Debug, Default)]
 pub struct ResultHashes {
     attempt: AttemptId,
     /// When the first arrived.
     since: Time,
+    /// Of those who took part in the step, and may have gone since.
     audit: Audit,
-    /// The part of `audit` that is from those who took part in the step, and may have gone since.
-    participants: Audit,
-    /// The epoch in which they were last added up, unless some have arrived since.
-    added_in: Option<Epoch>,
+    /// Of spares.
+    replays: BTreeSet<u64>,
+    /// The attempt that was open when they were last added up, unless some have arrived since.
+    added_in: Option<AttemptId>,
     /// It stays when members go, since a lone member's hash counts only while it is one.
     confirmed: Option<u64>,
-    has_found_drift: bool,
+    /// Two differ, and the ledger has yet to say so.
+    is_dispute_due: bool,
 }
 
 impl ResultHashes {
-    pub fn handle_hashed(&mut self, cx: &Context, attempt: AttemptId, audit: Audit) {
+    pub fn handle_hashed(&mut self, cx: &Context, attempt: AttemptId, audit: Audit, replays: BTreeSet<u64>) {
         if attempt != cx.record.last_agreed {
             return;
         }
         if attempt != self.attempt {
-            *self = Self { attempt, since: cx.now, ..Self::default() };
+            *self = Self { attempt, ..Self::default() };
         }
-        self.participants.merge(audit.of_veterans(&cx.record));
+        if self.audit.is_empty() {
+            self.since = cx.now;
+        }
         self.audit.merge(audit);
+        self.replays.extend(replays);
         self.added_in = None;
     }
 
-    /// A step or a snapshot has found who has drifted, which settles any dispute.
-    pub fn handle_drift_found(&mut self) {
-        self.participants = Audit::default();
-        self.has_found_drift = true;
+    /// The members' whole hashes in the open attempt have shown which result is right.
+    pub fn handle_settled(&mut self, record: &Record, hash: u64) {
+        if self.attempt != record.last_agreed {
+            *self = Self { attempt: record.last_agreed, ..Self::default() };
+        }
+        self.confirmed = Some(hash);
     }
 
     fn is_wanted(&self, record: &Record) -> bool {
         self.attempt == record.last_agreed && record.hash_after(record.agreed).is_none()
     }
 
-    /// The last member of the step, with its hash, if those who have gone had another result. No later step could show
-    /// who was right, so it must load the state again.
-    pub fn disputed(&self, record: &Record) -> Option<(WorkerId, u64)> {
-        self.participants.disputed_veteran(record).filter(|_| self.is_wanted(record))
-    }
-
-    /// The hash that the state before the open attempt must have, if it is saved or enough members have reported it.
-    pub fn known(&mut self, record: &Record) -> Option<u64> {
-        if !self.is_wanted(record) {
-            return record.hash_after(record.agreed);
+    /// This costs a look at every member, so it is not done for every report.
+    fn add_up(&mut self, cx: &Context) {
+        let record = &cx.record;
+        if self.added_in.replace(record.attempt) == Some(record.attempt) {
+            return;
         }
-        let is_stale = self.added_in.replace(record.epoch()) != Some(record.epoch());
-        if is_stale && self.confirmed.is_none() && self.disputed(record).is_none() {
+        self.is_dispute_due =
+            record.dispute == Dispute::None && (self.audit.is_contradictory() || self.do_spares_object(cx));
+        if self.is_dispute_due {
+            self.confirmed = None;
+        } else if self.confirmed.is_none() {
             // One that was removed may have drifted. The next step would not ask it either.
             self.confirmed = self.audit.confirmed(record).or_else(|| self.audit.of_veterans(record).confirmed(record));
         }
+    }
+
+    /// A spare may have another program, so its word must not cost the job its only copy of the state.
+    fn do_spares_object(&self, cx: &Context) -> bool {
+        let is_contradicted = |own: u64| !self.replays.is_empty() && !self.replays.contains(&own);
+        cx.record.is_checked_by_spares()
+            && self.audit.sum().is_some_and(is_contradicted)
+            && Protection::of(cx).allows_commit(cx)
+    }
+
+    /// Whether nothing may rest on the member's hash yet: no step, no snapshot and no commit record.
+    pub fn awaits_spare(&self, cx: &Context) -> bool {
+        let is_alone = self.is_wanted(&cx.record) && cx.record.is_checked_by_spares() && self.replays.is_empty();
+        is_alone
+            && cx.since(self.since) < Liveness::usual_lateness(cx)
+            && cx.fleet.awake(cx.now).any(|(_, roster)| !roster.candidates.is_empty())
+    }
+
+    /// Whether a dispute must go into the ledger before anything else does. `is_urgent`: the reports are looked at even
+    /// if some are missing.
+    pub fn is_dispute_due(&mut self, cx: &Context, is_urgent: bool) -> bool {
+        if !self.is_wanted(&cx.record) {
+            return false;
+        }
+        if is_urgent || self.audit.len() >= cx.record.veteran_count() {
+            self.add_up(cx);
+        }
+        self.is_dispute_due
+    }
+
+    /// The hash that the state before the open attempt must have, if it is saved or enough members have reported it.
+    pub fn known(&mut self, cx: &Context) -> Option<u64> {
+        if !self.is_wanted(&cx.record) {
+            return cx.record.hash_after(cx.record.agreed);
+        }
+        self.add_up(cx);
         self.confirmed
     }
 
     /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.
     pub fn unconfirmed(&self, record: &Record) -> Option<u64> {
-        self.is_wanted(record).then(|| self.audit.sum().or_else(|| self.audit.of_veterans(record).sum()))?
+        let is_usable = self.is_wanted(record) && !record.must_replay();
+        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(record).sum()))?
     }
 
     /// The hash to save, if that is due. `is_in_snapshot`: a snapshot of the newest step is being taken.
-    pub fn decide(&mut self, cx: &Context, tick: bool, is_in_snapshot: bool) -> Option<ResultHash> {
+    pub fn decide(&self, cx: &Context, is_in_snapshot: bool) -> Option<ResultHash> {
         let record = &cx.record;
-        // Adding them up costs a look at every member.
-        if !self.is_wanted(record) || !(tick || self.audit.len() >= record.veteran_count()) {
-            return None;
-        }
-        let hash = self.known(record)?;
+        let hash = self.confirmed.filter(|_| self.is_wanted(record) && !self.awaits_spare(cx))?;
         // A replay of the first step after a snapshot has no earlier result to test `apply` on.
         let follows_snapshot = record.commit.snapshot.as_ref().is_some_and(|it| it.step.next() == record.agreed);
-        let is_awaited = self.has_found_drift || record.cause == Some(Cause::Audit) || record.veteran_count() == 0;
+        let is_awaited =
+            record.dispute != Dispute::None || record.cause == Some(Cause::Audit) || record.veteran_count() == 0;
         let is_late = cx.since(self.since) >= SAVE_AFTER || !record.can_step();
         (follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })

@@ -288,7 +288,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => {
-                self.for_workers(&[serial], |worker| worker.handle_tie(step, hash));
+                self.for_workers(&[serial], |worker| worker.handle_tie(step, Some(hash)));
                 self.cx.tell(serial, ToWorker::Drifted);
             }
             ToHost::StateChanged(serials) => {

@@ -1,5 +1,7 @@
 //! The workers' hashes of the newest step's result, on their way to the leader. See journal/state-hash.md.
 
+use std::collections::BTreeSet;
+
 use super::Context;
 use crate::audit::{Audit, Hashes};
 use crate::message::ToLeader;
@@ -10,19 +12,39 @@ use crate::{AttemptId, Serial, WorkerId};
 pub struct ResultHashes {
     attempt: AttemptId,
     audit: Audit,
+    replays: BTreeSet<u64>,
     is_sent: bool,
 }
 
 impl ResultHashes {
     pub fn handle_hashed(&mut self, cx: &Context, serial: Serial, attempt: AttemptId, hashes: Hashes) {
+        if self.accepts(cx, attempt) {
+            self.audit.add(WorkerId { host: cx.id(), serial }, hashes);
+        }
+    }
+
+    pub fn handle_replayed(&mut self, cx: &Context, attempt: AttemptId, hash: u64) {
+        if self.accepts(cx, attempt) {
+            self.replays.insert(hash);
+        }
+    }
+
+    /// Whether a hash of this attempt's result is of use. If so, a report is due.
+    fn accepts(&mut self, cx: &Context, attempt: AttemptId) -> bool {
         if attempt != cx.record.last_agreed {
-            return;
+            return false;
         }
         if attempt != self.attempt {
             *self = Self { attempt, ..Self::default() };
         }
-        self.audit.add(WorkerId { host: cx.id(), serial }, hashes);
         self.is_sent = false;
+        true
+    }
+
+    /// The worker's hash of the newest result, if it has hashed all of that.
+    pub fn whole_hash_of(&self, cx: &Context, serial: Serial) -> Option<u64> {
+        let hashes = self.audit.get(WorkerId { host: cx.id(), serial });
+        hashes.filter(|_| self.attempt == cx.record.last_agreed)?.whole()
     }
 
     /// How many workers have hashed the result.
@@ -38,9 +60,14 @@ impl ResultHashes {
     pub fn report(&mut self, cx: &mut Context) {
         let record = &cx.record;
         let is_wanted = || self.attempt == record.last_agreed && record.hash_after(record.agreed).is_none();
-        if !self.is_sent && !self.audit.is_empty() && cx.leader.is_some() && is_wanted() {
+        let has_any = !self.audit.is_empty() || !self.replays.is_empty();
+        if has_any && !self.is_sent && cx.leader.is_some() && is_wanted() {
             self.is_sent = true;
-            cx.send(ToLeader::Hashed { attempt: self.attempt, audit: self.audit.clone() });
+            cx.send(ToLeader::Hashed {
+                attempt: self.attempt,
+                audit: self.audit.clone(),
+                replays: self.replays.clone(),
+            });
         }
     }
 }

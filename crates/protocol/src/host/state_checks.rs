@@ -63,6 +63,7 @@ struct Tie {
 
 impl StateChecks {
     /// Whether the worker is to hash its state as it replays `step`. `newest` is the last step that it can be given.
+    /// `is_awaited`: it is a member, or a spare that reports.
     ///
     /// | case | hash |
     /// | --- | --- |
@@ -71,9 +72,10 @@ impl StateChecks {
     /// | the first time that this replay reaches the newest step | yes |
     /// | no member has the state to compare with | yes |
     /// | it has been admitted, and computes the next step | yes |
+    /// | it is a spare that reports the result's hash | yes |
     /// | it is the job's last step | yes |
     /// | otherwise, so while it follows the members | as often as it can afford |
-    pub fn replays(&mut self, record: &Record, step: Step, newest: Step, is_member: bool) -> bool {
+    pub fn replays(&mut self, record: &Record, step: Step, newest: Step, is_awaited: bool) -> bool {
         let state_bytes = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
         let is_affordable = |last: Step| {
             let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(record.typical_ms.into());
@@ -82,7 +84,7 @@ impl StateChecks {
         let has_veterans = record.membership.len() > record.newcomers.len();
         let is_last = step == record.agreed && record.is_over();
         let is_due =
-            step == newest && (!has_veterans || is_member || is_last || self.compared.is_none_or(is_affordable));
+            step == newest && (!has_veterans || is_awaited || is_last || self.compared.is_none_or(is_affordable));
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
         (self.is_deferred, self.has_replayed, self.verification) = (step < newest && !is_due, true, None);
         self.has_skipped |= !is_due;

@@ -414,12 +414,16 @@ impl<B> Worker<B> {
                 self.replica.load(process, step, model, image, healing)?;
                 self.receipts.handle_loaded();
             }
-            ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds } if !self.replica.is_wrong() => {
+            ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds } if !self.replica.is_wrong() => {
                 self.offer = None;
                 let results = StepResults { attempt, step, epoch, rounds, replayed: true };
                 // The state at the end of the loop is the user's result, whatever steps the job has taken since.
                 let compares = hash_now || self.until == Some(step) || self.catch_up_to == Some(step);
                 if self.replica.replay(process, results, compares.then_some(saved))? {
+                    if reports {
+                        let hash = process.hash_state()?;
+                        process.send(ToAgent::Replayed { attempt, hash })?;
+                    }
                     self.report_position(process)?;
                 } else {
                     process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;

@@ -117,7 +117,7 @@ impl Proof {
                 finding => return Verdict::Drifted(finding),
             }
         }
-        match (known.or_else(|| self.audit.unanimous()), copied) {
+        match (known.or_else(|| self.audit.unanimous(record)), copied) {
             (None, _) => Verdict::Unsettled,
             (Some(_), Copied::Partly) => Verdict::Pending,
             (Some(result), Copied::Wholly(hash)) if hash == result => {

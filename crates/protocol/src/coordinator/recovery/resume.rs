@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::commit::CommitRecord;
 use crate::membership::Membership;
-use crate::record::Record;
+use crate::record::{Dispute, Record};
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Step};
 
@@ -50,6 +50,7 @@ pub fn resume(
         disband(&mut state);
         state.farewells.clear();
         (state.finished, state.closed, state.deserted) = (false, false, false);
+        state.dispute = Dispute::None;
         state.agreed = agreed;
         state.last_agreed = steps.last().map_or(position.attempt, |last| last.attempt);
         state.cursor = steps.last().map_or(position.cursor, |last| last.cursor.clone());

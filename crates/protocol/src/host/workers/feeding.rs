@@ -46,16 +46,18 @@ impl Worker {
         let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
         let saved = cx.record.hash_after(step).map_or(SavedHash::Before(state_hash), SavedHash::After);
+        let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+        let reports = !took_part && !is_member && step == cx.record.agreed && cx.record.is_checked_by_spares();
         let hash_now = if took_part {
             self.checks.handle_took_part();
             false
         } else {
-            let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
-            self.checks.replays(&cx.record, step, cx.released(), is_member)
+            self.checks.replays(&cx.record, step, cx.released(), is_member || reports)
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
-        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, rounds });
+        cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds });
+        self.computed = took_part.then_some(attempt);
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         if took_part {
             self.reached = step;
@@ -67,7 +69,7 @@ impl Worker {
 
 impl Host {
     pub(super) fn feed(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
-        let Self { cx, supply, .. } = self;
+        let Self { cx, supply, result_hashes, .. } = self;
         worker.confirm(cx, serial, worker.given.unwrap_or_default());
         worker.checks.settle_tie(&cx.record);
         if let Some(why) = worker.checks.verdict() {
@@ -84,6 +86,11 @@ impl Host {
             if worker.going && is_last {
                 worker.end(cx, serial, Ending::Preempted);
             }
+        }
+        if worker.computed == Some(cx.record.last_agreed) && worker.opened.is_none() && cx.record.must_replay() {
+            // It stays a member, or a spare with another program could take its place and be believed.
+            worker.handle_tie(cx.record.agreed, result_hashes.whole_hash_of(cx, serial));
+            cx.tell(serial, ToWorker::Drifted);
         }
         let is_awaited = worker.sent.is_some_and(|sent| worker.reached < sent || !worker.present);
         worker.catch_up.watch(cx.now, is_awaited && !member && worker.rest.is_none());

@@ -41,6 +41,8 @@ pub struct Worker {
     /// It is in its loop.
     present: bool,
     healing: bool,
+    /// Its state is the result of this attempt, in which it took part.
+    computed: Option<AttemptId>,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -111,8 +113,11 @@ impl Worker {
         self.forget_state();
     }
 
-    pub fn handle_tie(&mut self, step: Step, hash: u64) {
-        if !std::mem::replace(&mut self.healing, true) {
+    /// Without the `hash` of its whole state, nothing can show later whether this worker had drifted.
+    pub fn handle_tie(&mut self, step: Step, hash: Option<u64>) {
+        if !std::mem::replace(&mut self.healing, true)
+            && let Some(hash) = hash
+        {
             self.checks.handle_tied(step, hash);
         }
         self.forget_state();
@@ -120,7 +125,7 @@ impl Worker {
 
     pub fn forget_state(&mut self) {
         self.has_lost_initial_state |= self.sent.is_some();
-        (self.sent, self.candidate) = (None, false);
+        (self.sent, self.candidate, self.computed) = (None, false, None);
     }
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
@@ -260,6 +265,7 @@ impl Host {
                 }
                 return;
             }
+            ToAgent::Replayed { attempt, hash } => self.result_hashes.handle_replayed(cx, attempt, hash),
             ToAgent::Flush => {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
                 cx.send(ToLeader::Flush);
