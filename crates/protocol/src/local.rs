@@ -228,6 +228,10 @@ pub enum ToWorker<B> {
     CatchUp(Step),
     /// Its loop has changed the state outside `apply`, and gets an error. If it goes on, a `Load` follows.
     StateChanged,
+    /// See [`crate::message::ToHost::SnapshotFailed`].
+    SnapshotFailed {
+        is_unproved: bool,
+    },
 }
 
 /// Where a job has finished, or was deserted.
@@ -301,6 +305,7 @@ impl<B> ToWorker<B> {
             Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
+            Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },
             Self::StateChanged => ToWorker::StateChanged,
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })

@@ -616,6 +616,11 @@ pub enum ToHost {
     },
     /// These workers' loops have changed the state outside `apply`, so they get an error.
     StateChanged(Vec<Serial>),
+    /// Commits wait for a snapshot, and the last was given up for a reason that a loop in `flush` may be. It was copied
+    /// but `is_unproved`, or else some workers did not answer.
+    SnapshotFailed {
+        is_unproved: bool,
+    },
     /// These workers must go for good.
     Evict(Vec<Serial>),
     /// Offer no candidates until this peer answers or is no longer a member.

@@ -201,7 +201,7 @@ impl<R: Replica> Job<R> {
 
     fn end_loop(&mut self) -> Result<(), Error> {
         self.abandon()?;
-        self.flush()?;
+        self.wait_with_receipts("its steps to be saved", Worker::poll_last_flush)?;
         if self.process.state.is_changed() {
             tell_user(&format!(
                 "warning: the state of worker {} was changed after the loop, or was borrowed when that ended, so it saves \

@@ -296,6 +296,9 @@ impl Host {
                 self.for_workers(&serials, Worker::heal);
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged));
             }
+            ToHost::SnapshotFailed { is_unproved } => {
+                self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
+            }
             ToHost::Evict(serials) => self.for_workers(&serials, |worker| worker.going = true),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);

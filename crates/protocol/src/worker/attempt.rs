@@ -295,6 +295,8 @@ impl<B> Worker<B> {
                 let AttemptStart { attempt, step, epoch, rank, .. } = start;
                 let results = StepResults { attempt, step, epoch, rounds, replayed: false };
                 let duty = Duty::Share { member: rank.0, members: members.len() as u32 };
+                // The members have agreed on this state, whatever was said of it before.
+                self.has_drifted = false;
                 self.replica.commit(process, results, duty)?;
                 if matches!(phase, Phase::Closed { last: true, .. }) && process.has_notice() {
                     self.ending = Some(Ending::Preempted);

@@ -78,6 +78,8 @@ pub struct Worker<B> {
     receipts: Receipts,
     /// The agent has been told that the worker waits for the commit of this step.
     flush_reported: Option<Step>,
+    /// The job has found the state wrong, and no other has been loaded since.
+    has_drifted: bool,
     presence: Presence,
     /// The members of the newest epoch that the worker has been told of, in rank order.
     members: Arc<[WorkerId]>,
@@ -110,6 +112,7 @@ impl<B> Default for Worker<B> {
             replica: Replica::default(),
             receipts: Receipts::default(),
             flush_reported: None,
+            has_drifted: false,
             presence: Presence::Unconfirmed,
             members: Arc::default(),
             offer: None,
@@ -174,7 +177,37 @@ impl<B> Worker<B> {
 
     /// Waits until everything in the worker's state is committed or given up. Returns `false` if a step that it had
     /// applied has been given up since the last flush, or is still in its state, or if the state has never been the job's.
+    ///
+    /// It also returns `false`, without waiting any longer, if the state must be loaded again or the commit waits for a
+    /// snapshot that can't be taken in a flush. Only the loop can help with those, by asking for a step.
     pub fn poll_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
+        let polled = self.poll_last_flush(process)?;
+        if self.must_reload() || (polled.is_pending() && self.is_in_the_way_of_a_snapshot()) {
+            self.inbox.retain(|message| !matches!(message, ToWorker::SnapshotFailed { .. }));
+            self.presence.unconfirm();
+            return Ok(Poll::Ready(false));
+        }
+        Ok(polled)
+    }
+
+    /// Whether the job has found the state wrong, or the worker itself has.
+    fn must_reload(&self) -> bool {
+        let is_told = self.has_drifted || self.inbox.iter().any(|message| matches!(message, ToWorker::Drifted));
+        is_told || (self.replica.is_wrong() && !self.replica.is_given_up())
+    }
+
+    /// A flush leaves a snapshot's task in the inbox only if the loop is seen to have the state borrowed.
+    fn is_in_the_way_of_a_snapshot(&self) -> bool {
+        let has_put_off = || self.inbox.iter().any(|message| matches!(message, ToWorker::Chore(_)));
+        let is_about_us = |message: &ToWorker<B>| match message {
+            ToWorker::SnapshotFailed { is_unproved } => *is_unproved || has_put_off(),
+            _ => false,
+        };
+        self.inbox.iter().any(is_about_us)
+    }
+
+    /// The flush of a worker that is about to leave. It will ask for no step, so it waits as long as it takes.
+    pub fn poll_last_flush<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<bool>, P::Error> {
         self.replica.set_may_be_borrowed(true);
         if self.poll_committed(process)?.is_pending() {
             return Ok(Poll::Pending);
@@ -202,7 +235,7 @@ impl<B> Worker<B> {
             ToWorker::Verify { step, .. } => *step <= applied,
             other => matches!(other, ToWorker::Chore(_)),
         };
-        let does_chores = self.inbox.iter().any(is_chore) && process.may_read_state();
+        let does_chores = self.inbox.iter().any(is_chore) && !self.must_reload() && process.may_read_state();
         let is_due =
             |message: &ToWorker<B>| (does_chores && is_chore(message)) || matches!(message, ToWorker::Holdup(_));
         while let Some(message) = self.inbox.iter().position(is_due).and_then(|at| self.inbox.remove(at)) {
@@ -271,11 +304,18 @@ impl<B> Worker<B> {
         self.catch_up_to.take_if(|_| self.replica.is_wrong() || self.offer.is_some());
         self.until = until;
         self.ended = None;
-        let is_the_jobs = !self.replica.is_wrong() && !self.replica.is_initial();
+        let must_reload = self.must_reload();
+        // The host says again that the job is over, once this worker has its state.
+        self.ending.take_if(|ending| must_reload && *ending != Ending::Preempted);
+        let is_the_jobs = !must_reload && !self.replica.is_wrong() && !self.replica.is_initial();
         let done = is_the_jobs && until.is_some_and(|until| self.applied() >= until);
         let done = done && self.catch_up_to <= Some(self.applied());
         if let Some(ending) = self.ending.or(done.then_some(Ending::Finished)) {
-            if self.poll_committed(process)?.is_pending() {
+            let polled = self.poll_committed(process)?;
+            if ending != Ending::Preempted && self.must_reload() {
+                return Ok(Next::Progress);
+            }
+            if polled.is_pending() {
                 return Ok(Next::Pending);
             }
             // Only a notice is for good. After the others have finished, a new loop starts the job again.
@@ -394,7 +434,8 @@ impl<B> Worker<B> {
     }
 
     fn report_position<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
-        self.presence = Presence::InLoop;
+        // The agent takes this for the end of any flush.
+        (self.presence, self.flush_reported) = (Presence::InLoop, None);
         process.send(ToAgent::Reached(self.applied()))
     }
 
@@ -413,6 +454,7 @@ impl<B> Worker<B> {
                 self.presence.unconfirm();
                 self.replica.load(process, step, model, image, healing)?;
                 self.receipts.handle_loaded();
+                self.has_drifted = false;
             }
             ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds } if !self.replica.is_wrong() => {
                 self.offer = None;
@@ -468,6 +510,7 @@ impl<B> Worker<B> {
                 process.note_missed_end(end, self.applied());
             }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
+            ToWorker::Drifted => self.has_drifted = true,
             ToWorker::StateChanged => return Err(Error::StateChanged { after: self.applied() }.into()),
             ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),
             // The rest concern an attempt that is over, or a state that is wrong.

@@ -88,6 +88,11 @@ impl Proof {
         was_awaited
     }
 
+    /// Whether this finding is against every worker that has answered, and the loops of all may have had the state borrowed.
+    pub fn may_all_have_borrowed(&self, finding: &Finding) -> bool {
+        self.unborrowed.is_empty() && matches!(finding, Finding::Drifted(workers) if workers.len() == self.audit.len())
+    }
+
     /// What the next step would find wrong with these hashes, if they are those of all members.
     pub fn disagreement(&self, record: &Record) -> Option<Finding> {
         let finding = self.audit.is_of_members(record).then(|| self.audit.judge(record));

@@ -110,7 +110,7 @@ impl Worker {
         if !std::mem::replace(&mut self.healing, true) {
             self.checks.handle_drifted();
         }
-        self.forget_state();
+        self.reload();
     }
 
     /// Without the `hash` of its whole state, nothing can show later whether this worker had drifted.
@@ -120,6 +120,12 @@ impl Worker {
         {
             self.checks.handle_tied(step, hash);
         }
+        self.reload();
+    }
+
+    /// A worker whose state is wrong ignores any word that the job is over, and is told again once it has the job's.
+    fn reload(&mut self) {
+        self.ended &= self.going || self.given_up;
         self.forget_state();
     }
 
@@ -143,7 +149,7 @@ impl Worker {
     }
 
     /// Whether it is in a flush that has yet to return.
-    pub(super) fn waits_for_commit(&self) -> bool {
+    pub fn waits_for_commit(&self) -> bool {
         self.is_flushing && self.reached > self.confirmed
     }
 
@@ -248,7 +254,7 @@ impl Host {
             }
             ToAgent::Reached(step) => {
                 worker.stop_resting();
-                (worker.reached, worker.present) = (step, true);
+                (worker.reached, worker.present, worker.is_flushing) = (step, true, false);
                 worker.catch_up.handle_reached(cx, step);
                 self.failed_replays.handle_reached(step);
             }

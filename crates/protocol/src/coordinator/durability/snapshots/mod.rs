@@ -22,7 +22,7 @@ use crate::commit::NewSnapshot;
 use crate::coordinator::result_hash::ResultHashes;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
-use crate::message::SnapshotReport;
+use crate::message::{SnapshotReport, ToHost};
 use crate::saved::Manifest;
 use crate::transfer::{FetchFailure, STALL};
 use crate::{HostId, Step, Time};
@@ -63,6 +63,8 @@ pub struct Snapshots {
     must_find_drift: bool,
     /// The last one that was begun has been given up because the state may have been borrowed.
     pub was_unprovable: bool,
+    /// Flushes have been ended since the last one was saved, so that the loops come back with the state put right.
+    has_ended_flushes: bool,
     /// Since when the last snapshot has waited for more workers to replay its step.
     gathering: Option<Time>,
     pub state_bytes: u64,
@@ -125,6 +127,10 @@ impl Snapshots {
     /// Called when a step is agreed, before it is announced, so that workers copy their slices while they compute.
     /// `protection` is as it was just before, if the entry changed no membership.
     pub fn consider(&mut self, cx: &mut Context, protection: Option<Protection>) {
+        // The loops would be in their next flush before a pause was over.
+        if self.has_ended_flushes && !self.is_taking() {
+            return self.order_last(cx);
+        }
         if self.is_taking() || cx.since(self.ended) < BREATHER {
             return;
         }
@@ -262,6 +268,14 @@ impl Snapshots {
         let newest = NewestResult { hash: newest_hash, unconfirmed, comparison: Comparison::of(cx), is_held_back };
         let outcome = taking.advance(cx, newest, patience);
         self.was_unprovable = outcome == Err(Failure::MayBeBorrowed);
+        // Only workers that load the state again can follow a finding, and theirs may be the job's last copies.
+        let is_second_chance_due = matches!(&outcome, Err(Failure::Drifted(finding))
+            if is_held_back && !self.has_ended_flushes && taking.may_all_have_borrowed(finding));
+        let is_unproved = self.was_unprovable || is_second_chance_due;
+        if is_held_back && (is_unproved || outcome == Err(Failure::Unanswered)) {
+            self.has_ended_flushes = true;
+            cx.send_to_all(ToHost::SnapshotFailed { is_unproved });
+        }
         let why = match outcome {
             Ok(()) => return,
             Err(Failure::Refuted) if !self.holds_loop => {
@@ -274,6 +288,9 @@ impl Snapshots {
                 self.finding = Some(Finding::Disputed);
                 self.must_find_drift = is_held_back;
                 "its bytes are not that step's result".into()
+            }
+            Err(Failure::Drifted(_)) if is_second_chance_due => {
+                "the loops have changed the state since that step".into()
             }
             Err(Failure::Drifted(finding)) => {
                 self.finding = Some(finding);
@@ -342,5 +359,6 @@ impl Snapshots {
         }
         (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
         (self.last_failure, self.missing, self.gathering) = (None, None, None);
+        self.has_ended_flushes = false;
     }
 }

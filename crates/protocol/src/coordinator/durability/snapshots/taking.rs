@@ -150,6 +150,11 @@ impl Taking {
         }
     }
 
+    /// Whether no worker has passed, and the loops of all may have had the state borrowed.
+    pub fn may_all_have_borrowed(&self, finding: &Finding) -> bool {
+        self.proof.may_all_have_borrowed(finding)
+    }
+
     pub fn involves(&self, host: HostId) -> bool {
         self.saved.is_none() && self.orders.contains_key(&host)
     }
