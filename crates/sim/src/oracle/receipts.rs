@@ -298,6 +298,12 @@ impl Oracle {
         self.records.has_unknown_result(attempt) && self.history(worker).unknown_results.insert(attempt)
     }
 
+    /// Whether a state that the worker has computed itself was disputed, and some `apply` had indeed gone wrong by then.
+    /// The load replaces that state by a replayed one, so this excuses only one.
+    fn is_disputed(&self, had: Position) -> bool {
+        self.records.has_undecided_result(had.attempt) && self.wrongly_applied.iter().any(|step| *step <= had.step)
+    }
+
     /// A worker loads a snapshot. `was_sound` says that no fault had changed the state that this replaces.
     pub fn worker_loads(
         &mut self,
@@ -319,8 +325,10 @@ impl Oracle {
                 self.records.has_new_term_after(had.step, term)
                     || (!is_checked && self.take_unknown_result(worker, had.attempt))
             });
-            let has_cause =
-                is_unchecked || self.records.is_dropped(had.attempt, had.step) || self.take_tie(worker, had.step);
+            let has_cause = is_unchecked
+                || self.records.is_dropped(had.attempt, had.step)
+                || self.take_tie(worker, had.step)
+                || (took_part && self.is_disputed(had));
             demand!(
                 has_cause,
                 Progress as NeedlessReload,

@@ -67,6 +67,8 @@ pub struct Records {
     agreed: FxHashSet<AttemptId>,
     /// Those after which a ledger has had neither a member that took part, nor a hash of the result.
     unknown_results: FxHashSet<AttemptId>,
+    /// Those whose results were disputed while a ledger had nothing but a replay to say who was right.
+    undecided_results: FxHashSet<AttemptId>,
     /// The last step that each term kept from before.
     kept: Vec<(Ballot, Option<Step>)>,
     /// For the hash of each initial state, the term that last saved it.
@@ -120,7 +122,14 @@ impl Records {
             if !has_hash && state.membership.workers().all(|worker| state.newcomers.contains(&worker)) {
                 self.unknown_results.insert(state.last_agreed);
             }
+            if state.must_replay() {
+                self.undecided_results.insert(state.last_agreed);
+            }
         }
+    }
+
+    pub fn has_undecided_result(&self, attempt: AttemptId) -> bool {
+        self.undecided_results.contains(&attempt)
     }
 
     pub fn origin(&self, attempt: AttemptId) -> Origin {

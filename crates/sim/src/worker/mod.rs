@@ -65,6 +65,8 @@ pub struct Flush {
     pub since: Time,
     /// The worker then steps aside, or leaves.
     then: Option<Whim>,
+    /// How often it has been told that a snapshot has failed which the commit waits for.
+    failed_snapshots: u32,
 }
 
 pub struct Worker {
@@ -109,6 +111,8 @@ pub struct User {
     epochs: Option<RangeInclusive<Epoch>>,
     /// The attempts that it has set out to give up since it last took part in a step.
     given_up: u32,
+    /// It has been told to load the state again since it last took part in a step.
+    is_called_drifted: bool,
     pub noticed: bool,
     /// If it leaves its loop, it does so with other weights in one block of its state.
     pub leaves_borrowed: bool,
@@ -216,6 +220,7 @@ impl Worker {
             unanswered_reports: 0,
             epochs: None,
             given_up: 0,
+            is_called_drifted: false,
             noticed: false,
             leaves_borrowed: false,
             whim: None,
@@ -255,6 +260,10 @@ impl Worker {
                 }
                 if matches!(message, ToWorker::Load { .. }) {
                     self.user.note_load(world);
+                }
+                self.user.is_called_drifted |= matches!(message, ToWorker::Drifted);
+                if let (ToWorker::SnapshotFailed { is_unproved: true }, Some(flush)) = (&message, &mut self.flush) {
+                    flush.failed_snapshots += 1;
                 }
                 self.machine.receive(message);
             }
@@ -301,12 +310,25 @@ impl Worker {
     }
 
     fn poll_flush(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
-        let polled = self.machine.poll_flush(&mut Simulated::new(self.id, &mut self.user, world))?;
-        let Poll::Ready(is_whole) = polled else { return Ok(Poll::Pending) };
+        let Flush { then, failed_snapshots, .. } = *self.flush.as_ref().expect("it flushes");
+        let is_last = matches!(then, Some(Whim::Leave));
+        let process = &mut Simulated::new(self.id, &mut self.user, world);
+        let polled = if is_last { self.machine.poll_last_flush(process)? } else { self.machine.poll_flush(process)? };
+        let Poll::Ready(is_whole) = polled else {
+            // Nothing can prove the only copy of the state, so `close` ends with its `timeout`.
+            if failed_snapshots >= 5 {
+                world.count("workers that timed out with a state that nothing could prove");
+                self.exit = Some(true);
+            }
+            return Ok(Poll::Pending);
+        };
         world.count(if is_whole { "flushes" } else { "flushes that failed" });
         self.read_receipts(world);
-        let judged = world.oracle.flushes(world.now, self.id, is_whole, &world.storage);
-        world.check(judged);
+        let must_reload = self.user.is_called_drifted || self.user.unanswered_reports > 0;
+        if is_whole || is_last || !(must_reload || failed_snapshots > 0) {
+            let judged = world.oracle.flushes(world.now, self.id, is_whole, &world.storage);
+            world.check(judged);
+        }
         let then = self.flush.take().and_then(|flush| flush.then);
         let process = &mut Simulated::new(self.id, &mut self.user, world);
         if let Some(Whim::Leave) = then {
@@ -454,7 +476,7 @@ impl Worker {
             }
             let is_told_to = process.user.whim.take_if(|whim| matches!(whim, Whim::Flush)).is_some();
             if then.is_some() || is_told_to || world.finishing.flushes_now() {
-                self.flush = Some(Flush { since: world.now, then });
+                self.flush = Some(Flush { since: world.now, then, failed_snapshots: 0 });
             }
         }
         Ok(polled)

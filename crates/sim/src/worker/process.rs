@@ -205,7 +205,7 @@ impl Process for Simulated<'_> {
         user.state.apply(update);
         user.drifted_as_learner &= replayed;
         if !replayed {
-            user.given_up = 0;
+            (user.given_up, user.is_called_drifted) = (0, false);
             // The verdict follows the step that saves the hash.
             user.was_wrong_in_tie &= user.epochs.as_ref().is_none_or(|epochs| *epochs.end() != epoch);
             user.epochs = Some(user.epochs.as_ref().map_or(epoch, |epochs| *epochs.start())..=epoch);

@@ -444,7 +444,7 @@ fn a_snapshot_that_the_loop_has_spoilt_is_soon_taken_again_whatever_failed_befor
 
 /// One of two members drifts. Both report their hashes of that result, and the second dies before the next step ends.
 fn lose_one_side_of_a_dispute(drifting: usize, check: impl Fn(&mut Script)) {
-    Setup { hosts: 2, store: true, compute: secs(2), ..Setup::default() }.play(|job| {
+    Setup { hosts: 2, store: true, compute: secs(2), steady: true, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         job.run_for(ms(200));
         job.make_drift(drifting, 0);
