@@ -123,6 +123,8 @@ The answers showed a second fault at once, in 7 of 19,200 seeds. A worker whose 
 host went by a report from before the load. So it asked about the wrong step, and the check was skipped in silence. A worker now names its step when it rests.
 
 ## A dispute that outlives one side
+This was the first rule. [A dispute now goes into the ledger](bugs/702-lone-member-is-believed.md).
+
 An independent review found this by reading. Two members report different hashes of a step's result, and the leader saves neither. The next step would
 have both replay. But if one dies first, the other is a lone member and was believed, although the leader had seen it contradicted.
 

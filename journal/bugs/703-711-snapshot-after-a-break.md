@@ -18,4 +18,6 @@ This also ends the other case of that rule, in which a job without a store gave 
 **Test.** `a_state_that_is_borrowed_at_a_break_is_not_saved_although_commits_wait_for_a_snapshot` in `crates/sim/tests/scripts/result_hashes.rs`, and
 `tests/test_snapshots.py::test_a_snapshot_after_a_break_needs_a_hash_from_before_it`. Both fail without the fix. Scenarios 703 and 711 pass.
 
-**Cost.** That of the hashes. If the saved data is lost and every loop has left with a changed state, the job now waits for the data or its operator.
+**Cost.** That of the hashes. If the saved data is lost and every loop has left with a changed state, the job now waits for the data or its operator. So it does if every loop has left and the
+members that hashed some block were lost before they had reported, since nothing then tells a sound state from a changed one. A loop that is only in a `flush`
+[gets `False`](802-flush-waits-for-its-own-snapshot.md), and the snapshot is proved when it asks for a step.

@@ -98,7 +98,8 @@ class Job:
         Returns:
             `False` if steps that it had applied were given up since the last flush, or are still in its state, or
             if `join` has returned without the job's state. The state is then not the job's until the loop has loaded
-            it. Otherwise `True`.
+            it. Also `False`, without waiting further, if the state must be loaded again, or if the commit needs a
+            snapshot that can't be proved until the loop asks for a step. Otherwise `True`.
         """
         is_saved = self._native.flush()
         self._callbacks.report_resizes()

@@ -103,6 +103,7 @@ impl<R: Replica> Job<R> {
 
     /// Waits until every step that this worker has applied is committed. Returns `false` if some have been given up
     /// since the last flush, or are still in the state, or if no state of the job's was ever loaded. `next_step` loads it.
+    /// Also returns `false` if the state must be loaded again, or the commit waits for a snapshot that needs `next_step`.
     pub fn flush(&mut self) -> Result<bool, Error> {
         self.check_is_open()?;
         self.wait_with_receipts("its steps to be saved", Worker::poll_flush)

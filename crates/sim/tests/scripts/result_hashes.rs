@@ -1,6 +1,9 @@
 //! The hashes that members take of a step's result: what they prove, and what follows when they differ.
 
+use std::cell::Cell;
+
 use instep_protocol::local::Finish;
+use instep_protocol::message::ToLeader;
 use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
 
 /// Members that go on before their steps are committed, with a state that is too large to hash at no cost.
@@ -37,4 +40,136 @@ fn a_state_that_is_borrowed_at_a_break_is_not_saved_although_commits_wait_for_a_
             assert!(job.has_logged("gave up the snapshot"));
         });
     }
+}
+
+fn loads(job: &Script) -> u64 {
+    job.count("snapshots loaded") + job.count("drifts healed")
+}
+
+/// The worker of this host gets one step wrong. Returns once every member has applied that step, well before the next.
+fn drift_once(job: &mut Script, host: usize) {
+    job.run_steps(3);
+    job.run_for(ms(200));
+    job.make_drift(host, 0);
+    job.run_steps(1);
+    job.run_for(ms(50));
+}
+
+fn with_long_steps(hosts: usize) -> Setup {
+    Setup { hosts, store: true, compute: secs(2), steady: true, ..Setup::default() }
+}
+
+#[test]
+fn a_disputed_member_loads_the_state_again_if_the_other_dies_at_once() {
+    with_long_steps(2).play(|job| {
+        drift_once(job, 0);
+        job.kill_host(1);
+        job.run_steps(2);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+#[test]
+fn a_dispute_outlives_the_leader() {
+    with_long_steps(2).play(|job| {
+        drift_once(job, 0);
+        job.kill_coordinator(0);
+        job.kill_host(1);
+        job.start_coordinator(0);
+        job.run_steps(2);
+        assert_eq!(job.count("drifts healed"), 1);
+    });
+}
+
+#[test]
+fn a_dispute_about_one_share_is_not_forgotten_when_the_others_die() {
+    // Of four members, two hash each half of the state. The drift is in either, so in some runs it is not yet seen.
+    let disputes = Cell::new(0);
+    Setup { timings: 12, ..with_long_steps(4) }.play(|job| {
+        drift_once(job, 0);
+        if job.has_logged("workers disagree") {
+            disputes.set(disputes.get() + 1);
+            (1..4).for_each(|host| job.kill_host(host));
+            job.run_steps(2);
+            assert_eq!(job.count("drifts healed"), 1);
+        }
+    });
+    assert!(disputes.get() > 0);
+}
+
+#[test]
+fn a_member_that_was_found_right_keeps_its_state_when_the_other_right_one_dies() {
+    with_long_steps(3).play(|job| {
+        drift_once(job, 0);
+        job.run_until("its drift is found", |job| job.ledger().membership.len() == 2);
+        let before = loads(job);
+        job.kill_host(0);
+        job.kill_host(1);
+        job.run_steps(2);
+        assert_eq!(loads(job), before);
+    });
+}
+
+fn with_a_spare_that_follows(script: impl Fn(&mut Script)) {
+    Setup { spares: 1, compute: ms(500), ..with_long_steps(1) }.play(|job| {
+        job.run_until("the spare follows", |job| job.committed() >= 3 && job.applied_on(1) == [job.ledger().agreed]);
+        script(job);
+    });
+}
+
+#[test]
+fn the_only_member_stays_one_while_it_replays_a_step_that_a_spare_disputes() {
+    with_a_spare_that_follows(|job| {
+        let (epoch, before) = (job.ledger().epoch(), loads(job));
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
+        drift_once(job, 1);
+        job.expect_throughout(secs(100), "it is not replaced", |job| job.ledger().epoch() == epoch);
+        job.release(fetches);
+        job.run_steps(3);
+        assert_eq!((job.ledger().epoch(), job.count("drifts healed"), loads(job)), (epoch, 1, before + 2));
+    });
+}
+
+#[test]
+fn a_spare_that_hangs_holds_the_only_member_up_for_a_few_steps_at_most() {
+    with_a_spare_that_follows(|job| {
+        job.hang_worker(1, 0);
+        let goal = job.committed() + 10;
+        job.expect_within(secs(15), "the job goes on", |job| job.committed() >= goal);
+    });
+}
+
+/// Has the members flush after a step that can be committed only on top of a new snapshot, and expects that snapshot.
+fn expect_repair_during_a_flush(job: &mut Script, puts: Hold) {
+    job.make_all_flush();
+    job.run_for(ms(200));
+    lose_the_snapshot(job);
+    job.release(puts);
+    job.expect_within(secs(10), "the store is repaired", |job| job.snapshot() > Some(0));
+    assert!(job.count("flushes that failed") > 0);
+    job.run_steps(3);
+}
+
+#[test]
+fn members_that_must_load_the_state_again_do_not_stay_in_a_flush_that_waits_for_their_snapshot() {
+    advancing(2).play(|job| {
+        let puts = hold_the_log(job);
+        job.make_drift(1, 0);
+        expect_repair_during_a_flush(job, puts);
+    });
+}
+
+#[test]
+fn a_flush_ends_and_keeps_the_state_if_nothing_can_prove_the_snapshot_that_it_waits_for() {
+    advancing(4).play(|job| {
+        let puts = hold_the_log(job);
+        job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
+        job.make_all_flush();
+        let agreed = job.ledger().agreed;
+        job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
+        (1..4).for_each(|host| job.kill_host(host));
+        let before = loads(job);
+        expect_repair_during_a_flush(job, puts);
+        assert_eq!(loads(job), before);
+    });
 }

@@ -94,6 +94,29 @@ fn a_flush_leaves_a_snapshot_for_later_while_the_state_is_borrowed() {
 }
 
 #[test]
+fn a_flush_ends_if_its_commit_waits_for_a_snapshot_that_the_borrowed_state_prevents() {
+    for (is_borrowed, expected) in [(true, Poll::Ready(false)), (false, Poll::Pending)] {
+        let mut script = Script::ahead();
+        script.process.is_borrowed = is_borrowed;
+        assert_eq!(script.hear([chore(6)]).flush(), Poll::Pending);
+        assert_eq!(script.hear([ToWorker::SnapshotFailed { is_unproved: false }]).flush(), expected);
+        assert_eq!(script.hear([committed(6)]).flush(), Poll::Ready(true));
+        assert_eq!(script.receipts(), [1, 2]);
+    }
+}
+
+#[test]
+fn a_worker_that_has_drifted_loads_the_state_again_before_its_last_step_is_committed() {
+    let mut script = Script::ahead();
+    assert_eq!(script.next_step(Some(6)), Ok(Next::Pending));
+    script.hear([ToWorker::Drifted, load(4, true), apply(1, 5, SOUND), apply(2, 6, SOUND)]);
+    assert_eq!(script.next_step(Some(6)), Ok(Next::Pending));
+    script.process.effects.retain(|effect| !effect.starts_with("send"));
+    script.expect(&["drift after 6", "load 4", "replay 5", "replay 6"]);
+    assert_eq!(script.hear([committed(6)]).next_step(Some(6)), Ok(Next::Ended(Rest::Ended)));
+}
+
+#[test]
 fn a_step_that_is_given_up_has_no_receipt_even_when_its_number_is_committed() {
     let mut script = Script::ahead();
     script.hear([given_up(5), committed(6), load(4, false), apply(1, 5, SOUND), apply(9, 6, SOUND)]);
