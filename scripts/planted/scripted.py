@@ -43,7 +43,7 @@ SCRIPTED = [
     ),
     scripted(
         "dispute-forgotten",
-        [Edit("protocol/src/audit.rs", "(all.len() > 1 && ", "(false && ")],
+        [Edit("protocol/src/record.rs", "Dispute::Open => self.veteran_count() < 2,", "Dispute::Open => false,")],
         "a_member_whose_result_another_has_disputed_is_not_believed_when_that_other_dies",
     ),
     scripted(
@@ -215,7 +215,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-hash-without-members",
-        [Edit("protocol/src/host/state_checks.rs", "(!has_veterans || is_member ||", "(is_member ||")],
+        [Edit("protocol/src/host/state_checks.rs", "(!has_veterans || is_awaited ||", "(is_awaited ||")],
         "a_learner_hashes_at_once_when_no_member_has_the_state",
     ),
     scripted(
@@ -270,7 +270,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-hash-on-admission",
-        [Edit("protocol/src/host/state_checks.rs", "|| is_member ||", "||")],
+        [Edit("protocol/src/host/state_checks.rs", "|| is_awaited ||", "||")],
         "a_learner_that_seldom_hashes_does_so_when_it_is_admitted",
     ),
     scripted(
