@@ -123,6 +123,8 @@ pub struct World {
     pub storage: Storage,
     /// A worker steps aside only at the end of a step, which may be long after the fault that told it to.
     pub aside_until: Time,
+    /// The furthest step after which a worker has left in the middle of its loop.
+    pub left_loop_after: Option<instep_protocol::Step>,
     /// When a put that a store had failed last became its newest record. The store's fault lasts until then.
     pub late_record_at: Time,
     /// When a stray copy of a claim last landed in a ledger, and so deposed a leader. The ledger's fault lasts until then.
@@ -178,6 +180,7 @@ impl World {
             ledgers: Default::default(),
             storage,
             aside_until: Time::ZERO,
+            left_loop_after: None,
             late_record_at: Time::ZERO,
             late_claim_at: Time::ZERO,
             learning_until: Time::ZERO,

@@ -50,6 +50,11 @@ impl Worker {
                     "{who} stops, and no operator has stopped the job"
                 );
             }
+            Some(Ending::Stopped) if self.user.deserted_after.is_some() => {
+                world.count("loops stopped after an early stop");
+                let has_any_left = world.left_loop_after >= self.user.deserted_after;
+                demand!(has_any_left, Progress, "{who} stops as if the members had left their loops, and none has");
+            }
             Some(Ending::Stopped) => {
                 world.count("loops stopped without the job's state");
                 // Its host may not have heard that an operator has taken the job back from its end.

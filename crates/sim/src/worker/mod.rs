@@ -129,6 +129,8 @@ pub struct User {
     copies: Vec<Chore>,
     /// The true state, while the loop has put another in its place.
     set_aside: Option<State>,
+    /// The last end that the worker was told of is an early stop after this step.
+    deserted_after: Option<Step>,
 }
 
 impl User {
@@ -231,6 +233,7 @@ impl Worker {
             next_place: 0,
             copies: Vec::new(),
             set_aside: None,
+            deserted_after: None,
         };
         let in_loop = if world.scenario.first_loop.is_some() { Loop::First } else { Loop::Last };
         Self { machine: worker::Worker::default(), id, user, in_loop, flush: None, resting: false, exit: None }
@@ -334,6 +337,7 @@ impl Worker {
         if let Some(Whim::Leave) = then {
             self.machine.leave(process)?;
             world.count("workers that left in the middle of a loop");
+            world.left_loop_after = world.left_loop_after.max(Some(self.applied()));
             self.in_loop = Loop::Last;
             self.begin_rest(world);
         } else if let Some(Whim::Aside(time)) = then {

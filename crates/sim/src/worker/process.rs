@@ -157,7 +157,8 @@ impl Process for Simulated<'_> {
 
     fn note_holdup(&mut self, _: Holdup) {}
 
-    fn note_missed_end(&mut self, JobEnd { last, .. }: JobEnd, applied: Step) {
+    fn note_missed_end(&mut self, JobEnd { last, is_deserted, .. }: JobEnd, applied: Step) {
+        self.user.deserted_after = is_deserted.then_some(last);
         trace!(self.world, Story, "{} has step {applied}, and can't get the last step, {last}", name(&self.id));
         self.world.count("ends missed");
     }
