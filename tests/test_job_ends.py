@@ -71,6 +71,24 @@ def test_a_host_that_was_paused_during_an_early_stop_ends(cluster):
     assert outcomes(cluster, late) == ["stopped"]
 
 
+@pytest.mark.xfail(
+    reason="a new worker can't be told from one that runs a stopped job again, so it waits for the state"
+)
+def test_a_host_that_is_started_again_after_an_early_stop_ends(cluster):
+    late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40, "timeout": 14}, lambda host: host.kill())
+    late.start()
+    assert late.wait() == 0
+
+
+@pytest.mark.xfail(reason="a leader without its quorum can't give the verdict on the step that the worker is in")
+def test_a_host_that_was_paused_in_a_step_ends_under_a_leader_without_a_quorum(cluster):
+    late = start_and_lose_one(cluster, {"loops": [40], "timeout": 14}, lambda host: host.pause())
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    late.resume()
+    assert late.wait() == 0
+
+
 def test_a_leader_without_a_quorum_tells_a_late_host_that_the_job_has_finished(cluster):
     late = start_and_lose_one(cluster, {"loops": [40]}, lambda host: host.kill())
     cluster.coordinators[0].kill()

@@ -16,10 +16,11 @@ called finished (712). A dry run of `instep recover` on a finished job without a
 A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished. It never passes on an operator's stop.
 The dry run answers at once that the job has finished and that its hosts are needed for a check.
 
-**Test.** `tests/test_job_ends.py`, whose tests fail without the fix. Scenarios 705, 709 and 712 pass.
+**Test.** `tests/test_job_ends.py`, whose tests of these cases fail without the fix. Scenarios 705, 709 and 712 pass.
 
 **Left.** These still wait for their `timeout`: without a store, a worker that is first started after an early stop, since it can't be told from one that runs the job
-again; and, under a leader without its quorum, a host that was a witness of the last record, or whose worker was paused in the middle of a step.
+again; and, under a leader without its quorum, a host that was a witness of the last record, or whose worker was paused in the middle of a step. Two tests in that file, which
+are expected to fail, show the first and the last.
 
 **Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
 called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.

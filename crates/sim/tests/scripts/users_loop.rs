@@ -26,6 +26,34 @@ fn a_spare_takes_over_from_a_member_that_leaves_in_the_middle_of_its_loop() {
     });
 }
 
+#[test]
+fn a_spare_that_can_never_be_offered_a_step_stops_if_the_members_have_left_without_a_notice() {
+    for has_notice in [false, true] {
+        Setup { hosts: 2, spares: 1, min_workers: 2, store: true, ..Setup::default() }.play(|job| {
+            job.run_steps(5);
+            // The spare must not take the place of whichever member leaves first.
+            let pause = job.pause_host(2);
+            // Both are held in one step, and so leave after the same.
+            let reports = job.hold(|it| matches!(it, Request::ToCoordinator { message: ToLeader::Report(..), .. }));
+            job.run_for(ms(300));
+            for host in [0, 1] {
+                if has_notice {
+                    job.give_notice(host);
+                }
+                job.make_leave(host, 0);
+            }
+            job.release(reports);
+            job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+            // Their hosts would start other workers.
+            [0, 1].into_iter().for_each(|host| _ = job.pause_host(host));
+            job.end(pause);
+            job.run_for(secs(20));
+            assert_eq!(job.count("loops stopped after an early stop"), u64::from(!has_notice));
+            assert!(!job.status().finished);
+        });
+    }
+}
+
 /// Host 0 is paused while the others finish and go.
 fn finish_without_host_0(job: &mut Script) {
     let pause = job.pause_host(0);
