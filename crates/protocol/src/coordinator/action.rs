@@ -64,6 +64,9 @@ pub enum Action {
     Note(String),
 }
 
+/// A store has so many files that only keep room for fences, each for one at least.
+pub const FILLERS: u32 = 8;
+
 /// A request to a store. Any of them may be answered with [`StoreAnswer::Failed`], and is then sent again.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum StoreRequest {
@@ -94,6 +97,10 @@ pub enum StoreRequest {
     DeleteHolds(Vec<ExportHold>),
     /// Answered with `FreeBytes`.
     FreeBytes,
+    /// Puts those of the [`FILLERS`] that are missing, or smaller than so many bytes. Answered with `Done`.
+    FillReserve(u64),
+    /// Deletes one filler, if any is left. Answered with `Done`.
+    DrawOnReserve,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

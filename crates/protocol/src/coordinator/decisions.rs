@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use super::durability::Protection;
+use super::durability::{Protection, retention};
 use super::{Context, Coordinator, Leader, Restart, Role};
 use crate::Time;
 use crate::clock::ms;
@@ -100,6 +100,12 @@ impl Coordinator {
         };
         if cx.decisions.current().is_some_and(|other| other.id != decision.id) {
             return Answer::Waiting("another operator's command, which is under way".into());
+        }
+        if leader.is_some_and(|it| it.has_all_it_needs(cx))
+            && decision.kind == DecisionKind::Recover
+            && decision.accept_data_loss
+        {
+            retention::handle_loss_accepted(cx);
         }
         let committed = leader.map(|_| &cx.committed).filter(|committed| committed.id == cx.record.commit.id);
         let is_changing = leader.is_some_and(|leader| leader.durability.is_changing_store());

@@ -61,7 +61,10 @@ impl Coordinator {
             snapshotting: leader.is_some_and(|leader| leader.snapshots.is_taking()),
             snapshot: snapshot.map(|snapshot| snapshot.step),
             failed_snapshots: leader.map_or(0, |leader| leader.snapshots.failures),
-            snapshot_failure: leader.and_then(|leader| leader.snapshots.last_failure.clone()),
+            snapshot_failure: leader.and_then(|leader| {
+                let room = leader.durability.room_holdup(&self.cx).map(|room| format!("; it waits for {room}"));
+                Some(leader.snapshots.last_failure.clone()? + &room.unwrap_or_default())
+            }),
             samples: samples.unwrap_or_default(),
             mismatches: leader.map_or(0, |leader| leader.culprits.total()),
             last_mismatch: leader.and_then(|leader| leader.culprits.last(self.cx.now)),
@@ -82,8 +85,8 @@ impl Coordinator {
             return Some(Holdup { reason: format!("the ledger, which doesn't answer{hint}"), data_lost: false });
         }
         match &self.role {
-            Role::Recovering(recovery) => match moving::store_holdup(cx, |_| true) {
-                Some(reason) => Some(Holdup { reason: retention::holdup(cx).unwrap_or(reason), data_lost: false }),
+            Role::Recovering(recovery) => match retention::holdup(cx).or_else(|| moving::store_holdup(cx, |_| true)) {
+                Some(reason) => Some(Holdup { reason, data_lost: false }),
                 None => Some(recovery.holdup.clone()),
             },
             Role::Leading(_) if !finish::needs_its_hosts(cx) => None,

@@ -37,7 +37,7 @@ mod uncut;
 
 use std::time::Duration;
 
-pub use self::action::{Action, Config, Page, StoreAnswer, StoreRequest};
+pub use self::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest};
 use self::context::{Context, Restart};
 use self::durability::{lone_disk, retention};
 use self::fleet::Peer;

@@ -59,7 +59,10 @@ impl Call {
 
     /// A large object may rightly take long to read.
     fn is_small(&self) -> bool {
-        !matches!(self.request, StoreRequest::ReadObject(_) | StoreRequest::CopyObject { .. })
+        !matches!(
+            self.request,
+            StoreRequest::ReadObject(_) | StoreRequest::CopyObject { .. } | StoreRequest::FillReserve(_)
+        )
     }
 
     fn describe(&self, otherwise: &str) -> String {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::commit::{CommitRecord, store_name};
-use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::coordinator::{FILLERS, StoreAnswer, StoreRequest};
 use instep_protocol::piece::{ExportHold, Location, ObjectName, PIECE_HEADER_BYTES, PieceKey};
 use instep_protocol::transfer::{Failure, FailureKind};
 use instep_protocol::{JobId, Time};
@@ -71,6 +71,8 @@ pub struct StoreContents {
     pub records: BTreeMap<u64, Slot>,
     pub objects: BTreeMap<ObjectName, Object>,
     pub holds: BTreeSet<ExportHold>,
+    /// Each takes the room of a commit record.
+    pub fillers: u32,
     /// Objects that are listed, and whose every read or lookup ends in an error.
     pub unreadable: BTreeSet<ObjectName>,
 }
@@ -115,7 +117,8 @@ impl StoreContents {
 
     /// What counts against a quota.
     pub fn bytes(&self) -> u64 {
-        self.objects.values().map(size_of_object).sum::<u64>() + RECORD_BYTES * self.records.len() as u64
+        self.objects.values().map(size_of_object).sum::<u64>()
+            + RECORD_BYTES * (self.records.len() as u64 + u64::from(self.fillers))
     }
 
     pub fn newest(&self) -> Option<&Slot> {
@@ -288,6 +291,16 @@ impl World {
         Err(Failure::new(FailureKind::Full, "the store's quota is used up"))
     }
 
+    fn fill_reserve(&mut self, store: StoreId) -> StoreAnswer {
+        while self.storage.store(store).contents.fillers < FILLERS {
+            if let Err(full) = self.find_room(store, RECORD_BYTES) {
+                return StoreAnswer::Failed(full);
+            }
+            self.storage.store_mut(store).contents.fillers += 1;
+        }
+        StoreAnswer::Done
+    }
+
     /// Whether a host's read is answered.
     pub fn serve_read(&mut self, store: StoreId) -> Result<(), Failure> {
         match self.handling(store) {
@@ -353,6 +366,11 @@ impl World {
                 StoreAnswer::Pieces(sound.map(|stored| stored.key).collect())
             }
             StoreRequest::CopyObject { from, object } => self.copy_object(StoreId::parse(from), call.store, *object),
+            StoreRequest::FillReserve(_) => self.fill_reserve(call.store),
+            StoreRequest::DrawOnReserve => {
+                contents.fillers = contents.fillers.saturating_sub(1);
+                StoreAnswer::Done
+            }
             StoreRequest::ListHolds => StoreAnswer::Holds(contents.holds.iter().copied().collect()),
             StoreRequest::DeleteHolds(holds) => {
                 contents.holds.retain(|hold| !holds.contains(hold));

@@ -6,6 +6,7 @@ mod excuses;
 mod failed_copies;
 mod failover;
 mod fallback;
+mod full_store;
 mod handover;
 mod lateness;
 mod later_pieces;

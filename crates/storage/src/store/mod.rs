@@ -13,6 +13,7 @@ mod object;
 mod progress;
 mod records;
 mod requests;
+mod reserve;
 mod signing;
 
 use std::collections::BTreeMap;

@@ -37,6 +37,8 @@ impl Store {
             StoreRequest::CopyObject { from, object } => self.copy_object(&from, object).await.map(StoreAnswer::Pieces),
             StoreRequest::ListHolds => self.list_holds().await.map(StoreAnswer::Holds),
             StoreRequest::DeleteHolds(holds) => self.delete_holds(&holds).await.map(|()| StoreAnswer::Done),
+            StoreRequest::FillReserve(bytes) => self.fill_reserve(bytes).await.map(|()| StoreAnswer::Done),
+            StoreRequest::DrawOnReserve => self.draw_on_reserve().await.map(|()| StoreAnswer::Done),
             StoreRequest::FreeBytes => {
                 self.send(Kind::Upkeep, || self.0.backend.free_bytes()).await.map(StoreAnswer::FreeBytes)
             }

@@ -174,6 +174,19 @@ async fn the_source_of_many_copies_is_opened_once() {
 }
 
 #[tokio::test]
+async fn fillers_are_deleted_one_at_a_time_and_put_back_and_are_no_objects() {
+    for Fixture { store, root, _dir } in both().await {
+        let bytes = || files(&root.join("reserve"), "").iter().map(|it| it.metadata().unwrap().len()).sum::<u64>();
+        assert_eq!(store.answer(StoreRequest::DrawOnReserve).await, Done);
+        for size in [1024, 1024, 2048] {
+            assert_eq!((store.answer(StoreRequest::FillReserve(size)).await, bytes()), (Done, 8 * size));
+            assert_eq!((store.answer(StoreRequest::DrawOnReserve).await, bytes()), (Done, 7 * size));
+        }
+        assert_eq!(store.answer(ListObjects).await, Objects([].into()));
+    }
+}
+
+#[tokio::test]
 async fn pieces_are_read_by_range_and_damage_costs_only_those_that_it_touches() {
     for Fixture { store, root, _dir } in both().await {
         let pieces = [(Shard, 20_000), (Shard, 300), (Probe, 0), (Slice, 3 << 20), (Shard, 1000)].into_iter().zip(8..);

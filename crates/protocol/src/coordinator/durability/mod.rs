@@ -398,13 +398,18 @@ impl Durability {
             || self.store_change.is_some()
     }
 
+    /// How much room the store lacks and why, if it does.
+    pub fn room_holdup(&self, cx: &Context) -> Option<String> {
+        retention::holdup(cx).map(|room| room + self.deleter.explain_shortage())
+    }
+
     /// What saving is waiting for, if anything.
     pub fn holdup(&self, cx: &Context) -> Option<String> {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };
-        let reason = if let Some(room) = retention::holdup(cx) {
-            room + self.deleter.explain_shortage()
+        let reason = if let Some(room) = self.room_holdup(cx) {
+            room
         } else if let Some(reason) = moving::own_store_holdup(cx) {
             reason
         } else if let Some(set) = &self.records.missing {

@@ -14,6 +14,7 @@ use super::fallback::{Fallback, is_snapshot_synced};
 use super::holds::Holds;
 use super::objects::Retained;
 use super::old_records::OldRecords;
+use super::reserve::{self, Reserve};
 use super::room::Demand;
 use super::shortage;
 use crate::Time;
@@ -38,10 +39,13 @@ const LISTINGS_REMEMBERED: u32 = 16;
 pub struct Deleter {
     fallback: Fallback,
     records: OldRecords,
+    reserve: Reserve,
     /// The sequence number of the newest record when the listing of records in progress began.
     listing_records: Option<u64>,
     next_record_listing: Time,
     fence_witnesses: Witnesses,
+    /// The last listing had objects that only the absence of one of those keeps.
+    keeps_unknown: bool,
     /// The ids in the record that is on its way.
     proposed: Vec<u64>,
     /// The ids that this leader has had objects written under, each with the number of listings since it was last in use.
@@ -69,6 +73,8 @@ impl Deleter {
         Self {
             fallback: Fallback::Unknown,
             records: OldRecords::new(fence.id.sequence, last_fence.saturating_add(1)..=adopted),
+            reserve: Reserve::default(),
+            keeps_unknown: false,
             listing_records: None,
             next_record_listing: cx.now,
             fence_witnesses: fence.quorums.all().flatten().copied().collect(),
@@ -122,6 +128,10 @@ impl Deleter {
     /// What else would end a shortage of room, as the end of a message.
     pub fn explain_shortage(&self) -> &'static str {
         match self.fallback {
+            _ if self.keeps_unknown => {
+                ". What earlier leaders left unfinished is kept until all of their last hosts are back, since one may \
+                 know it to be committed. If those are gone for good, run `instep recover --accept-data-loss`"
+            }
             Fallback::None => "",
             _ => ". What the newest snapshot has replaced is kept until a host's disk has synced its commit record",
         }
@@ -141,6 +151,7 @@ impl Deleter {
     pub fn handle_tick(&mut self, cx: &mut Context, saving: &[u64]) {
         let Some(url) = cx.config.store.clone() else { return };
         self.issued.extend(saving.iter().copied().chain(probes(cx)).map(|id| (id, 0)));
+        self.reserve.handle_tick(cx, &url);
         let is_short = shortage(cx).is_some();
         let is_released = self.fallback.is_ended_by_hosts(cx);
         if is_released {
@@ -172,8 +183,11 @@ impl Deleter {
             (StoreRequest::ListObjects, StoreAnswer::Objects(objects)) => {
                 self.issued.values_mut().for_each(|listings| *listings += 1);
                 self.issued.retain(|_, listings| *listings < LISTINGS_REMEMBERED);
+                let retained = self.retained(cx, saving);
+                self.keeps_unknown = objects.keys().any(|object| retained.awaits_witnesses(object));
                 self.delete_unless_exported(cx, objects.keys().copied(), saving);
             }
+            (StoreRequest::FillReserve(bytes), answer) => self.reserve.handle_filled(*bytes, answer),
             (StoreRequest::ListRecords, StoreAnswer::Records(numbers)) => self.handle_records(cx, url, numbers),
             (StoreRequest::ListRecords, _) => self.handle_records(cx, url, &[]),
             (StoreRequest::GetRecord(number), answer) if self.records.reading().contains(number) => {
@@ -313,17 +327,27 @@ impl Deleter {
             exported: cx.holds.exported(cx.now, committed),
             is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
             has_snapshot: self.has_snapshot,
-            has_all_witnesses: self.fence_witnesses.is_subset(&following),
+            has_all_witnesses: cx.room.are_witnesses_given_up || self.fence_witnesses.is_subset(&following),
         }
     }
 }
 
 /// The store has no room for the coordinator's own request. If that is a starting leader's fence, there is no [`Deleter`]
-/// yet. So the segments that the fence only holds are deleted here, as the last leader would have done.
+/// yet. So a filler is deleted here, and so are the segments that the fence only holds, as the last leader would have done.
 pub fn handle_refused(cx: &mut Context, call: u64) {
     let Some((url, request)) = cx.store_calls.get(call) else { return };
+    let (url, request) = (&url.to_owned(), request.clone());
+    match &request {
+        // The job itself may have all the room that it needs.
+        StoreRequest::FillReserve(_) => return,
+        StoreRequest::Prepare => reserve::draw(cx, url),
+        StoreRequest::CreateRecord { record, sequence } if record.lineage.current().sequence == *sequence => {
+            reserve::draw(cx, url);
+        }
+        _ => {}
+    }
     cx.room.handle_refused(cx.now);
-    let StoreRequest::CreateRecord { record: fence, sequence } = request else { return };
+    let StoreRequest::CreateRecord { record: fence, sequence } = &request else { return };
     // A coordinator whose ledger has no job has yet to show that this one is its own.
     if fence.lineage.current().sequence != *sequence || cx.record.job != Some(fence.job) {
         return;
@@ -331,7 +355,6 @@ pub fn handle_refused(cx: &mut Context, call: u64) {
     if !is_snapshot_synced(cx, fence) {
         return;
     }
-    let url = &url.to_owned();
     let held = fence.log.len() - fence.log_since_snapshot().count();
     let objects: Vec<_> = fence.log.iter().take(held).flat_map(parts).collect();
     if !objects.is_empty() && !cx.store_calls.is_pending(|request| matches!(request, StoreRequest::Delete { .. })) {

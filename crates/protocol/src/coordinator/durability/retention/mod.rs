@@ -9,13 +9,14 @@
 //!
 //! A hold never puts a snapshot off. So what is needed doesn't depend on holds, and a place that has become full gets back
 //! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it.
-//! Whether a learner makes progress is known to its host, in `host/catch_up.rs`.
+//! Whether a learner makes progress is known to its host, in `host/catch_up.rs`. `reserve.rs` keeps room for fences.
 
 mod deleter;
 mod fallback;
 mod holds;
 mod objects;
 mod old_records;
+mod reserve;
 mod room;
 
 use std::collections::BTreeSet;
@@ -48,6 +49,11 @@ pub fn has_room_for_step(cx: &Context) -> bool {
         Some(Shortage::Full) => cx.record.pending.is_empty(),
         Some(Shortage::Reserved { .. }) => false,
     }
+}
+
+/// An operator has run `instep recover --accept-data-loss`.
+pub fn handle_loss_accepted(cx: &mut Context) {
+    cx.room.are_witnesses_given_up |= shortage(cx).is_some();
 }
 
 /// What the job waits for, if room is short.

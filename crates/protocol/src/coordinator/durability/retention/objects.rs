@@ -54,6 +54,11 @@ impl Retained<'_> {
         }
     }
 
+    /// Whether only an absent witness keeps the object from being deleted when room is short.
+    pub fn awaits_witnesses(&self, object: &ObjectName) -> bool {
+        !self.has_all_witnesses && self.class(object) == Class::Unknown
+    }
+
     fn class(&self, object: &ObjectName) -> Class {
         let committed = self.committed;
         let is_before_snapshot = committed.snapshot.as_ref().is_some_and(|snapshot| object.step < snapshot.step);

@@ -25,6 +25,8 @@ pub struct Room {
     committed_meanwhile: u64,
     /// The size of the members' state. It may have outgrown the last snapshot, as when an optimizer has made its buffers.
     state_bytes: u64,
+    /// An operator has accepted a loss while room was short, so nothing is kept for the sake of absent witnesses.
+    pub are_witnesses_given_up: bool,
 }
 
 /// The bytes that the job is about to write.
