@@ -177,9 +177,13 @@ fn agreed_steps_outlive_a_closing_record_that_the_ledger_missed() {
         job.run_until("the store is closed", |job| job.store().newest().unwrap().record.is_closing);
         job.kill_coordinator(0);
         job.release(puts);
-        let loads = job.count("snapshots loaded");
+        let (loads, agreed) = (job.count("snapshots loaded"), job.ledger().agreed);
+        job.start_coordinator(0);
+        job.await_decision();
+        job.run_until_committed(agreed.0 + 3);
+        job.run_until_members(3);
+        assert_eq!((job.count("snapshots loaded"), job.store_id()), (loads, new));
         job.settle();
-        assert_eq!(job.count("snapshots loaded"), loads);
     });
 }
 
