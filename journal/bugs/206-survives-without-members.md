@@ -12,6 +12,10 @@ members reads no object.
 for 10 s. An object that is listed as shorter than its pieces counts as lost. Bytes that change in an object of the right size are
 still found only by reading, which begins with the next member.
 
+The first version also took a symbolic link for a short object, which
+`tests/test_copies.py::test_an_object_whose_reads_end_in_errors_is_reported_and_replaced` caught. Only the size of a regular file
+counts now.
+
 **Test.** `status_does_not_vouch_for_a_store_that_cannot_be_listed` and `an_object_that_is_cut_short_is_noticed_without_members`
 in `crates/sim/tests/scripts/lost_store.rs`, which fail without the fix. Scenario 206 passes.
 

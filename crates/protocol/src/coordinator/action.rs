@@ -112,7 +112,7 @@ pub enum StoreAnswer {
     Record(Arc<CommitRecord>),
     Damaged,
     Absent,
-    /// Each with its size in bytes, which includes the header of each piece.
+    /// Each with its size in bytes, which includes the header of each piece. A listing that can't tell gives `u64::MAX`.
     Objects(BTreeMap<ObjectName, u64>),
     /// The pieces that pass their checksums.
     Pieces(Vec<PieceKey>),

@@ -180,7 +180,9 @@ impl Directory {
 fn with_sizes(dir: &Path, names: Vec<String>, progress: Option<&Progress>) -> Result<Vec<Listed>> {
     let look_up = |name: &str| chunks::report(progress, 0).and_then(|()| fs::symlink_metadata(dir.join(name)));
     let listed = |name: String| match look_up(&name) {
-        Ok(metadata) => Ok(Listed { name, bytes: metadata.len() }),
+        Ok(metadata) if metadata.is_file() => Ok(Listed { name, bytes: metadata.len() }),
+        // The size of a link is not that of its target, so it must not pass for an object that is cut short.
+        Ok(_) => Ok(Listed { name, bytes: u64::MAX }),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Listed { name, bytes: 0 }),
         Err(error) => Err(error).doing("list", dir),
     };
