@@ -84,12 +84,8 @@ impl Control {
         let server =
             peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
         data.spawn(server.run(listener));
-        let contents = DiskContents {
-            record: disk.record(),
-            promised: disk.promise(),
-            last_piece: disk.keys().iter().map(|key| key.step).max(),
-            label: disk.label(),
-        };
+        let contents =
+            DiskContents { record: disk.record(), promised: disk.promise(), pieces: disk.keys(), label: disk.label() };
         Ok(Self {
             machine: Host::new(host, contents),
             origin: Instant::now(),
@@ -251,6 +247,7 @@ impl Control {
             Event::Overflow(attempt, tensor) => self.machine.handle_overflow(attempt, tensor),
             Event::PeerReached(peer) => self.machine.handle_peer_reached(peer),
             Event::Written(id, sink, outcome) => self.machine.handle_written(id, sink, outcome),
+            Event::WriteDropped(id) => self.machine.handle_write_dropped(id),
             Event::RecordSaved(id, saved) => self.machine.handle_record_saved(id, saved),
             Event::PromiseSaved(ballot, saved) => self.machine.handle_promise_saved(ballot, saved),
             Event::StoreChecked(probe, outcome) => self.machine.handle_store_checked(probe, outcome),
@@ -304,6 +301,7 @@ impl Control {
             Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),
             Action::FetchCopy { id, pieces, peers } => self.fetch_copy(id, pieces, peers),
             Action::Keep(keep) => self.keep(keep),
+            Action::DiscardSnapshots(ids) => self.disk_writer.discard_snapshots(ids),
             Action::Trim { before } => self.disk_writer.trim(before),
             Action::ListPieces(link) => self.disk_writer.list_pieces(link),
             Action::ProbeDisk => self.disk_writer.probe(),

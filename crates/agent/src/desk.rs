@@ -39,6 +39,7 @@ pub enum Event {
     Overflow(AttemptId, Arc<Signature>),
     PeerReached(HostId),
     Written(WriteId, Sink, Result<(), Failure>),
+    WriteDropped(WriteId),
     RecordSaved(RecordId, bool),
     PromiseSaved(Ballot, bool),
     StoreChecked(ObjectName, Result<(), String>),

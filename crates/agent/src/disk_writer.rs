@@ -3,6 +3,7 @@
 //! The log, the slices of snapshots and the witness's commit record and promise each have a thread, so that none waits
 //! for another's sync. The fourth trims, probes and lists.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -13,6 +14,7 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
+use instep_protocol::piece::PieceKind;
 use instep_protocol::transfer::{Failure, Flow, STALL};
 use instep_storage::Disk;
 
@@ -56,32 +58,43 @@ struct QueuedWrite {
     pieces: Vec<Piece>,
 }
 
+enum LaneTask {
+    Write(QueuedWrite),
+    /// It goes before the writes that are queued, and drops those of these snapshots.
+    DiscardSnapshots(Vec<u64>),
+}
+
 impl QueuedWrite {
+    fn is_of_any(&self, snapshots: &[u64]) -> bool {
+        self.pieces.iter().any(|piece| piece.key.kind == PieceKind::Slice && snapshots.contains(&piece.key.origin))
+    }
+
     fn bytes(&self) -> usize {
         self.pieces.iter().map(|piece| piece.bytes.len()).sum()
     }
 }
 
 struct LaneHandle {
-    writes: mpsc::Sender<QueuedWrite>,
+    tasks: mpsc::Sender<LaneTask>,
     lagging_since: Arc<Mutex<Option<Instant>>>,
 }
 
 impl DiskWriter {
     pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, desk: Desk, traffic: Traffic) -> io::Result<Self> {
-        let start_lane = |name, work: fn(&Lane)| {
-            let (sender, writes) = mpsc::channel();
+        let start_lane = |name, work: fn(&mut Lane)| {
+            let (sender, tasks) = mpsc::channel();
             let lagging_since = Arc::<Mutex<_>>::default();
-            let handle = LaneHandle { writes: sender, lagging_since: lagging_since.clone() };
-            let lane = Lane {
-                writes,
+            let handle = LaneHandle { tasks: sender, lagging_since: lagging_since.clone() };
+            let mut lane = Lane {
+                tasks,
+                queue: VecDeque::new(),
                 lagging_since,
                 disk: disk.clone(),
                 gate: gate.clone(),
                 desk: desk.clone(),
                 traffic: traffic.clone(),
             };
-            spawn(name, move || work(&lane)).map(|()| handle)
+            spawn(name, move || work(&mut lane)).map(|()| handle)
         };
         let log = start_lane("instep-log", Lane::write_log)?;
         let slices = start_lane("instep-slices", Lane::write_slices)?;
@@ -106,7 +119,11 @@ impl DiskWriter {
         if is_log {
             self.gate.log_queued();
         }
-        lane.writes.send(QueuedWrite { id, pieces }).ok();
+        lane.tasks.send(LaneTask::Write(QueuedWrite { id, pieces })).ok();
+    }
+
+    pub fn discard_snapshots(&self, ids: Vec<u64>) {
+        self.slices.tasks.send(LaneTask::DiscardSnapshots(ids)).ok();
     }
 
     pub fn save_record(&self, record: Arc<CommitRecord>) {
@@ -172,7 +189,9 @@ fn maintain(disk: &Disk, desk: &Desk, tasks: mpsc::Receiver<Maintenance>) {
 
 /// A thread that writes pieces.
 struct Lane {
-    writes: mpsc::Receiver<QueuedWrite>,
+    tasks: mpsc::Receiver<LaneTask>,
+    /// The writes that have been taken from `tasks`, oldest first.
+    queue: VecDeque<QueuedWrite>,
     /// When the batch under way last moved.
     lagging_since: Arc<Mutex<Option<Instant>>>,
     disk: Arc<Disk>,
@@ -182,29 +201,48 @@ struct Lane {
 }
 
 impl Lane {
-    fn write_log(&self) {
+    fn write_log(&mut self) {
         while let Some(batch) = self.next_batch() {
             self.write(&batch);
             self.gate.log_done(batch.len());
         }
     }
 
-    fn write_slices(&self) {
+    fn write_slices(&mut self) {
         while let Some(batch) = self.next_batch() {
             self.gate.give_way(batch.iter().map(|write| write.bytes() as u64).sum());
             self.write(&batch);
         }
     }
 
-    fn next_batch(&self) -> Option<Vec<QueuedWrite>> {
-        let mut batch = vec![self.writes.recv().ok()?];
-        let mut bytes = batch[0].bytes();
-        while bytes < BATCH_BYTES {
-            let Ok(write) = self.writes.try_recv() else { break };
+    fn next_batch(&mut self) -> Option<Vec<QueuedWrite>> {
+        loop {
+            let task = if self.queue.is_empty() { Some(self.tasks.recv().ok()?) } else { self.tasks.try_recv().ok() };
+            match task {
+                Some(LaneTask::Write(write)) => self.queue.push_back(write),
+                Some(LaneTask::DiscardSnapshots(ids)) => self.discard_snapshots(&ids),
+                None => break,
+            }
+        }
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && let Some(write) = self.queue.pop_front()
+        {
             bytes += write.bytes();
             batch.push(write);
         }
         Some(batch)
+    }
+
+    fn discard_snapshots(&mut self, ids: &[u64]) {
+        for write in std::mem::take(&mut self.queue) {
+            if write.is_of_any(ids) {
+                self.desk.post(Event::WriteDropped(write.id));
+            } else {
+                self.queue.push_back(write);
+            }
+        }
+        self.disk.discard_snapshots(ids);
     }
 
     fn write(&self, batch: &[QueuedWrite]) {
@@ -234,7 +272,7 @@ impl Lane {
 
 #[cfg(test)]
 mod tests {
-    use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
+    use instep_protocol::piece::{ObjectName, PieceKey};
 
     use super::*;
 
@@ -253,6 +291,25 @@ mod tests {
             traffic.moved()[Flow::Disk]
         });
         assert!(written[0] > 0 && written[0] == written[1], "{written:?}");
+    }
+
+    #[test]
+    fn the_queued_writes_of_a_snapshot_that_is_discarded_are_dropped() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, mut events) = Desk::new();
+        let disk = Arc::new(Disk::open(dir.path()).unwrap());
+        let (sender, tasks) = mpsc::channel();
+        let write = |snapshot| {
+            let key = PieceKey { kind: PieceKind::Slice, origin: snapshot, ..ObjectName::default().probe_key() };
+            let pieces = vec![Piece { key, bytes: "bytes".into(), hash: None }];
+            LaneTask::Write(QueuedWrite { id: WriteId::Slice { snapshot, index: 0 }, pieces })
+        };
+        [write(1), write(2), LaneTask::DiscardSnapshots(vec![1])].into_iter().for_each(|it| sender.send(it).unwrap());
+        drop(sender);
+        let (queue, lagging_since, gate, traffic) = Default::default();
+        Lane { tasks, queue, lagging_since, disk: disk.clone(), gate, desk, traffic }.write_slices();
+        assert!(matches!(events.try_recv(), Ok(Event::WriteDropped(WriteId::Slice { snapshot: 1, .. }))));
+        assert_eq!(disk.keys().iter().map(|key| key.origin).collect::<Vec<_>>(), [2]);
     }
 
     #[test]

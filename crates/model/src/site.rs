@@ -13,7 +13,7 @@ use instep_protocol::lineage::Ballot;
 use instep_protocol::local::{ARENA_TENSORS, Introduction};
 use instep_protocol::membership::HostInfo;
 use instep_protocol::message::{Hello, Sink, ToHost, ToLeader};
-use instep_protocol::piece::{Buffer, PieceKey};
+use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 use instep_protocol::tensor::{DType, Op, Shape, Signature};
 use instep_protocol::{AttemptId, HostId, JobId, Serial, Step, Time, encode};
 
@@ -101,7 +101,7 @@ impl Site {
         let contents = DiskContents {
             record: disk.record.clone(),
             promised: disk.promised,
-            last_piece: disk.pieces.iter().map(|key| key.step).max(),
+            pieces: disk.pieces.iter().copied().collect(),
             // The only job is named after the command that creates it.
             label: Some(JobId(1)),
         };
@@ -171,6 +171,9 @@ impl Site {
             Action::FetchCopy { id, .. } => self.machine.handle_copy_fetched(id, Ok(())),
             Action::Keep(keep) => {
                 self.results.retain(|&attempt| keep.covers(Buffer::Round { step: Step(0), attempt, round: 0 }));
+            }
+            Action::DiscardSnapshots(ids) => {
+                self.disk.pieces.retain(|key| key.kind != PieceKind::Slice || !ids.contains(&key.origin));
             }
             Action::Trim { before } => self.disk.pieces.retain(|key| key.step >= before),
             _ => {}

@@ -282,6 +282,8 @@ pub struct Heartbeat {
     pub reads_snapshot: Option<u64>,
     /// The id of the snapshot that the commit record on its disk names.
     pub synced_snapshot: Option<u64>,
+    /// The ids of the snapshots on its disk that none of its records names. See [`ToHost::DiscardSnapshots`].
+    pub unrecorded_snapshots: Vec<u64>,
     pub disk_failing: bool,
     pub advancing: Advancing,
     /// It was told to copy pieces, and has probed these sources and members in vain.
@@ -605,6 +607,8 @@ pub enum ToHost {
     },
     /// The snapshot with this id is recorded or given up.
     EndSnapshot(u64),
+    /// No record will ever name the snapshots with these ids, so their slices only take room.
+    DiscardSnapshots(Vec<u64>),
     /// These workers' states are wrong, and must be loaded anew.
     Heal(Vec<Serial>),
     /// This worker's state after `step` has this hash, and others have another. It must be loaded anew, and has drifted

@@ -68,7 +68,7 @@ impl Agent {
         let contents = DiskContents {
             record: disk.record.clone(),
             promised: disk.promised,
-            last_piece: disk.pieces.iter().map(|key| key.step).max(),
+            pieces: disk.pieces.iter().copied().collect(),
             // The only job is named after the command that creates it.
             label: Some(JobId(1)),
         };

@@ -130,6 +130,7 @@ impl Leader {
                 self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
                 peer.activity.observe(cx.now, beat.moved);
                 (peer.beat, peer.beaten, peer.bare_pings) = (beat, cx.now, 0);
+                self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
             ToLeader::Roster(roster) => {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);

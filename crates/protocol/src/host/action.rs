@@ -62,6 +62,9 @@ pub enum Action {
     Trim {
         before: Step,
     },
+    /// Delete the slices of the snapshots with these ids. A write of one that has not begun may be dropped, and is then
+    /// answered by [`Host::handle_write_dropped`](super::Host::handle_write_dropped).
+    DiscardSnapshots(Vec<u64>),
     /// Read every piece on the disk, and send that coordinator the sound ones in a [`ToLeader::Pieces`].
     ListPieces(Link),
     /// Then call [`Host::handle_disk_probed`].
@@ -96,8 +99,8 @@ pub struct DiskContents {
     pub record: Option<Arc<CommitRecord>>,
     /// From the last [`Action::SavePromise`].
     pub promised: Option<Ballot>,
-    /// The step of its newest piece.
-    pub last_piece: Option<Step>,
+    /// The keys of its pieces.
+    pub pieces: Vec<PieceKey>,
     /// The job that its pieces name: that of the last [`Action::SaveRecord`] that was begun before they were written.
     pub label: Option<JobId>,
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::action::{Action, Link, Write};
 use super::disk::DiskHealth;
+use super::disk_snapshots::DiskSnapshots;
 use crate::commit::CommitRecord;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
@@ -28,6 +29,7 @@ pub struct Context {
     /// Where a starting leader has said that the job has finished, until the host follows a leader.
     pub reported_finish: Option<LastStep>,
     pub disk: DiskHealth,
+    pub disk_snapshots: DiskSnapshots,
     /// When this host last moved bytes.
     pub activity: Activity,
     /// The writes that are under way.
@@ -59,6 +61,7 @@ impl Context {
 
     pub fn write(&mut self, write: Write, bytes: u64) {
         if write.to_disk {
+            self.disk_snapshots.add(write.pieces.iter().map(|(key, _)| *key));
             self.disk.write_started(self.now, write.id, bytes);
             self.disk_backlog.handle_begun(bytes, self.activity.moved()[Flow::Disk]);
         }

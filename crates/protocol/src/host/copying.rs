@@ -10,7 +10,7 @@ use super::{Action, Context, Source, Write, WriteId};
 use crate::clock::ms;
 use crate::membership::HostInfo;
 use crate::message::{CopyError, CopyId, CopyOrder, StoredAt, ToLeader};
-use crate::piece::{Location, Replicas};
+use crate::piece::{Location, PieceKey, PieceKind, Replicas};
 use crate::{HostId, Time};
 
 /// No further order is begun while this many bytes of its kind, log or snapshot, are being fetched or written.
@@ -113,6 +113,18 @@ impl Copying {
         self.end(cx, id, error.map(CopyError::Write));
     }
 
+    /// The leader has given these snapshots up.
+    pub fn handle_discarded(&mut self, snapshots: &[u64]) {
+        let is_discarded = |key: PieceKey| key.kind == PieceKind::Slice && snapshots.contains(&key.origin);
+        self.queued.retain(|order| !order.pieces.iter().any(|piece| is_discarded(piece.key)));
+    }
+
+    /// The write was of such a snapshot, so nobody waits for an answer.
+    pub fn handle_dropped(&mut self, cx: &mut Context, id: CopyId) {
+        self.begun.remove(&id);
+        self.begin_next(cx);
+    }
+
     fn end(&mut self, cx: &mut Context, id: CopyId, error: Option<CopyError>) {
         self.begun.remove(&id);
         cx.send(ToLeader::Copied { id, error });
@@ -166,7 +178,7 @@ impl Probing {
 mod tests {
     use super::*;
     use crate::message::CopiedPiece;
-    use crate::piece::{ObjectName, PieceKind};
+    use crate::piece::ObjectName;
 
     fn order(kind: PieceKind, of: u64, part: u32) -> CopyOrder {
         let piece = CopiedPiece { key: ObjectName::default().probe_key(), len: MOST_BYTES, hash: None, stored: None };

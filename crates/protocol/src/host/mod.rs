@@ -12,6 +12,7 @@ mod catch_up;
 mod context;
 mod copying;
 mod disk;
+mod disk_snapshots;
 mod failed_replays;
 mod missed_end;
 mod refusals;
@@ -114,9 +115,11 @@ pub struct Host {
 
 impl Host {
     pub fn new(info: HostInfo, disk: DiskContents) -> Self {
+        let mut cx = Context { info, ..Context::default() };
+        cx.disk_snapshots.add(disk.pieces.iter().copied());
         Self {
             clock: AwakeClock::default(),
-            cx: Context { info, ..Context::default() },
+            cx,
             catalogue: Catalogue::default(),
             begun: AttemptId::default(),
             attempt: None,
@@ -283,6 +286,10 @@ impl Host {
                     saving.end(&mut self.cx);
                 }
             }
+            ToHost::DiscardSnapshots(abandoned) => {
+                let discarded = disk_snapshots::discard(&mut self.cx, self.witness.synced_snapshot(), &abandoned);
+                self.copying.handle_discarded(&discarded);
+            }
             ToHost::Heal(serials) => {
                 self.for_workers(&serials, Worker::heal);
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
@@ -394,6 +401,7 @@ impl Host {
         if let Some(before) = self.witness.releases_before(&self.cx.committed)
             && before != std::mem::replace(&mut self.trimmed, before)
         {
+            self.cx.disk_snapshots.handle_trimmed(before);
             self.cx.out.push_back(Action::Trim { before });
         }
     }
@@ -486,6 +494,15 @@ impl Host {
                     saving.handle_written(&mut self.cx, index, sink, outcome.err());
                 }
             }
+        }
+    }
+
+    /// A write to the disk was not begun, because of [`Action::DiscardSnapshots`]. That says nothing of the disk's health.
+    pub fn handle_write_dropped(&mut self, id: WriteId) {
+        self.cx.backlog(Sink::Disk).handle_ended();
+        self.cx.disk.write_ended(self.cx.now, id, true);
+        if let WriteId::Copy(id) = id {
+            self.copying.handle_dropped(&mut self.cx, id);
         }
     }
 
@@ -592,6 +609,7 @@ impl Host {
             reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),
             holds: self.supply.newest_held(self.cx.committed.step),
+            unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             unreached: self.copying.unreached(&self.cx),
             misses_leader: self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER,

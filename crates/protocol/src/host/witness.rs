@@ -41,7 +41,7 @@ impl Witness {
             synced_promise: promised,
             synced: disk.record.clone(),
             newest: disk.record,
-            last_piece: disk.last_piece,
+            last_piece: disk.pieces.iter().map(|key| key.step).max(),
             label: disk.label,
             ..Self::default()
         }

@@ -147,8 +147,8 @@ impl Agent {
         let id = HostId { disk: disk.id, boot: pid as u32 };
         let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
-        let (last_piece, label) = (disk.contents.pieces.keys().map(|key| key.step).max(), disk.contents.label);
-        let mut host = Host::new(info, DiskContents { record, promised, last_piece, label });
+        let (pieces, label) = (disk.contents.pieces.keys().copied().collect(), disk.contents.label);
+        let mut host = Host::new(info, DiskContents { record, promised, pieces, label });
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {
             Some(seat) => seat..seat + 1,
@@ -458,6 +458,7 @@ impl Agent {
                 self.passed.retain(|buffer, _| keep.covers(*buffer));
                 self.keep = keep;
             }
+            Action::DiscardSnapshots(ids) => self.discard_snapshots(world, &ids),
             Action::Trim { before } => self.trim(world, before),
             Action::ListPieces(link) => {
                 if let Some(connection) = self.links[link].connection {

@@ -8,7 +8,7 @@ use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::host::{Source, Write, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::Sink;
-use instep_protocol::piece::{ObjectName, PieceKey};
+use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
 use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, FailureKind, Flow, Retries};
 use instep_protocol::{Step, Time};
@@ -111,6 +111,25 @@ impl Agent {
     pub(super) fn trim(&mut self, world: &mut World, before: Step) {
         self.check_disk_is_ours(world, "trims");
         world.storage.disks[self.machine].contents.pieces.retain(|key, _| key.step >= before);
+        let judged = world.oracle.trimmed(&world.storage);
+        world.check(judged);
+    }
+
+    pub(super) fn discard_snapshots(&mut self, world: &mut World, ids: &[u64]) {
+        self.check_disk_is_ours(world, "deletes snapshots from");
+        let is_discarded = |key: &PieceKey| key.kind == PieceKind::Slice && ids.contains(&key.origin);
+        world.storage.disks[self.machine].contents.pieces.retain(|key, _| !is_discarded(key));
+        // A write that hangs has begun, and holds up those behind it.
+        let is_stuck = world.now < world.storage.disks[self.machine].stuck_until;
+        let is_dropped = |_: &u64, write: &mut Unsynced| match write {
+            Unsynced::Pieces(_, pieces) => !is_stuck && pieces.iter().any(|(key, _)| is_discarded(key)),
+            _ => false,
+        };
+        for (_, write) in self.unsynced.extract_if(.., is_dropped) {
+            if let Unsynced::Pieces(id, _) = write {
+                self.host.handle_write_dropped(id);
+            }
+        }
         let judged = world.oracle.trimmed(&world.storage);
         world.check(judged);
     }

@@ -1,5 +1,6 @@
 //! Scripted scenarios, in a file for each area. `instep_sim::script` says how to write one.
 
+mod abandoned_snapshots;
 mod copies;
 mod decisions;
 mod excuses;

@@ -5,24 +5,35 @@ use std::collections::BTreeMap;
 use instep_protocol::Step;
 use instep_protocol::piece::PieceKey;
 
-use super::segment::{Lane, Name, Place};
+use super::segment::{Lane, Name, Place, snapshot_of};
 
 #[derive(Default)]
 pub struct Index {
     pub pieces: BTreeMap<PieceKey, Place>,
-    /// The highest step in each segment.
-    segments: BTreeMap<Name, Step>,
+    segments: BTreeMap<Name, Contents>,
     /// The segments that could not be read in full, each with its error. They may hold any piece, so they are never let go.
     pub unread: BTreeMap<Name, String>,
     /// Each lane's open segment. A write to it may be under way, so it is never let go.
     writing: [Option<Name>; 2],
 }
 
+/// What a segment has been found to hold, including pieces that have since been forgotten or written again.
+struct Contents {
+    highest_step: Step,
+    snapshot: Option<u64>,
+}
+
 impl Index {
+    fn note(&mut self, key: PieceKey, segment: Name) {
+        let first = Contents { highest_step: key.step, snapshot: snapshot_of(key) };
+        let contents = self.segments.entry(segment).or_insert(first);
+        contents.highest_step = key.step.max(contents.highest_step);
+        contents.snapshot.take_if(|id| Some(*id) != snapshot_of(key));
+    }
+
     pub fn add(&mut self, places: Vec<(PieceKey, Place)>) {
         for (key, place) in places {
-            let highest = self.segments.entry(place.segment).or_default();
-            *highest = key.step.max(*highest);
+            self.note(key, place.segment);
             self.pieces.insert(key, place);
         }
     }
@@ -30,8 +41,7 @@ impl Index {
     /// Takes what a further scan of an unread segment has found. A piece that has since been written again keeps its new place.
     pub fn add_rescanned(&mut self, places: Vec<(PieceKey, Place)>) {
         for (key, place) in places {
-            let highest = self.segments.entry(place.segment).or_default();
-            *highest = key.step.max(*highest);
+            self.note(key, place.segment);
             self.pieces.entry(key).or_insert(place);
         }
     }
@@ -45,8 +55,19 @@ impl Index {
         while let Some(oldest) = self.pieces.first_entry().filter(|oldest| oldest.key().step < before) {
             oldest.remove();
         }
-        let is_free = |name: &Name, highest: &mut Step| {
-            *highest < before && !self.writing.contains(&Some(*name)) && !self.unread.contains_key(name)
+        self.free(|contents| contents.highest_step < before)
+    }
+
+    /// Forgets the slices of these snapshots, and returns the segments that held them.
+    pub fn discard_snapshots(&mut self, ids: &[u64]) -> Vec<Name> {
+        let is_discarded = |snapshot: Option<u64>| snapshot.is_some_and(|id| ids.contains(&id));
+        self.pieces.retain(|key, _| !is_discarded(snapshot_of(*key)));
+        self.free(|contents| is_discarded(contents.snapshot))
+    }
+
+    fn free(&mut self, is_obsolete: impl Fn(&Contents) -> bool) -> Vec<Name> {
+        let is_free = |name: &Name, contents: &mut Contents| {
+            is_obsolete(contents) && !self.writing.contains(&Some(*name)) && !self.unread.contains_key(name)
         };
         self.segments.extract_if(.., is_free).map(|(name, _)| name).collect()
     }

@@ -189,22 +189,22 @@ impl Disk {
         self.with_all_space(|| lock(&self.promise).save(&ballot))
     }
 
-    /// Returns once all of `pieces` would survive a power loss. After an error none of them counts.
+    /// Returns once all of `pieces` would survive a power loss. After an error the caller must count on none of them.
     ///
-    /// Batches with a slice in them wait only for each other, and so do those without.
+    /// Writes of slices wait only for each other, and so do those of other pieces.
     pub fn write(&self, pieces: &[(PieceKey, &[u8])]) -> Result<()> {
         self.write_metered(pieces, &|_| {})
     }
 
     /// As [`Self::write`], with `meter` told of the bytes as the device takes them.
     pub fn write_metered(&self, pieces: &[(PieceKey, &[u8])], meter: &dyn Fn(u64)) -> Result<()> {
-        if pieces.is_empty() {
-            return Ok(());
-        }
-        let lane = if pieces.iter().any(|(key, _)| key.kind == PieceKind::Slice) { Lane::Snapshot } else { Lane::Log };
-        let writer = &self.writable()?[lane as usize];
         let job = self.job.get().copied().unwrap_or(NO_JOB);
-        self.with_all_space(|| writer.write(job, pieces, &self.index, meter))
+        for batch in pieces.chunk_by(|one, next| segment::snapshot_of(one.0) == segment::snapshot_of(next.0)) {
+            let lane = if batch[0].0.kind == PieceKind::Slice { Lane::Snapshot } else { Lane::Log };
+            let writer = &self.writable()?[lane as usize];
+            self.with_all_space(|| writer.write(job, batch, &self.index, meter))?;
+        }
+        Ok(())
     }
 
     /// A piece that proves corrupt is an error, and is from then on no longer held, so that it can be written again.
@@ -289,6 +289,15 @@ impl Disk {
     /// a segment with later ones are found again by the next `open`.
     pub fn trim(&self, before: Step) {
         let free = lock(&self.index).trim(before);
+        self.recycle(&free);
+    }
+
+    /// Lets go of every slice of the snapshots with these ids. It waits for a write of slices that is under way.
+    pub fn discard_snapshots(&self, ids: &[u64]) {
+        if let Some(writers) = &self.writers {
+            writers[Lane::Snapshot as usize].close_segment_of(ids, &self.index);
+        }
+        let free = lock(&self.index).discard_snapshots(ids);
         self.recycle(&free);
     }
 

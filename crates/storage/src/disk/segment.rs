@@ -8,7 +8,7 @@
 use std::io::{self, BufRead, Read};
 
 use instep_protocol::JobId;
-use instep_protocol::piece::PieceKey;
+use instep_protocol::piece::{PieceKey, PieceKind};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::record::{HEADER, Header};
@@ -74,6 +74,11 @@ pub struct Place {
     pub offset: u64,
     /// Of the body.
     pub len: u64,
+}
+
+/// The id of the snapshot that a piece is part of. No segment has slices of two, so each can be freed by itself.
+pub fn snapshot_of(key: PieceKey) -> Option<u64> {
+    (key.kind == PieceKind::Slice).then_some(key.origin)
 }
 
 fn record_size(len: u64) -> u64 {
@@ -163,7 +168,6 @@ fn consume(mut input: impl BufRead, mut see: impl FnMut(&[u8])) -> io::Result<u6
 #[cfg(test)]
 mod tests {
     use instep_protocol::Step;
-    use instep_protocol::piece::PieceKind;
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::sample::Index;

@@ -43,6 +43,8 @@ pub struct Writer {
 
 struct OpenSegment {
     name: Name,
+    /// The snapshot whose slices it takes.
+    snapshot: Option<u64>,
     file: File,
     /// Where the next batch goes.
     end: u64,
@@ -56,7 +58,7 @@ impl Writer {
         Self { dir, lane, next_serial, open: Mutex::new((None, Buffer::new())), spares: Mutex::default() }
     }
 
-    /// Writes and syncs one batch, and only then adds it to `index`.
+    /// Writes and syncs one batch, and only then adds it to `index`. It has slices of at most one snapshot.
     pub fn write(
         &self,
         job: JobId,
@@ -66,8 +68,10 @@ impl Writer {
     ) -> Result<()> {
         let size = segment::batch_size(pieces);
         let (open, buffer) = &mut *lock(&self.open);
-        let segment = open.take().filter(|segment| segment.name.job == job && segment.has_room_for(size));
-        let written = segment.map_or_else(|| self.start_segment(job), Ok).and_then(|mut segment| {
+        let snapshot = pieces.iter().find_map(|(key, _)| segment::snapshot_of(*key));
+        let is_fit = |open: &OpenSegment| (open.name.job, open.snapshot) == (job, snapshot) && open.has_room_for(size);
+        let segment = open.take().filter(is_fit);
+        let written = segment.map_or_else(|| self.start_segment(job, snapshot), Ok).and_then(|mut segment| {
             let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon(&self.dir));
             let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
             *open = Some(segment);
@@ -78,7 +82,15 @@ impl Writer {
         written.map(|places| index.add(places))
     }
 
-    fn start_segment(&self, job: JobId) -> Result<OpenSegment> {
+    /// Closes the open segment if it is of one of these snapshots, so that it can be let go.
+    pub fn close_segment_of(&self, snapshots: &[u64], index: &Mutex<Index>) {
+        let (open, _) = &mut *lock(&self.open);
+        if open.take_if(|segment| segment.snapshot.is_some_and(|id| snapshots.contains(&id))).is_some() {
+            lock(index).set_writing(self.lane, None);
+        }
+    }
+
+    fn start_segment(&self, job: JobId, snapshot: Option<u64>) -> Result<OpenSegment> {
         let mut spare = lock(&self.spares).pop_front();
         self.delete(spare.take_if(|spare| spare.job != job));
         let name = spare.unwrap_or_else(|| self.new_name(job));
@@ -87,7 +99,7 @@ impl Writer {
         let file = self.dir.open_file(&name.file(), OFlags::WRONLY | create).doing("open", &path)?;
         direct::enable(&file);
         let size = file.metadata().doing("open", &path)?.len();
-        let segment = OpenSegment { name, file, end: 0, size };
+        let segment = OpenSegment { name, snapshot, file, end: 0, size };
         if spare.is_none() {
             self.dir.sync().inspect_err(|_| segment.abandon(&self.dir))?;
         }

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::lineage::Ballot;
+use instep_protocol::piece::PieceKey;
 use instep_protocol::piece::PieceKind::Slice;
 use instep_protocol::{Step, Term};
 use instep_storage::{Appended, Disk, Ledger, Store};
@@ -96,6 +97,41 @@ fn trimming_the_log_makes_room_for_a_snapshot() {
     let refused = (0..).find(|&step| write(&disk, step, 1 << 20).is_err()).unwrap();
     disk.trim(Step(refused));
     disk.write(&[(key(Slice, refused), &body(0, 20 << 20))]).unwrap();
+}
+
+/// Writes a snapshot of so many slices of 1 MiB.
+fn write_snapshot(disk: &Disk, step: u64, id: u64, slices: u32) {
+    for index in 0..slices {
+        disk.write(&[(PieceKey { origin: id, index, ..key(Slice, step) }, &body(id, 1 << 20))]).unwrap();
+    }
+}
+
+#[test]
+fn snapshots_that_were_replaced_take_no_room_from_the_next() {
+    let Some(dir) = small_disk() else { return };
+    let disk = Disk::open(&dir).unwrap();
+    for step in 0..20 {
+        disk.write(&[(PieceKey { origin: step, ..key(Slice, step) }, &body(step, 5 << 20))]).unwrap();
+        disk.trim(Step(step));
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_discarded_makes_room_for_the_next_before_and_after_a_restart() {
+    let Some(dir) = small_disk() else { return };
+    let mut disk = Disk::open(&dir).unwrap();
+    write_snapshot(&disk, 0, 0, 9);
+    for id in 1..5 {
+        write_snapshot(&disk, 7, id, 9);
+        if id % 2 == 0 {
+            drop(disk);
+            disk = Disk::open(&dir).unwrap();
+        }
+        disk.discard_snapshots(&[id]);
+    }
+    drop(disk);
+    let kept = Disk::open(&dir).unwrap().verify().sound;
+    assert!(kept.len() == 9 && kept.iter().all(|key| key.origin == 0));
 }
 
 #[tokio::test]

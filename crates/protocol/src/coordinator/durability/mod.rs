@@ -47,7 +47,7 @@ use super::store_calls::Answered;
 use super::{Context, Restart, StoreRequest};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, ResultHash, Witnesses};
-use crate::message::{Answer, Sink, ToLeader};
+use crate::message::{Answer, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
 use crate::record::Body;
 use crate::saved::AgreedStep;
@@ -72,6 +72,8 @@ pub struct Durability {
     store_change: Option<PendingChange>,
     /// The operator's decision that this term's fence carries out, and its report.
     outcome: Option<(u64, String)>,
+    /// The id of the last new snapshot that was put in a record or named as the reserve, which the ledger may not have yet.
+    proposed_snapshot: Option<u64>,
     /// The newest that the members have reported.
     result_hash: Option<ResultHash>,
     /// Since when other hosts have been waiting for a step whose holders are all silent, members or not.
@@ -101,6 +103,7 @@ impl Durability {
             deleter: Deleter::new(cx, start.adopted),
             store_change: None,
             outcome: start.outcome.clone(),
+            proposed_snapshot: None,
             result_hash: None,
             unreachable_since: None,
             stranded_since: None,
@@ -235,6 +238,15 @@ impl Durability {
         }
     }
 
+    /// Has the host delete the snapshots in its last heartbeat that were given up.
+    pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, snapshots: &Snapshots) {
+        let wanted: Vec<u64> = snapshots.taking_id().into_iter().chain(self.proposed_snapshot).collect();
+        let abandoned = retention::abandoned_snapshots(cx, host, &wanted);
+        if !abandoned.is_empty() && self.is_sure() {
+            cx.send(host, ToHost::DiscardSnapshots(abandoned));
+        }
+    }
+
     fn ids_being_saved(&self, snapshots: &Snapshots) -> Vec<u64> {
         self.segments.ids().chain(snapshots.taking_id()).collect()
     }
@@ -355,10 +367,15 @@ impl Durability {
             let is_due = update != CommitUpdate::default() || self.records.is_due(cx);
             if is_due && self.records.begin(cx, update.clone()) {
                 self.deleter.handle_proposed(&update);
+                self.proposed_snapshot = update.snapshot.as_ref().map(|new| new.manifest.id).or(self.proposed_snapshot);
                 self.store_change.iter_mut().filter(|_| is_closing).for_each(PendingChange::handle_closing);
             }
         }
-        self.records.take_entry().map(Body::Commit).or_else(|| lone_disk::due_reserve(cx, snapshots.saved()?))
+        if let Some(update) = self.records.take_entry() {
+            return Some(Body::Commit(update));
+        }
+        let saved = snapshots.saved()?;
+        lone_disk::due_reserve(cx, saved).inspect(|_| self.proposed_snapshot = Some(saved.id))
     }
 
     /// Everything that is ready to be committed.

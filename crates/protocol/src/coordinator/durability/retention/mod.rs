@@ -5,12 +5,13 @@
 //! | needed: the newest snapshot, the log after it, and whatever is being saved | always | `objects.rs` |
 //! | the fallback: the snapshot before the newest, and its log | until a host's disk or a later snapshot can take its place | `fallback.rs` |
 //! | held: an older snapshot and its log, for a learner or an export | while that makes progress, up to a bound, and while there is room | `holds.rs` |
-//! | anything else | not at all | `objects.rs`, `old_records.rs` |
+//! | anything else | not at all | `objects.rs`, `old_records.rs`; `abandoned.rs` for disks |
 //!
 //! A hold never puts a snapshot off. So what is needed doesn't depend on holds, and a place that has become full gets back
 //! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it.
 //! Whether a learner makes progress is known to its host, in `host/catch_up.rs`. `reserve.rs` keeps room for fences.
 
+mod abandoned;
 mod deleter;
 mod fallback;
 mod holds;
@@ -21,6 +22,7 @@ mod room;
 
 use std::collections::BTreeSet;
 
+pub use self::abandoned::abandoned_snapshots;
 pub use self::deleter::{Deleter, handle_refused};
 pub use self::holds::Holds;
 pub use self::room::Room;

@@ -1,0 +1,73 @@
+//! The slices of snapshots that were given up, on the hosts' disks.
+//!
+//! Disks are trimmed by step, which frees such slices only once a later snapshot is committed, and that one may not fit
+//! beside them. So each host lists the snapshots on its disk that none of its records names, and the leader answers with those
+//! that no record ever will. The host can't tell by itself, since a record may be on its way.
+
+use crate::coordinator::Context;
+use crate::{Generation, HostId};
+
+/// The ids of the snapshots that this host may delete. `wanted` has those that are being saved, or are in a record in flight.
+pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: &[u64]) -> Vec<u64> {
+    let commit = &cx.record.commit;
+    // Until this term's fence is committed, a successor may go on from a record that this leader hasn't seen.
+    let is_fenced = cx.committed.id.term == commit.id.term && cx.committed.job == commit.job;
+    // After a loss or a change of store, an operator's next decision may rest on any older snapshot.
+    let is_founding = commit.snapshot.is_none() && commit.id.generation == Generation(1);
+    if !is_fenced || !(is_founding || cx.committed.releases_before().is_some()) {
+        return Vec::new();
+    }
+    let is_kept = |id: u64| {
+        let mut named = commit.snapshot.iter().chain(&cx.committed.snapshot).chain(cx.holds.replaced());
+        let is_reserve = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == id);
+        wanted.contains(&id) || is_reserve || named.any(|snapshot| snapshot.id == id)
+    };
+    let listed = cx.fleet.get(host).into_iter().flat_map(|peer| &peer.beat.unrecorded_snapshots);
+    listed.copied().filter(|id| !is_kept(*id)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::commit::CommitRecord;
+    use crate::coordinator::{Config, Coordinator};
+    use crate::membership::HostInfo;
+    use crate::message::Hello;
+    use crate::saved::Manifest;
+    use crate::{JobId, Term};
+
+    fn record(term: u64, generation: u32, snapshot: Option<u64>) -> Arc<CommitRecord> {
+        let mut record = CommitRecord { job: JobId(1), ..CommitRecord::default() };
+        record.id.term = Term(term);
+        record.id.generation = Generation(generation);
+        let mut manifest = Manifest::default();
+        manifest.owner.generation = Generation(1);
+        record.snapshot = snapshot.map(|id| Arc::new(Manifest { id, ..manifest }));
+        Arc::new(record)
+    }
+
+    /// The host lists snapshots 1 to 4, of which 3 is in a record in flight.
+    fn abandoned(committed: Arc<CommitRecord>, newest: Arc<CommitRecord>) -> Vec<u64> {
+        let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
+        cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+        cx.fleet.get_mut(host.id).unwrap().beat.unrecorded_snapshots = vec![1, 2, 3, 4];
+        cx.committed = committed;
+        cx.record.commit = newest;
+        abandoned_snapshots(&cx, host.id, &[3])
+    }
+
+    #[test]
+    fn only_snapshots_that_no_record_names_or_will_name_are_abandoned() {
+        assert_eq!(abandoned(record(2, 1, Some(1)), record(2, 1, Some(2))), [4]);
+        assert_eq!(abandoned(record(2, 1, None), record(2, 1, None)), [1, 2, 4]);
+    }
+
+    #[test]
+    fn none_is_abandoned_before_the_fence_is_committed_or_while_a_loss_is_being_mended() {
+        assert!(abandoned(Arc::default(), record(2, 1, Some(1))).is_empty());
+        assert!(abandoned(record(2, 2, Some(1)), record(2, 2, Some(1))).is_empty());
+        assert!(abandoned(record(2, 2, None), record(2, 2, None)).is_empty());
+    }
+}

@@ -1,0 +1,20 @@
+# 104, 105, 311, 708: Snapshots that nobody needed filled the disk for good
+
+**Status:** fixed, except while the job has no snapshot since an accepted loss or a change of store. Slices are then still kept, since an
+operator's next decision may rest on them.
+
+**How it showed.** A job on a disk with the documented room stopped for ever after a kill (105) or a notice (311) in the middle of a snapshot.
+Each such death added to the disk (708). With a small state it needed no fault at all (104).
+
+**Cause.** Disks were trimmed by step, so the slices of a snapshot that was given up stayed until a later one was committed, and that one
+didn't fit beside them. And up to 16 snapshots shared a file, which couldn't be freed while it had the current one.
+
+**Fix.** Each snapshot has files of its own. A host's heartbeat lists the snapshots on its disk that none of its records names. The leader
+answers with those that no record will ever name, and the host deletes them and drops their queued writes. The host can't decide that by
+itself, since a record that names one may be on its way. The leader answers only once its fence is committed. Snapshots before the
+recorded one, which learners and exports may hold, are left to the trim.
+
+**Test.** `abandoned_snapshots.rs` among the simulator's scripts, and `full_disk::snapshots_that_were_replaced_take_no_room_from_the_next` in
+`crates/storage`, which fail without the fix. Unit tests cover what must be kept. Scenarios 104, 105, 311 and 708 pass.
+
+**Cost.** A field in the heartbeat, and a new message. A snapshot begins a new file, which is usually one that was let go.
