@@ -8,7 +8,7 @@ share one disk: 2 or 3 GiB of log a step, and half as much again in snapshots, w
 ## What was wrong
 - **Snapshots and learners competed with the log.** They had a thread of their own, so no vote queued behind them, but
   the disk was shared evenly. Yet the log is idle for the whole forward pass. Now the rest wait while the log has anything
-  queued, apart from a trickle of 64 MB/s that keeps them from starving.
+  queued, apart from a trickle of 64 MB/s that keeps them from starving. (That [proved too little](bugs/306-307-busy-log.md).)
 - **Hedged fetches doubled the reading.** A busy keeper looked like a dead one, so the learner asked the next as well.
   Now it does so only when the first has given it nothing at all for a while.
 - **A void attempt's shards were still written,** ahead of the next attempt's. They are dropped from the queue.

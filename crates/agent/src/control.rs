@@ -161,6 +161,7 @@ impl Control {
             }
         }
         self.machine.handle_moved(self.traffic.moved());
+        self.machine.handle_disk_room(self.disk_writer.room());
         self.machine.handle_tick(now - self.origin);
     }
 

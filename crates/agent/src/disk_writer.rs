@@ -1,7 +1,7 @@
 //! The threads that change the host's disk. A disk that hangs holds up these four, and nothing else.
 //!
 //! The log, the slices of snapshots and the witness's commit record and promise each have a thread, so that none waits
-//! for another's sync. The fourth trims, probes and lists.
+//! for another's sync. The fourth trims, probes, lists and measures the free space.
 
 use std::collections::VecDeque;
 use std::io;
@@ -30,6 +30,7 @@ const BATCH_BYTES: usize = 32 << 20;
 const MAX_LAG: Duration = STALL;
 /// So many tasks pile up only behind one that hangs.
 const MAX_MAINTENANCE: usize = 64;
+const MEASURE_EVERY: Duration = Duration::from_millis(100);
 
 pub struct DiskWriter {
     disk: Arc<Disk>,
@@ -38,6 +39,7 @@ pub struct DiskWriter {
     /// The machine has one of each in flight at a time.
     witness: mpsc::Sender<WitnessWrite>,
     maintenance: mpsc::SyncSender<Maintenance>,
+    room: Arc<Mutex<Option<u64>>>,
     gate: Arc<Gate>,
     desk: Desk,
 }
@@ -105,8 +107,15 @@ impl DiskWriter {
 
         let (maintenance, queue) = mpsc::sync_channel(MAX_MAINTENANCE);
         let (its_disk, its_desk) = (disk.clone(), desk.clone());
-        spawn("instep-disk", move || maintain(&its_disk, &its_desk, queue))?;
-        Ok(Self { disk, log, slices, witness, maintenance, gate, desk })
+        let room = Arc::<Mutex<_>>::default();
+        let its_room = room.clone();
+        spawn("instep-disk", move || maintain(&its_disk, &its_desk, &queue, &its_room))?;
+        Ok(Self { disk, log, slices, witness, maintenance, room, gate, desk })
+    }
+
+    /// The last measurement of [`Disk::room`].
+    pub fn room(&self) -> Option<u64> {
+        *lock(&self.room)
     }
 
     pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
@@ -175,8 +184,15 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
     }
 }
 
-fn maintain(disk: &Disk, desk: &Desk, tasks: mpsc::Receiver<Maintenance>) {
-    for task in tasks {
+fn maintain(disk: &Disk, desk: &Desk, tasks: &mpsc::Receiver<Maintenance>, room: &Mutex<Option<u64>>) {
+    loop {
+        let measured = disk.room();
+        *lock(room) = measured;
+        let task = match tasks.recv_timeout(MEASURE_EVERY) {
+            Ok(task) => task,
+            Err(mpsc::RecvTimeoutError::Timeout) => continue,
+            Err(mpsc::RecvTimeoutError::Disconnected) => return,
+        };
         match task {
             Maintenance::Trim { before } => disk.trim(before),
             Maintenance::Probe => desk.post(Event::DiskProbed(disk.probe().is_ok())),
@@ -255,6 +271,9 @@ impl Lane {
         let meter = |bytes| {
             *lock(&self.lagging_since) = Some(Instant::now());
             // A lane has either parts or slices.
+            if batch[0].id.is_log() {
+                self.gate.log_moved(bytes);
+            }
             self.traffic.add_write(batch[0].id, Flow::Disk, bytes);
         };
         *lock(&self.lagging_since) = Some(Instant::now());

@@ -1,10 +1,11 @@
 //! Gives the log the right of way on the host's disk.
 //!
-//! A step waits for the log. Nobody waits for a snapshot's slices, and only a learner for what it reads. So those use
-//! the gaps, above all the forward pass, and while the log is busy they get only enough to never starve.
+//! A step waits for the log, and nobody for a snapshot's slices. So those use the gaps, above all the forward pass. But only
+//! a snapshot frees the log, so while the log is busy they get as many bytes as it writes. Reads are never held back, since a
+//! learner must read the log faster than it is written.
 
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::piece::PieceKey;
@@ -13,29 +14,31 @@ use tokio::sync::Semaphore;
 
 use crate::lock;
 
-/// What all the rest may move together while the log is busy. A snapshot's deadline allows for a third of that.
+/// What slices may move while the log is busy, however little it writes.
 const TRICKLE_BYTES_PER_S: f64 = 64e6;
+/// The most that slices are owed. It covers their largest batch, and a new snapshot still gives way after that.
+const MAX_CREDIT: u64 = 64 << 20;
 /// A read from a disk that hangs can't be cancelled, so reads may take only this many of the blocking pool's threads.
 const MAX_READERS: usize = 32;
 
 pub struct Gate {
     state: Mutex<State>,
-    idle: Condvar,
+    log_moved: Condvar,
     readers: Arc<Semaphore>,
 }
 
 struct State {
     /// Pieces of the log that are queued or being written.
     backlog: usize,
-    /// When the trickle is next free.
-    trickle: Instant,
+    /// The bytes that the log has written, and that slices have not matched yet.
+    credit: u64,
 }
 
 impl Default for Gate {
     fn default() -> Self {
         Self {
-            state: Mutex::new(State { backlog: 0, trickle: Instant::now() }),
-            idle: Condvar::new(),
+            state: Mutex::new(State { backlog: 0, credit: 0 }),
+            log_moved: Condvar::new(),
             readers: Arc::new(Semaphore::new(MAX_READERS)),
         }
     }
@@ -46,42 +49,78 @@ impl Gate {
         lock(&self.state).backlog += 1;
     }
 
+    pub fn log_moved(&self, bytes: u64) {
+        let mut state = lock(&self.state);
+        state.credit = MAX_CREDIT.min(state.credit + bytes);
+        self.log_moved.notify_all();
+    }
+
     pub fn log_done(&self, pieces: usize) {
         let mut state = lock(&self.state);
         state.backlog -= pieces;
         if state.backlog == 0 {
-            state.trickle = Instant::now();
-            self.idle.notify_all();
+            self.log_moved.notify_all();
         }
     }
 
     /// `None` if the disk doesn't hold the piece, or can't read it.
     pub async fn read(self: Arc<Self>, disk: Arc<Disk>, key: PieceKey) -> Option<Bytes> {
-        // A piece that the disk doesn't know of may be in a file that it could not read so far.
-        let len = disk.len_of(key).unwrap_or(0);
         let reader = self.readers.clone().acquire_owned().await.ok()?;
         let read = move || {
             let _held = reader;
-            self.give_way(len);
             disk.read(key).inspect_err(|error| tracing::warn!("{error}")).ok()?
         };
         tokio::task::spawn_blocking(read).await.ok()?
     }
 
-    /// Blocks until it is the turn of something else, of so many bytes.
+    /// Blocks until it is the turn of slices, of so many bytes.
     pub fn give_way(&self, bytes: u64) {
-        let (mut state, now) = (lock(&self.state), Instant::now());
-        if state.backlog > 0 {
-            state.trickle = state.trickle.max(now) + Duration::from_secs_f64(bytes as f64 / TRICKLE_BYTES_PER_S);
-            let turn = state.trickle - now;
-            drop(self.idle.wait_timeout(state, turn).unwrap_or_else(PoisonError::into_inner));
-        }
+        let longest = Duration::from_secs_f64(bytes as f64 / TRICKLE_BYTES_PER_S);
+        let must_wait = |state: &mut State| state.backlog > 0 && state.credit < bytes.min(MAX_CREDIT);
+        let waited = self.log_moved.wait_timeout_while(lock(&self.state), longest, must_wait);
+        let (mut state, _) = waited.unwrap_or_else(PoisonError::into_inner);
+        state.credit = state.credit.saturating_sub(bytes);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
+    use instep_protocol::piece::ObjectName;
+
     use super::*;
+
+    #[test]
+    fn slices_get_as_many_bytes_as_a_busy_log_writes() {
+        let (gate, start) = (Gate::default(), Instant::now());
+        gate.log_queued();
+        // The trickle would take 17 s.
+        for _ in 0..32 {
+            gate.log_moved(32 << 20);
+            gate.give_way(32 << 20);
+        }
+        assert!(start.elapsed() < Duration::from_secs(8));
+    }
+
+    #[test]
+    fn a_read_does_not_wait_for_a_busy_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let (disk, key) = (Arc::new(Disk::open(dir.path()).unwrap()), ObjectName::default().probe_key());
+        disk.write(&[(key, b"piece")]).unwrap();
+        let (gate, runtime) = (Arc::new(Gate::default()), tokio::runtime::Runtime::new().unwrap());
+        gate.log_queued();
+        let read = std::thread::scope(|scope| {
+            // An hour's worth of slices is ahead of it.
+            scope.spawn(|| gate.give_way(230 << 30));
+            std::thread::sleep(Duration::from_millis(50));
+            let read = async { tokio::time::timeout(Duration::from_secs(20), gate.clone().read(disk, key)).await };
+            let read = runtime.block_on(read);
+            gate.log_done(1);
+            read
+        });
+        assert_eq!(read, Ok(Some("piece".into())));
+    }
 
     #[test]
     fn the_rest_waits_for_a_busy_log_but_not_for_ever() {

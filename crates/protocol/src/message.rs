@@ -285,6 +285,8 @@ pub struct Heartbeat {
     /// The ids of the snapshots on its disk that none of its records names. See [`ToHost::DiscardSnapshots`].
     pub unrecorded_snapshots: Vec<u64>,
     pub disk_failing: bool,
+    /// The bytes that its disk can still take, if that is known.
+    pub disk_room: Option<u64>,
     pub advancing: Advancing,
     /// It was told to copy pieces, and has probed these sources and members in vain.
     pub unreached: Vec<HostId>,

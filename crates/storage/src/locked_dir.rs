@@ -105,6 +105,18 @@ impl LockedDir {
         Ok(rustix::fs::unlinkat(self.handle()?, name, AtFlags::empty())?)
     }
 
+    /// The bytes that this user may still write to the file system. `None` if it doesn't say.
+    pub fn free_bytes(&self) -> Option<u64> {
+        let facts = rustix::fs::fstatvfs(self.handle.get()?).ok().filter(|facts| facts.f_blocks > 0)?;
+        Some(facts.f_bavail.saturating_mul(facts.f_frsize))
+    }
+
+    /// The size of a file, or 0 if it can't be found.
+    pub fn size_of(&self, name: &str) -> u64 {
+        let facts = self.handle.get().and_then(|handle| rustix::fs::statat(handle, name, AtFlags::empty()).ok());
+        facts.map_or(0, |facts| facts.st_size.unsigned_abs())
+    }
+
     /// Syncs the names in the directory.
     pub fn sync(&self) -> Result<()> {
         self.handle().and_then(File::sync_all).doing("sync", &self.path)

@@ -160,6 +160,12 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if (finish::is_at_an_end(cx) && !is_lost_between_loops) || record.is_over() {
         return None;
     }
+    if is_stalled && leader.snapshots.needs_remaining_room(cx) {
+        return Some(format!(
+            "a snapshot, to free the log: the hosts' disks have no room for more{}",
+            moving::writes(cx)
+        ));
+    }
     let Some(negotiation) = &leader.negotiation else {
         // The job has not stopped while its last step is still being committed.
         if !is_stalled && cx.committed.step < record.agreed {

@@ -407,6 +407,9 @@ impl Leader {
         };
         self.snapshots.state_bytes = negotiation.audit.state_bytes();
         cx.room.handle_state_size(self.snapshots.state_bytes);
+        if self.snapshots.needs_remaining_room(cx) {
+            return None;
+        }
         if !self.durability.may_agree(cx, &step) || Self::is_short_of_hosts(cx) {
             return None;
         }

@@ -33,6 +33,8 @@ pub struct DiskHealth {
     /// Since when a commit record, and a promise to a starting leader, have been being written.
     record_since: Option<Time>,
     promise_since: Option<Time>,
+    /// The bytes that it could still take when that was last measured.
+    pub room: Option<u64>,
 }
 
 impl DiskHealth {

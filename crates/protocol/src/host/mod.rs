@@ -512,6 +512,11 @@ impl Host {
         self.cx.disk.handle_activity(&self.cx.activity);
     }
 
+    /// The bytes that the disk can still take, if that is known.
+    pub fn handle_disk_room(&mut self, room: Option<u64>) {
+        self.cx.disk.room = room;
+    }
+
     pub fn handle_record_saved(&mut self, id: RecordId, saved: bool) {
         self.witness.handle_saved(&mut self.cx, id, saved);
         self.trim();
@@ -611,6 +616,7 @@ impl Host {
             holds: self.supply.newest_held(self.cx.committed.step),
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
+            disk_room: self.cx.disk.room,
             unreached: self.copying.unreached(&self.cx),
             misses_leader: self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER,
             moved: self.cx.activity.moved(),

@@ -288,8 +288,18 @@ impl Disk {
     /// Lets go of the pieces of steps before `before`. Their space comes back a segment at a time, and those that share
     /// a segment with later ones are found again by the next `open`.
     pub fn trim(&self, before: Step) {
+        // A segment that went on growing would keep the steps at its front for many more snapshots.
+        if let Some(writers) = &self.writers {
+            writers[Lane::Log as usize].close_segment_soon();
+        }
         let free = lock(&self.index).trim(before);
         self.recycle(&free);
+    }
+
+    /// The bytes that can still be written, counting the segments that were let go. `None` if the file system doesn't say.
+    pub fn room(&self) -> Option<u64> {
+        let spares: u64 = self.writers.iter().flatten().map(Writer::spare_bytes).sum();
+        Some(self.dir.free_bytes()?.saturating_add(spares))
     }
 
     /// Lets go of every slice of the snapshots with these ids. It waits for a write of slices that is under way.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Write};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use instep_protocol::JobId;
@@ -37,6 +37,8 @@ pub struct Writer {
     next_serial: AtomicU64,
     /// Held for a whole write, sync included.
     open: Mutex<(Option<OpenSegment>, Buffer)>,
+    /// The next batch begins a new segment.
+    must_close: AtomicBool,
     /// Empty segments, oldest first, whose names are synced.
     spares: Mutex<VecDeque<Name>>,
 }
@@ -55,7 +57,14 @@ struct OpenSegment {
 impl Writer {
     pub fn new(dir: Arc<LockedDir>, lane: Lane, next_serial: u64) -> Self {
         let next_serial = AtomicU64::new(next_serial);
-        Self { dir, lane, next_serial, open: Mutex::new((None, Buffer::new())), spares: Mutex::default() }
+        Self {
+            dir,
+            lane,
+            next_serial,
+            open: Mutex::new((None, Buffer::new())),
+            must_close: AtomicBool::new(false),
+            spares: Mutex::default(),
+        }
     }
 
     /// Writes and syncs one batch, and only then adds it to `index`. It has slices of at most one snapshot.
@@ -71,6 +80,8 @@ impl Writer {
         let snapshot = pieces.iter().find_map(|(key, _)| segment::snapshot_of(*key));
         let is_fit = |open: &OpenSegment| (open.name.job, open.snapshot) == (job, snapshot) && open.has_room_for(size);
         let segment = open.take().filter(is_fit);
+        let must_close = self.must_close.swap(false, Ordering::Relaxed);
+        let segment = segment.filter(|_| !must_close);
         let written = segment.map_or_else(|| self.start_segment(job, snapshot), Ok).and_then(|mut segment| {
             let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon(&self.dir));
             let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
@@ -80,6 +91,17 @@ impl Writer {
         let mut index = lock(index);
         index.set_writing(self.lane, open.as_ref().map(|segment| segment.name));
         written.map(|places| index.add(places))
+    }
+
+    /// Has the next batch begin a new segment. It doesn't wait for a write.
+    pub fn close_segment_soon(&self) {
+        self.must_close.store(true, Ordering::Relaxed);
+    }
+
+    /// The bytes in the spares, which later writes get.
+    pub fn spare_bytes(&self) -> u64 {
+        let spares = lock(&self.spares).clone();
+        spares.iter().map(|name| self.dir.size_of(&name.file())).sum()
     }
 
     /// Closes the open segment if it is of one of these snapshots, so that it can be let go.

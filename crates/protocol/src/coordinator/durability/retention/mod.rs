@@ -8,11 +8,13 @@
 //! | anything else | not at all | `objects.rs`, `old_records.rs`; `abandoned.rs` for disks |
 //!
 //! A hold never puts a snapshot off. So what is needed doesn't depend on holds, and a place that has become full gets back
-//! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it.
+//! to where it would be without them by deleting alone. `room.rs` says when room is short, and when steps wait for it,
+//! and `disk_room.rs` says that for a job without a store.
 //! Whether a learner makes progress is known to its host, in `host/catch_up.rs`. `reserve.rs` keeps room for fences.
 
 mod abandoned;
 mod deleter;
+pub mod disk_room;
 mod fallback;
 mod holds;
 mod objects;
@@ -40,7 +42,7 @@ pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
 /// Whether a snapshot is due because it would free room that is short.
 pub fn needs_snapshot(cx: &Context) -> bool {
     let frees_log = cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed);
-    frees_log && shortage(cx).is_some_and(Shortage::may_fit_snapshot)
+    frees_log && (shortage(cx).is_some_and(Shortage::may_fit_snapshot) || disk_room::is_half_used(cx))
 }
 
 /// Whether another step may be saved.

@@ -15,7 +15,7 @@ use self::sources::{Sources, is_checking_stores, lacks_newest};
 use self::taking::{Failure, NewestResult, Taking};
 use super::copies::Protection;
 use super::proof::Comparison;
-use super::retention;
+use super::retention::{self, disk_room};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
@@ -48,6 +48,8 @@ pub struct Snapshots {
     taking: Option<Taking>,
     /// The job's present snapshot, while it is being given further copies in place of a new one.
     recopying: Option<Arc<Manifest>>,
+    /// Without a store, the bytes of further steps that fitted on the disks beside `taking` when it was begun.
+    room_for_log: Option<u64>,
     next_review: Time,
     /// When the last one was saved or given up.
     ended: Time,
@@ -105,6 +107,13 @@ impl Snapshots {
         self.failures >= FAILING.0
             || failure.is_some_and(|failure| cx.since(failure.first) >= FAILING.1)
             || (sources::members(cx).is_empty() && !is_checking_stores(cx))
+    }
+
+    /// Whether steps must wait, since another would take room on the disks that the snapshot in progress needs.
+    pub fn needs_remaining_room(&self, cx: &Context) -> bool {
+        let Some((taking, room)) = self.taking.as_ref().zip(self.room_for_log) else { return false };
+        let next_step = cx.record.step_bytes().unwrap_or(0);
+        disk_room::logged_after(cx, taking.manifest.step).saturating_add(next_step) > room && !self.is_failing(cx)
     }
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
@@ -219,6 +228,7 @@ impl Snapshots {
     fn begin(&mut self, cx: &mut Context, sources: Sources) {
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
+        self.room_for_log = disk_room::room_for_log(cx);
         self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
         (self.was_unprovable, self.must_find_drift) = (false, false);
     }

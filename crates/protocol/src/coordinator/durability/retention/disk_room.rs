@@ -1,0 +1,83 @@
+//! Room on the hosts' disks, for a job without a store.
+//!
+//! Only a new snapshot frees the log, so the log must not take the room for one. A snapshot is therefore ordered early once
+//! the log has taken half of the room that is left for it, and steps wait for that snapshot when they have taken the rest.
+//! Steps never wait unless a snapshot that fits is being saved, so a disk that is too small is no worse off for this.
+
+use super::room::Demand;
+use crate::Step;
+use crate::coordinator::Context;
+
+/// The free space is a heartbeat old, so the room for this many steps is kept beside what is known to be needed.
+const RESERVED_STEPS: u64 = 2;
+
+/// How many bytes of further steps fit beside one more snapshot. `None` if that isn't known, or if not even the snapshot fits.
+pub fn room_for_log(cx: &Context) -> Option<u64> {
+    if cx.config.store.is_some() {
+        return None;
+    }
+    let working = cx.fleet.heard(cx.now).filter(|peer| !peer.beat.disk_failing);
+    let rooms = working.filter_map(|peer| peer.beat.disk_room);
+    let (disks, total) = rooms.fold((0, 0), |(disks, total): (u64, u64), room| (disks + 1, total.saturating_add(room)));
+    let free = total.checked_div(disks.min(cx.config.copies.into()))?;
+    let demand = Demand::of(cx);
+    let reserve = demand.next_step.saturating_mul(RESERVED_STEPS).saturating_add(demand.pending);
+    Some(free.checked_sub(demand.snapshot)?.saturating_sub(reserve))
+}
+
+/// The bytes of the agreed steps after `step`.
+pub fn logged_after(cx: &Context, step: Step) -> u64 {
+    let recorded = cx.record.commit.log_since_snapshot().flat_map(|segment| &segment.steps);
+    let later = recorded.chain(&cx.record.pending).filter(|logged| logged.step > step);
+    later.map(|logged| logged.bytes()).fold(0, u64::saturating_add)
+}
+
+/// Whether the log has taken half of the room that there is for it.
+pub fn is_half_used(cx: &Context) -> bool {
+    let Some((snapshot, room)) = cx.record.commit.snapshot.as_ref().zip(room_for_log(cx)) else { return false };
+    logged_after(cx, snapshot.step) >= room
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::HostId;
+    use crate::coordinator::{Config, Coordinator};
+    use crate::membership::HostInfo;
+    use crate::message::Hello;
+    use crate::saved::{AgreedStep, Extent, Manifest};
+
+    /// A state of 300 bytes, and two unsaved steps of 100 each.
+    fn job(copies: u32, rooms: &[u64]) -> Context {
+        let mut cx = Coordinator::new(Config { copies, ..Config::default() }).cx;
+        for (room, disk) in rooms.iter().zip(0..) {
+            let host = HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
+            cx.fleet.connect(cx.now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+            cx.fleet.get_mut(host.id).unwrap().beat.disk_room = Some(*room);
+        }
+        Arc::make_mut(&mut cx.record.commit).snapshot = Some(Arc::new(Manifest { bytes: 300, ..Manifest::default() }));
+        let step = |step| AgreedStep { step: Step(step), rounds: vec![Extent::new(100, 0)], ..AgreedStep::default() };
+        cx.record.pending = [1, 2].map(|number| Arc::new(step(number))).into();
+        cx.record.agreed = Step(2);
+        cx
+    }
+
+    #[test]
+    fn the_log_gets_what_a_snapshot_and_the_next_steps_leave_of_all_disks() {
+        let rows: [(u32, &[u64], Option<u64>, bool); 7] = [
+            (3, &[], None, false),
+            (3, &[299], None, false),
+            (3, &[300], Some(0), true),
+            (3, &[900], Some(200), true),
+            (3, &[901], Some(201), false),
+            (3, &[1_000, 1_000], Some(300), false),
+            (2, &[500, 500, 500, 500], Some(300), false),
+        ];
+        for (copies, rooms, room, is_due) in rows {
+            let cx = job(copies, rooms);
+            assert_eq!((room_for_log(&cx), is_half_used(&cx)), (room, is_due), "{copies} copies on {rooms:?}");
+        }
+    }
+}
