@@ -156,7 +156,7 @@ pub enum Answer {
 pub enum ToLeader {
     /// Keeps the link to a standby alive.
     Ping,
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     Roster(Box<Roster>),
     /// About the open attempt. Anything about another is dropped unread.
     Report(AttemptId, Report),

@@ -129,7 +129,7 @@ impl Leader {
             ToLeader::Heartbeat(beat) => {
                 self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
                 peer.activity.observe(cx.now, beat.moved);
-                (peer.beat, peer.beaten, peer.bare_pings) = (beat, cx.now, 0);
+                (peer.beat, peer.beaten, peer.bare_pings) = (*beat, cx.now, 0);
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
             ToLeader::Roster(roster) => {

@@ -565,7 +565,7 @@ mod tests {
         let member = |serial| Member { serial, pid: 0, batch: 1 };
         let beat = Heartbeat { silent: vec![(1, ms(30_000)), (2, ms(30_000))], ..Heartbeat::default() };
         let roster = Roster { alive: [1, 2].into(), candidates: vec![member(1)], ..Roster::default() };
-        for message in [ToLeader::Heartbeat(beat), ToLeader::Roster(Box::new(roster))] {
+        for message in [ToLeader::Heartbeat(Box::new(beat)), ToLeader::Roster(Box::new(roster))] {
             leader.handle_message(&mut cx, host.id, Duration::ZERO, message);
         }
         let crews = vec![Crew { host: host.clone(), members: vec![member(1), member(2)] }];

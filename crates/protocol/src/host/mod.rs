@@ -628,6 +628,6 @@ impl Host {
         if let Some(attempt) = &self.attempt {
             (beat.attempt, beat.busy, beat.stage) = (attempt.id, attempt.busy(), attempt.stage());
         }
-        self.cx.send(ToLeader::Heartbeat(beat));
+        self.cx.send(ToLeader::Heartbeat(Box::new(beat)));
     }
 }
