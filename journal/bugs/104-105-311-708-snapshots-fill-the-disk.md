@@ -1,7 +1,7 @@
 # 104, 105, 311, 708: Snapshots that nobody needed filled the disk for good
 
-**Status:** fixed, except while the job has no snapshot since an accepted loss or a change of store. Slices are then still kept, since an
-operator's next decision may rest on them.
+**Status:** partly fixed. It is fixed except while the job has no snapshot since an accepted loss or a change of store. Slices are then still kept, since an
+operator's next decision may rest on them. The script `so_is_the_first_snapshot_after_an_accepted_loss` shows that, as an expected failure.
 
 **How it showed.** A job on a disk with the documented room stopped for ever after a kill (105) or a notice (311) in the middle of a snapshot.
 Each such death added to the disk (708). With a small state it needed no fault at all (104).

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use instep_protocol::message::{SnapshotReport, ToLeader};
+use instep_protocol::message::{DecisionKind, SnapshotReport, ToLeader};
 use instep_protocol::piece::PieceKind;
-use instep_sim::script::{Request, Script, Setup};
+use instep_sim::script::{Hold, Request, Script, Setup};
 
 /// The snapshots on any of these disks that are later than the ledger's.
 fn unrecorded(job: &Script, hosts: usize) -> BTreeSet<u64> {
@@ -12,28 +12,49 @@ fn unrecorded(job: &Script, hosts: usize) -> BTreeSet<u64> {
     keys.filter(|key| key.kind == PieceKind::Slice && Some(key.step.0) > job.snapshot()).map(|key| key.origin).collect()
 }
 
+/// No further snapshot is completed until the hold ends.
+fn hold_snapshots(job: &mut Script) -> Hold {
+    job.hold(|request| {
+        matches!(request, Request::ToCoordinator { message: ToLeader::Snapshot(_, SnapshotReport::Written { .. }), .. })
+    })
+}
+
+fn cut_a_snapshot_short(job: &mut Script, hosts: usize, reports: Hold) {
+    job.run_until("slices are written", |job| !unrecorded(job, hosts).is_empty());
+    job.black_out();
+    job.discard(reports);
+
+    let (snapshot, abandoned) = (job.snapshot(), unrecorded(job, hosts));
+    job.start_all();
+    job.run_until("they are deleted", |job| {
+        assert_eq!(job.snapshot(), snapshot, "a later snapshot has had to fit beside them");
+        unrecorded(job, hosts).is_disjoint(&abandoned)
+    });
+    job.settle();
+}
+
 #[test]
 fn a_snapshot_that_a_blackout_has_cut_short_is_deleted_before_the_next_is_written() {
     for hosts in [1, 3] {
         Setup { hosts, state_bytes: 64, ..Setup::default() }.play(|job| {
             job.run_steps(1);
-            let reports = job.hold(|request| {
-                matches!(
-                    request,
-                    Request::ToCoordinator { message: ToLeader::Snapshot(_, SnapshotReport::Written { .. }), .. }
-                )
-            });
-            job.run_until("slices are written", |job| !unrecorded(job, hosts).is_empty());
-            job.black_out();
-            job.discard(reports);
-
-            let (snapshot, abandoned) = (job.snapshot(), unrecorded(job, hosts));
-            job.start_all();
-            job.run_until("they are deleted", |job| {
-                assert_eq!(job.snapshot(), snapshot, "a later snapshot has had to fit beside them");
-                unrecorded(job, hosts).is_disjoint(&abandoned)
-            });
-            job.settle();
+            let reports = hold_snapshots(job);
+            cut_a_snapshot_short(job, hosts, reports);
         });
     }
+}
+
+/// An open bug: until a loss has been followed by a snapshot, no slice is deleted, so a tight disk can still fill.
+#[test]
+#[should_panic(expected = "a later snapshot has had to fit beside them")]
+fn so_is_the_first_snapshot_after_an_accepted_loss() {
+    Setup { hosts: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.black_out();
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step.0 <= 3));
+        let reports = hold_snapshots(job);
+        job.start_all();
+        job.decide(DecisionKind::Recover, true);
+        cut_a_snapshot_short(job, 1, reports);
+    });
 }
