@@ -77,7 +77,7 @@ LEARNERS = [
     ),
     scripted(
         "straggler-for-one-hiccup",
-        [Edit(LIVENESS, "was_slow && record.newcomers.contains(&worker)", "was_slow")],
+        [Edit(LIVENESS, " && self.steps_served == if self.slow_returns == 0 { 1 } else { 2 }", "")],
         "a_member_that_has_kept_up_since_its_return_is_not_removed_for_one_slow_step",
     ),
 ]
