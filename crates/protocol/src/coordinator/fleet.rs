@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Action;
 use super::durability::FailedCopies;
 use crate::clock::ms;
+use crate::commit::RecordId;
 use crate::membership::HostInfo;
 use crate::message::{Heartbeat, Hello, Roster, Sink};
 use crate::piece::ObjectName;
@@ -46,6 +47,8 @@ pub struct Peer {
     pub store: StoreAccess,
     /// The log has said that it can't use the store, and it has passed no check since.
     pub is_store_failure_logged: bool,
+    /// The record that it has been sent as the last committed one, since its welcome.
+    pub last_committed_sent: Option<RecordId>,
 }
 
 /// Whether a host's writes to the store count.
@@ -131,6 +134,7 @@ impl Fleet {
             failed_copies: FailedCopies::default(),
             store: StoreAccess::Unchecked,
             is_store_failure_logged: false,
+            last_committed_sent: None,
         };
         self.departed.remove(&peer.info().id.disk);
         self.peers.insert(peer.info().id, peer);

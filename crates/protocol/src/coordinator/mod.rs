@@ -279,7 +279,7 @@ impl Coordinator {
                 self.cx.send_to_all(ToHost::StateIsHere);
             }
             self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
-            lone_disk::repeat_last_committed(&mut self.cx);
+            lone_disk::send_last_committed(&mut self.cx);
         }
         self.cx.store_calls.retry(self.cx.now, &mut self.cx.out);
         self.cx.decisions.handle_tick(self.cx.now);
@@ -367,6 +367,9 @@ impl Coordinator {
         hosts.retain(|host| cx.fleet.get(*host).is_some() && cx.admits_disk(*host));
         if reconnected {
             hosts.iter().for_each(|host| leader.handle_reconnected(cx, *host));
+        }
+        for host in &hosts {
+            cx.fleet.get_mut(*host).into_iter().for_each(|peer| peer.last_committed_sent = None);
         }
         let welcome = ToHost::Welcome { record: Box::new(cx.record.clone()), store: cx.config.store.clone() };
         cx.out.push_back(Action::Send(hosts.clone(), welcome));

@@ -71,10 +71,17 @@ pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
 }
 
 /// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.
-pub fn repeat_last_committed(cx: &mut Context) {
+pub fn send_last_committed(cx: &mut Context) {
     let is_in_flight = ![RecordId::default(), cx.record.commit.id].contains(&cx.committed.id);
     if is_in_flight && Wait::of(cx).is_some() {
-        cx.send_to_all(ToHost::LastCommitted(cx.committed.clone()));
+        let id = Some(cx.committed.id);
+        let untold = cx
+            .fleet
+            .iter_mut()
+            .filter_map(|peer| (std::mem::replace(&mut peer.last_committed_sent, id) != id).then_some(peer.info().id));
+        for host in untold.collect::<Vec<_>>() {
+            cx.send(host, ToHost::LastCommitted(cx.committed.clone()));
+        }
     }
 }
 
