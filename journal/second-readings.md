@@ -282,3 +282,11 @@ The waits that it allows are wider than the promises.** The cases are [open find
 | `6213776` | The oracle's wait | **Less strict, and too wide.** It allows the wait with a sound ledger and another job's pieces, so no sweep can find a needless one. By reading, it also allows it when a running host knows of those steps, where the promises don't |
 
 With `unknown-pieces-overlooked`, one script of 299 fails, and it is the oracle that objects: step 10 is committed twice.
+
+## Sums and the last step
+An independent review read two replaced tests that it had not written. **Both old tests were wrong. One new test was weaker, and has been tightened.**
+
+| commit | change | verdict |
+| --- | --- | --- |
+| Replace test: the all-reduce's reference demanded sums that wrap, and means that overflow | Integer terms are divided by the number of members, and the reference scales a mean | The old one demanded wrong numbers. The integers are as strict, with the two tests of sums at the limit. The means were **less strict:** the reference repeated the kernel's scaling, so nothing showed that ordinary results keep their bits. It now scales only if a term is above 1e15 or below 1e-15, and passes |
+| Replace test: a worker for which no sample is left takes no part in the step | Three receipts in place of four | The old one demanded an empty list of samples under `batch=`, which docs/api.md allowed only with `global_batch`. The new one is as strict: it keeps the check of the history, names the exact receipts, and adds that all four workers finish at that step |

@@ -17,3 +17,6 @@ float becomes that float. Partials in float64 would have doubled the traffic bet
 
 **Cost.** A term that becomes subnormal loses bits: among 512 equal members, a float32 below 6e-36. The mean is then off
 by at most the least subnormal for each member, 7e-43 in all. Partials between hosts have a new scale.
+
+**Review.** An independent review read the scaling and found no fault. It [tightened the
+reference](../second-readings.md#sums-and-the-last-step), which had come to repeat that scaling.

@@ -49,6 +49,10 @@ fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
     for _ in (0..64).take_while(|power| 1 << power < divisor) {
         scale /= 2.0;
     }
+    // That must change no bit of a mean whose terms are far from both ends of the range, so it is made without.
+    if floats.clone().all(|value| value == 0.0 || (1e-15..1e15).contains(&value.abs())) {
+        scale = 1.0;
+    }
     match (op, dtype) {
         (Op::Broadcast(root), _) => terms[root.0 as usize].bits,
         (Op::Gather, _) => terms.iter().fold(0, |bits, term| bits | term.bits),
