@@ -1,6 +1,7 @@
 """What `apply` can tell apart comes back from a snapshot: strides, classes, and which entry has the program's array."""
 
 import collections
+import enum
 import json
 import typing
 
@@ -52,6 +53,18 @@ def torch_strides():
     return state, apply
 
 
+def strides_through_data():
+    """The program has a name of its own for a tensor, which stays in the state while its strides change."""
+    import torch
+
+    w = torch.nn.Parameter(torch.from_numpy(NUMBERS[:4, :4].copy()))
+
+    def apply(step):
+        w.data = (w.data + step).T.contiguous().T
+
+    return {"w": w}, apply
+
+
 class Moments(typing.NamedTuple):
     mean: float
     steps: int
@@ -85,6 +98,37 @@ def classes():
         state["ones"][step] += 1
 
     return state, apply
+
+
+class Phase(str, enum.Enum):
+    WARMUP, MAIN = "warmup", "main"
+
+
+class Label(str):
+    pass
+
+
+def strings():
+    state = {"phase": Phase.WARMUP, "label": Label("step 0"), "rate": 1.0}
+
+    def apply(step):
+        state["rate"] *= 2 if state["phase"] is Phase.WARMUP else 0.5
+        state["phase"] = state["late"] = Phase.MAIN if step > 1 else Phase.WARMUP
+        state["label"] = type(state["label"])(f"step {step}")
+        state["is_label"] = isinstance(state["label"], Label)
+
+    return state, apply
+
+
+class Recent(collections.OrderedDict):
+    def __init__(self, limit):
+        super().__init__()
+        self.limit = limit
+
+
+def dict_with_arguments():
+    state = {"recent": Recent(2)}
+    return state, lambda step: state["recent"].update({step % state["recent"].limit: step})
 
 
 def untied(weights="w", average="average"):
@@ -132,7 +176,10 @@ CASES = {
     for case in (
         strides,
         torch_strides,
+        strides_through_data,
         classes,
+        strings,
+        dict_with_arguments,
         untied,
         untied_in_the_other_order,
         tied_later,
@@ -165,6 +212,20 @@ def test_a_resumed_job_ends_like_a_plain_loop(cluster, case):
     assert cluster.events("joined")[-1].applied >= 3
     expected = json.loads(json.dumps(describe(state)))
     assert [event.state for event in cluster.events("left", until=6)] == [expected] * 2
+
+
+def test_a_worker_that_goes_back_to_tied_entries_keeps_the_memory_that_it_joined_with():
+    """Such a load undoes steps that a job gives up. The loop may hold any number of references to the average."""
+    from instep._replica import Replica
+
+    state, apply = untied()
+    w, replica = state["w"], Replica(state, id)
+    kept = replica.note_read(state)
+    apply(1)
+    _logged = [state["average"]] * 5
+    tree = {"dict": [[name, {"array": "numpy"}] for name in ("average", "w")], "kept": json.loads(kept)}
+    replica.restore(json.dumps(tree), "[[[0, 0, [8]], [1, 0, [8]]]]", ["average", "w"], [np.ones(3)] * 2)
+    assert state["w"] is w and np.shares_memory(state["average"], w) and w.tolist() == [1, 1, 1]
 
 
 def preconditioned_model():

@@ -18,3 +18,10 @@ alone would not, and PyTorch's tensors. The adapter no longer gives an optimizer
 the job's did, as after a switch to `channels_last`, now gets `StateMismatch`; so does a `load_state_dict` that changes
 them. Replacing such an array in silence would leave the program's own references behind. The saved state of a job with
 such arrays has changed.
+
+**Review.** An independent review tried `channels_last`, transposed weights under Muon and both Adafactors, and
+`weight.data = torch.linalg.qr(...).Q` in an optimizer and in `on_apply`. The last found two new bugs. A module's
+`load_state_dict` copies only values, so such a job could never be loaded again. And in a dict, the tensor was replaced
+and the program's own was left behind, which gave wrong weights. A load now assigns to `data` too. The tests are the
+case `strides_through_data`, and `Retracting` and `test_a_module_gets_the_strides_that_apply_gave_its_weights` in
+`tests/test_torch_resumed_state.py`, which fail without that.

@@ -21,3 +21,9 @@ without the fix. Scenario 302 passes.
 
 **Cost.** While two or more such entries are left, each `apply` looks them up twice, which for an object means two calls
 of `state_dict`. The PyTorch adapter doesn't pay that. The saved tree of such a state has a new key, `kept`.
+
+**Review.** An independent review tried a running worker that goes back to a state in which the entries were still tied,
+as it does when steps are given up. It found that the count of references decided, so that a loop which also held the
+average lost its weights. An entry that lies where it lay at `join` now wins. The test is
+`test_a_worker_that_goes_back_to_tied_entries_keeps_the_memory_that_it_joined_with`, which calls the load directly and
+fails without that.

@@ -16,3 +16,7 @@ computing, so the leader never asked what had been submitted. The host now leave
 **Test.** `tests/test_repeated_names.py`, which fails without the fix. Scenario 304 passes.
 
 **Cost.** One insertion into a set for each submission.
+
+**Review.** An independent review tried `all_gather`, `broadcast`, `buffer`, a repeat by some members only, and another
+shape, with one worker and with four, in step 11. It found no wrong result. With another shape the second `wait`
+returns, since that is another tensor, and the `twice` error comes from `advance`.

@@ -15,3 +15,7 @@ stay are spread over the hosts. `--min-workers` counts only up to the number of 
 
 **Cost.** At most one more epoch at the end of a job. A host that has no member in that step fetches its results afterwards. The last step may run with fewer
 members than `--min-workers`. The agent's message that opens an attempt has a new field.
+
+**Review.** An independent review tried PyTorch's sampler with four workers, `batch` and `global_batch`, a worker killed
+in the short last step, and a second run with more samples. Every member had samples, none was consumed twice, and all
+ended with the same finite weights.

@@ -17,3 +17,7 @@ without the fix, and two tests in `crates/reduce/tests/all_reduce.rs`. Scenario 
 
 **Cost.** The partials of an integer sum take twice the bytes between hosts. The protocol has a new report, and the
 ledger a new kind of mismatch.
+
+**Review.** An independent review tried an overflow among three hosts while the leader was killed before or during the
+step, while it was paused, and while a host was killed. The error came each time, no wrapped sum was applied, and the
+job finished.

@@ -17,3 +17,10 @@ passes.
 
 **Cost.** The saved tree has a new key, `class`. A `load_state_dict` that changes a container's class now gets
 `StateMismatch`. Each such container costs a call into Python whenever the state is read.
+
+**Review.** An independent review tried subclasses of strings and dicts, and PyTorch's own tuples. A member of a `(str,
+Enum)` came back as a plain string, so a comparison with `is` gave a wrong model. It now keeps its class, under the new
+node `str`. Two refusals were new and needless: a result of `torch.linalg.eigh` in the state, and an `OrderedDict` whose
+`__init__` takes arguments. The cases `strings` and `dict_with_arguments` test that, and so do `KeepingTuples` and
+`KeepingMembers` in `tests/test_torch_resumed_state.py`. A `defaultdict` with a lambda that first appears in a step is
+still refused, although such a job could sometimes be resumed before.

@@ -15,3 +15,7 @@ way.
 505 passes.
 
 **Cost.** One pass over the process's objects in `join`. A scheduler that is created and never used must be deleted or passed on.
+
+**Review.** An independent review tried `SequentialLR`, `ChainedScheduler`, `SWALR`, `CyclicLR`, `OneCycleLR` and three
+schedules of `transformers`, with `AveragedModel`, through a clean end and a kill. None was refused, and the weights
+were those of a plain loop.

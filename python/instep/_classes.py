@@ -1,17 +1,21 @@
 """The classes of a state's containers and arrays, which decide what `apply` does with them.
 
-A subclass of dict, list, tuple or ndarray is saved with a description of its class. Nothing is imported or unpickled to
-restore it, so it must be a class that every worker can make:
+A subclass of dict, list, tuple, str or ndarray is saved with a description of its class. Nothing is imported or
+unpickled to restore it, so it must be a class that every worker can make:
 
 | class | made from |
 | --- | --- |
 | a namedtuple | the program's class of that name and those fields, or else a new one |
-| `Counter`, `OrderedDict`, `defaultdict` of a built-in type, `torch.Size`, `matrix`, `recarray` | its name |
+| an enumeration | the program's class of that name and with that member |
+| `Counter`, `OrderedDict`, `defaultdict` of a built-in type, `matrix`, `recarray`, `str_` | its name |
+| `torch.Size`, and the tuples that PyTorch's functions return | its name |
 | any other | the object that the state had in the same place at `join` |
 """
 
 import collections
 import copy
+import enum
+import itertools
 import json
 import sys
 from collections.abc import Iterator
@@ -23,29 +27,33 @@ from ._errors import StateMismatch, UnsupportedType
 
 Description = dict[str, Any]
 
-_FACTORIES = {repr(None): None} | {kind.__name__: kind for kind in (bool, int, float, str, tuple, list, dict)}
-_STANDARD = {kind.__name__: kind for kind in (collections.Counter, collections.OrderedDict, np.matrix, np.recarray)}
+_FACTORIES = {repr(None): None} | {
+    kind.__name__: kind for kind in (bool, int, float, str, tuple, list, dict, set, collections.deque)
+}
+_STANDARD = {
+    kind.__name__: kind for kind in (collections.Counter, collections.OrderedDict, np.matrix, np.recarray, np.str_)
+}
 
 
 class Classes:
     def __init__(self) -> None:
         self.has_joined = False
         self._at_join: dict[str, Any] = {}
-        """By description: an empty dict or list to copy, or the class of a tuple or an array."""
+        """By description: an empty dict or list to copy, or the class of a tuple, a string or an array."""
 
     def describe(self, value: Any, name: str) -> str:
         """The JSON that describes the class of the entry `name`. Raises if a later worker could not make one."""
         description = _identity(value)
         kind = type(value)
-        if "fields" in description or "factory" in description or kind is _standard(kind.__qualname__):
+        if description.keys() & {"fields", "factory", "member"} or kind is _standard(kind.__qualname__):
             return json.dumps(description)
         text = json.dumps(description | {"at": name})
         if not self.has_joined:
-            self._at_join[text] = _emptied(value) if isinstance(value, dict | list) else kind
+            self._at_join[text] = emptied(value) if isinstance(value, dict | list) else kind
         elif text not in self._at_join:
             raise UnsupportedType(
                 f'"{name}" in the state has become a {kind.__name__}, which a worker that loads the state can\'t make\n'
-                "hint: put one there before join(), or use a plain dict, list, tuple or array"
+                "hint: put one there before join(), or use a plain dict, list, tuple, string or array"
             )
         return text
 
@@ -54,12 +62,20 @@ class Classes:
         if "factory" in description:
             return collections.defaultdict(_FACTORIES[description["factory"]])
         found = self.find(description)
-        return copy.copy(found) if "at" in description else found()
+        return copied(found) if "at" in description else found()
 
     def tuple_of(self, description: Description, values: list[Any], old: Any) -> Any:
         """A tuple of that class."""
         kind = type(old) if has_class(old, tuple, description) else self.find(description)
         return kind._make(values) if "fields" in description else kind(values)
+
+    def string_of(self, description: Description, text: str, old: Any) -> Any:
+        """A string of that class."""
+        if "member" in description:
+            return find_member(description["name"], description["member"], old)
+        if has_class(old, str, description) and str.__eq__(old, text):
+            return old
+        return self.find(description)(text)
 
     def find(self, description: Description) -> Any:
         """The class, or for a dict or a list of the program's own class, an empty one."""
@@ -85,6 +101,8 @@ def _identity(value: Any) -> Description:
     description: Description = {"name": kind.__qualname__}
     if isinstance(value, tuple) and hasattr(kind, "_make") and hasattr(kind, "_fields"):
         description["fields"] = list(kind._fields)
+    if isinstance(value, enum.Enum) and isinstance(value, str):
+        description["member"] = value.name
     if kind is collections.defaultdict:
         for name, factory in _FACTORIES.items():
             if value.default_factory is factory:
@@ -93,13 +111,43 @@ def _identity(value: Any) -> Description:
 
 
 def _standard(name: str) -> Any:
-    return getattr(sys.modules.get("torch"), "Size", None) if name == "Size" else _STANDARD.get(name)
+    if name == "Size":
+        return getattr(sys.modules.get("torch"), name, None)
+    return _STANDARD.get(name) or getattr(sys.modules.get("torch.return_types"), name, None)
 
 
-def _emptied(container: Any) -> Any:
-    empty = copy.copy(container)
+def find_member(name: str, member: str, old: Any) -> Any:
+    """A member of the program's enumeration of that name. If several have the name, that of `old` is preferred."""
+    kinds: Iterator[Any] = itertools.chain([type(old)], _subclasses(enum.Enum))
+    for kind in kinds:
+        if kind.__qualname__ == name and member in getattr(kind, "__members__", ()):
+            return kind[member]
+    raise StateMismatch(f"the job's state has {name}.{member}, and this worker has no such enumeration")
+
+
+def emptied(container: Any) -> Any:
+    """An empty dict or list of the same class, with the same attributes."""
+    empty = copied(container)
     empty.clear()
     return empty
+
+
+def copied(container: Any) -> Any:
+    """A shallow copy of a dict or a list, with its class and its attributes."""
+    try:
+        duplicate = copy.copy(container)
+    except TypeError:
+        # `OrderedDict` and `defaultdict` copy by calling the class, whose `__init__` may take other arguments.
+        kind: Any = type(container)
+        duplicate = kind.__new__(kind)
+        vars(duplicate).update(vars(container))
+        if isinstance(container, collections.defaultdict):
+            duplicate.default_factory = container.default_factory
+        duplicate.update(container)
+    # This is a common way to make a dict's items its attributes.
+    if getattr(container, "__dict__", None) is container:
+        duplicate.__dict__ = duplicate
+    return duplicate
 
 
 def _namedtuple(description: Description) -> Any:

@@ -35,9 +35,9 @@ class Origins:
 
     def priority(self, path: Path, old: Any) -> int:
         """Of two entries that want the same memory, the one with the higher number keeps it."""
-        if path in self._kept:
-            return 2
-        return int(_is_array(old) and Layout.of(old) == self._at_join.get(path))
+        # A worker that goes back to an earlier state may have replaced an entry that the state has kept.
+        is_where_it_began = _is_array(old) and Layout.of(old) == self._at_join.get(path)
+        return 2 * (path in self._kept) + is_where_it_began
 
     @contextlib.contextmanager
     def watching(self, current: Callable[[], Any]) -> Iterator[None]:

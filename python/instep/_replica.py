@@ -9,7 +9,7 @@ from ._classes import Classes
 from ._context import ApplyContext
 from ._errors import StateMismatch, UnsupportedType
 from ._origins import Origins
-from ._tensors import Array, Layout
+from ._tensors import Array, Layout, adopt_layouts, is_torch_module
 
 
 class Stateful(Protocol):
@@ -91,5 +91,7 @@ class Replica:
                 origins=self._origins,
                 reuse_containers=in_place,
             )
+            if is_torch_module(self._state):
+                adopt_layouts(self._state, restored)
             if not isinstance(self._state, dict):
                 self._state.load_state_dict(restored)

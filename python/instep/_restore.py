@@ -135,7 +135,17 @@ def restore_arrays(entries: list[Entry], sharing: str) -> list[Any]:
             values |= _restore_group(group_at[allocation], claims)
         else:
             values[allocation] = _restore_alone(entries[allocation], claims)
+    _keep_old_tensors(entries, values, claims)
     return [values[index] for index in range(len(entries))]
+
+
+def _keep_old_tensors(entries: list[Entry], values: dict[int, Any], claims: _Claims) -> None:
+    """A tensor can get other strides and stay the same object, as it does if `apply` assigns to its `data`."""
+    replaced = [index for index, value in values.items() if is_torch(value) and value is not entries[index].old]
+    for index, old in [(index, entries[index].old_layout()) for index in replaced]:
+        if old is not None and claims.take(old.device, old.start, old.end):
+            entries[index].old.data = values[index]
+            values[index] = entries[index].old
 
 
 def _settle_ties(entries: list[Entry], allocations: list[int], priorities: dict[int, int]) -> None:

@@ -4,14 +4,13 @@ The tree that is read here is written, and described, in crates/python/src/flatt
 """
 
 import ast
-import copy
 import json
 from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
-from ._classes import Classes, Description, has_class
+from ._classes import Classes, Description, copied, has_class
 from ._errors import UnsupportedType
 from ._origins import Origins, Path
 from ._restore import Entry, restore_arrays
@@ -122,6 +121,8 @@ class _Walk:
                 if self._classes is None or "class" not in node:
                     return tuple(values)
                 return self._classes.tuple_of(node["class"], values, old)
+            case {"str": text}:
+                return text if self._classes is None else self._classes.string_of(node["class"], text, old)
             case {"float": text}:
                 return float(text)
             case {"list": items}:
@@ -140,7 +141,7 @@ class _Walk:
             return base()
         if has_class(old, base, description) or (not path and isinstance(old, base)):
             # Even a copy keeps the attributes, such as the versions in a module's `state_dict`, and the keys' order.
-            return old if self._reuse_containers else copy.copy(old)
+            return old if self._reuse_containers else copied(old)
         return base() if description is None else self._classes.empty(description)
 
     def _list(self, nodes: list[Any], description: Description | None, old: Any, path: Path) -> Any:

@@ -86,6 +86,27 @@ def overlapping(layouts: Mapping[K, Layout]) -> list[list[K]]:
     return [run for run in runs if len(run) > 1]
 
 
+def adopt_layouts(module: Any, state: Mapping[str, Any], *, with_buffers: bool = True) -> None:
+    """Gives a PyTorch module's tensors the memory of those in a restored state, wherever they did not fit in place.
+
+    `weight.data = ...` in `apply` may change a weight's strides, or whose memory it shares. The module's own
+    `load_state_dict` copies only the values.
+    """
+    own = {id(tensor) for tensor in (*module.parameters(), *(module.buffers() if with_buffers else ()))}
+    for name, tensor in module.state_dict(keep_vars=True).items():
+        saved: Any = state.get(name)
+        if id(tensor) not in own or not is_torch(saved):
+            continue
+        is_alike = (saved.shape, saved.dtype, saved.device) == (tensor.shape, tensor.dtype, tensor.device)
+        if is_alike and Layout.of(saved) != Layout.of(tensor):
+            tensor.data = saved
+
+
+def is_torch_module(value: object) -> bool:
+    torch = sys.modules.get("torch")
+    return torch is not None and isinstance(value, torch.nn.Module)
+
+
 def check_not_masked(array: Array, what: str) -> None:
     if type(array) is not np.ndarray and isinstance(array, np.ma.MaskedArray):
         raise UnsupportedType(

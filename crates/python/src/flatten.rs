@@ -4,8 +4,8 @@
 //! `{"dict": [[key, value], ...]}` sorted by key, `{"tuple": [...]}`, `{"float": "inf"}`, and `{"array": kind}`,
 //! which stands for the next array of the list. `python/instep/_state.py` reads it back.
 //!
-//! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and a list is then `{"list": [...]}`. The
-//! outermost node has no class, and may have a `"kept"` (`python/instep/_origins.py`).
+//! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and is `{"list": [...]}` for a list and
+//! `{"str": "..."}` for a string. The outermost node has no class, and may have a `"kept"` (`python/instep/_origins.py`).
 
 use std::fmt::Write;
 
@@ -100,6 +100,10 @@ impl<'py> Walk<'_, 'py> {
             && let Some(element) = Element::described_by(&array.dtype())
         {
             self.array(r#"{"array":"numpy"}"#, element, array, Some(Layout::of(array)))
+        } else if value.is_instance_of::<PyString>() && !value.is_exact_instance_of::<PyString>() {
+            self.flat.tree.push_str(r#"{"str":"#);
+            scalar(value, &mut self.flat.tree)?;
+            self.end_node(value, true)
         } else if scalar(value, &mut self.flat.tree)? {
             Ok(())
         } else if let Ok(dict) = value.cast::<PyDict>() {
@@ -141,7 +145,7 @@ impl<'py> Walk<'_, 'py> {
         Ok(())
     }
 
-    /// Closes the node of a container whose items have been written.
+    /// Closes the node of a container or a string whose contents have been written.
     fn end_node(&mut self, container: &Bound<'py, PyAny>, has_class: bool) -> PyResult<()> {
         if has_class {
             let class: String = self.describe_class.call1((container, &self.path))?.extract()?;

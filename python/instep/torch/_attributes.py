@@ -54,8 +54,8 @@ class Attributes:
         for name, saved in state["attributes"].items():
             old = attributes.get(name)
             value = values.decode(saved, old)
-            if isinstance(value, dict) and isinstance(old, dict):
-                # It is refilled, since it may be a `defaultdict`.
+            if type(value) is dict and type(old) is dict:
+                # It is refilled, since another object may refer to it.
                 replace_items(old, dict(value))
             else:
                 attributes[name] = value
@@ -64,13 +64,9 @@ class Attributes:
         # The innermost optimizers are saved by their `state_dict`.
         saved = [getattr(each, "state", None) for each in self._inner or [self._optimizer]]
         for name, value in sorted(vars(self._optimizer).items()):
-            if name.startswith(_PYTORCHS_OWN):
-                continue
-            if not isinstance(value, dict):
+            is_saved = isinstance(value, dict) and any(value is each for each in saved)
+            if not is_saved and not name.startswith(_PYTORCHS_OWN):
                 yield name, value
-            elif not any(value is each for each in saved):
-                # Merely reading a `defaultdict` adds an empty entry.
-                yield name, {key: item for key, item in value.items() if not isinstance(item, dict) or item}
 
     def _read(self, values: Values) -> dict[str, Any]:
         return _savable(dict(self._candidates()), values)

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import deque
+from collections.abc import Iterable
 from typing import Any
 
 import torch
@@ -47,12 +48,42 @@ def load_optimizer(optimizer: torch.optim.Optimizer, saved: dict[str, Any]) -> N
     parameters = parameters_of(optimizer)
     values = Values(parameters)
     olds = {index: optimizer.state.get(parameter) for index, parameter in enumerate(parameters)}
-    saved = saved | {"state": {key: values.decode(entry, olds.get(key)) for key, entry in saved["state"].items()}}
-    with _in_place(optimizer, saved):
+    # A first step makes the entries in the order of the parameters, and a sum over them rounds differently in another.
+    keys = sorted(saved["state"], key=lambda key: key if isinstance(key, int) else len(parameters))
+    saved = saved | {"state": {key: values.decode(saved["state"][key], olds.get(key)) for key in keys}}
+    with _in_place(optimizer, saved), _hiding_what_cannot_be_cast(optimizer):
         optimizer.load_state_dict(saved)
     for index, parameter in enumerate(parameters):
         if index in saved["state"]:
             optimizer.state[parameter] = _as_saved(optimizer.state[parameter], saved["state"][index], parameter)
+
+
+class _Hidden:
+    """Stands in for a value while PyTorch loads the state."""
+
+
+def _hiding_what_cannot_be_cast(optimizer: torch.optim.Optimizer) -> contextlib.AbstractContextManager[object]:
+    """PyTorch rebuilds each iterable by calling its class with a generator, which fails for a namedtuple or an array.
+
+    This is a hook, so that a subclass's own `load_state_dict` still gets the values.
+    """
+    if not hasattr(optimizer, "_optimizer_load_state_dict_pre_hooks"):
+        return contextlib.nullcontext()
+    count = len(parameters_of(optimizer))
+
+    def hide(value: Any) -> Any:
+        if isinstance(value, dict):
+            return {key: hide(item) for key, item in value.items()}
+        if type(value) in (list, tuple, deque):
+            return type(value)(map(hide, value))
+        is_cast_rightly = isinstance(value, torch.Tensor | set) or type(value) in (str, bytes)
+        return _Hidden() if isinstance(value, Iterable) and not is_cast_rightly else value
+
+    def hook(_: object, saved: dict[str, Any]) -> dict[str, Any]:
+        state = {key: hide(entry) if key in range(count) else entry for key, entry in saved["state"].items()}
+        return saved | {"state": state}
+
+    return optimizer.register_load_state_dict_pre_hook(hook)
 
 
 def _as_saved(loaded: Any, saved: Any, parameter: torch.nn.Parameter) -> Any:
@@ -61,6 +92,8 @@ def _as_saved(loaded: Any, saved: Any, parameter: torch.nn.Parameter) -> Any:
     It casts each tensor to the parameter's type, which would round the next step differently from a worker that never
     loaded anything. It also garbles strings, drops a deque's limit, and makes a plain dict of a Counter.
     """
+    if isinstance(loaded, _Hidden):
+        return saved
     if isinstance(saved, torch.Tensor) and isinstance(loaded, torch.Tensor):
         return _on_device(saved, loaded.device, parameter)
     if isinstance(saved, dict) and isinstance(loaded, dict):

@@ -11,9 +11,11 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from .._errors import StateMismatch, UnsupportedType, UsageError
 from .._replica import Stateful, Update
+from .._tensors import adopt_layouts
 from ._arithmetic import Arithmetic
 from ._attributes import Attributes
 from ._buffers import Buffers
+from ._clocks import marking_clocks
 from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
@@ -74,7 +76,7 @@ class Training:
             scaler.scale(torch.zeros((), device=device))
         users: dict[str, Stateful] = {**_by_name("scheduler", schedulers)}
         users |= {} if scaler is None else {"scaler": scaler}
-        custom = [layer for layer in layers if is_custom(layer)]
+        custom = self._custom = [layer for layer in layers if is_custom(layer)]
         users |= _by_name("custom optimizer", [Attributes(layer) for layer in custom])
         for name, part in extra_state.items():
             # The guard looks inside a scaler.
@@ -94,6 +96,8 @@ class Training:
             raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
         for name, part in self._parts.items():
             part.load_state_dict(state[name])
+        # The state holds shadows of the buffers, which must stay apart from them.
+        adopt_layouts(self.model, state["model"], with_buffers=False)
         self.model.load_state_dict(state["model"])
         self.buffers.adopt()
         for name, optimizer in self._innermost.items():
@@ -143,7 +147,8 @@ class Training:
             self.grad_norm = float(torch.nn.utils.clip_grad_norm_(list(gradients), self._clip_grad_norm))
         if not self.skipped:
             for optimizer in self._optimizers:
-                optimizer.step()
+                with marking_clocks(self._custom):
+                    optimizer.step()
         if scaler is not None:
             scaler.update()
 
@@ -181,6 +186,8 @@ class _Extra:
         return _without_collected(self._part.state_dict())
 
     def load_state_dict(self, state: Any) -> None:
+        if isinstance(self._part, torch.nn.Module):
+            adopt_layouts(self._part, state)
         self._part.load_state_dict(state)
 
 

@@ -1,16 +1,21 @@
 """Turns what a hand-written optimizer keeps into values that the state can hold, and back.
 
-Random generators, deques, sets, and dicts whose keys are parameters become dicts with the key `_KIND`. Numbers, strings
-and tensors stay as they are, so that a load refills the tensors in place.
+Random generators, deques, sets, members of enumerations, readings of a clock, and dicts whose keys are parameters
+become dicts with the key `_KIND`. Numbers, strings and tensors stay as they are, so that a load refills the tensors in
+place.
 """
 
+import enum
 import random
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import torch
+
+from .._classes import emptied, find_member
+from ._clocks import ClockReading
 
 _KIND = "instep kind"
 _LARGEST_INDEX = 1 << 32
@@ -32,6 +37,10 @@ class Values:
 
     def encode(self, value: Any) -> Any:
         """Returns the value itself if the state can hold it as it is."""
+        if isinstance(value, ClockReading):
+            return {_KIND: "clock"}
+        if isinstance(value, enum.Enum) and value.name in type(value).__members__:
+            return {_KIND: "member", "class": type(value).__qualname__, "name": value.name}
         if is_own_generator(value):
             number = self._numbers.setdefault(id(value), len(self._numbers))
             return {_KIND: "generator", "number": number, **save_generator(value)}
@@ -43,10 +52,7 @@ class Values:
                 raise Unsavable
             return {_KIND: "set", "items": sorted(keys, key=repr)}
         if isinstance(value, dict):
-            pairs = [(self._encode_key(key), key) for key in value]
-            items = {name: self.encode(value[key]) for name, key in sorted(pairs, key=lambda pair: repr(pair[0]))}
-            is_same = all(name is key and items[name] is value[key] for name, key in pairs)
-            return value if is_same else {_KIND: "dict", "items": items}
+            return self._encode_dict(value)
         if isinstance(value, list | tuple):
             encoded = [self.encode(item) for item in value]
             if all(new is old for new, old in zip(encoded, value, strict=True)):
@@ -57,11 +63,30 @@ class Values:
             return value
         raise Unsavable
 
+    def _encode_dict(self, value: dict[Any, Any]) -> dict[Any, Any]:
+        # Merely reading a `defaultdict` adds an empty entry.
+        is_filled_by_reading = isinstance(value, defaultdict)
+        keys = [
+            key for key, item in value.items() if not (is_filled_by_reading and isinstance(item, dict) and not item)
+        ]
+        pairs = [(self._encode_key(key), key) for key in keys]
+        items = {name: self.encode(value[key]) for name, key in sorted(pairs, key=lambda pair: repr(pair[0]))}
+        if type(value) is not dict:
+            # The library saves the class of the empty one, or refuses it if no other worker could make it.
+            return {_KIND: "dict", "items": items, "empty": emptied(value)}
+        is_same = all(name is key and items[name] is value[key] for name, key in pairs)
+        return value if is_same else {_KIND: "dict", "items": items}
+
     def decode(self, saved: Any, old: Any) -> Any:
         """Undoes `encode`. It refills `old`, and what `old` holds, wherever the kind is the same."""
         if not (isinstance(saved, dict) and _KIND in saved):
             return saved
         kind = saved[_KIND]
+        if kind == "clock":
+            # The optimizer may divide by it, so it is never zero.
+            return ClockReading(old if isinstance(old, float) and old else 1.0)
+        if kind == "member":
+            return find_member(saved["class"], saved["name"], old)
         if kind == "generator":
             if saved["number"] not in self._generators:
                 is_taken = any(old is each for each in self._generators.values())
@@ -70,10 +95,7 @@ class Values:
         if kind == "set":
             return _refilled(old if isinstance(old, set) else set(), map(self._decode_key, saved["items"]))
         if kind == "dict":
-            target = old if isinstance(old, dict) else {}
-            keys = {name: self._decode_key(name) for name in saved["items"]}
-            items = {key: self.decode(saved["items"][name], target.get(key)) for name, key in keys.items()}
-            return _refilled(target, items)
+            return self._decode_dict(saved["items"], saved.get("empty", {}), old)
         olds = dict(enumerate(old)) if isinstance(old, list | tuple | deque) else {}
         values = [self.decode(item, olds.get(index)) for index, item in enumerate(saved["items"])]
         if kind == "tuple":
@@ -83,17 +105,37 @@ class Values:
         fits = isinstance(old, deque) and old.maxlen == saved["limit"]
         return _refilled(old if fits else deque(maxlen=saved["limit"]), values)
 
+    def _decode_dict(self, saved: dict[Any, Any], empty: dict[Any, Any], old: Any) -> Any:
+        """The order of the keys is not saved. Those of `old` keep theirs, and new parameters follow in their own."""
+        olds = old if isinstance(old, dict) else {}
+        names = {self._decode_key(name): name for name in saved}
+        late = sorted(names, key=lambda key: self._indices.get(key if isinstance(key, int) else id(key), -1))
+        keys = dict.fromkeys([*(key for key in olds if key in names), *late])
+        items = {key: self.decode(saved[names[key]], olds.get(key)) for key in keys}
+        return _refilled(old if type(old) is type(empty) else emptied(empty), items)
+
     def _encode_key(self, key: object) -> object:
         """A key that is the same in every process."""
         if isinstance(key, int) and key in self._indices:
             return f"id of parameter {self._indices[key]}"
         if id(key) in self._indices:
             return f"parameter {self._indices[id(key)]}"
-        if isinstance(key, str | int):
+        if isinstance(key, torch.dtype):
+            return f"type {key}"
+        if isinstance(key, tuple):
+            names = tuple(map(self._encode_key, key))
+            if any(isinstance(name, int) and name >= _LARGEST_INDEX for name in names):
+                raise Unsavable
+            return names
+        if isinstance(key, str | int | float | None):
             return key
         raise Unsavable
 
     def _decode_key(self, name: object) -> object:
+        if isinstance(name, tuple):
+            return tuple(map(self._decode_key, name))
+        if isinstance(name, str) and name.startswith("type torch."):
+            return getattr(torch, name.removeprefix("type torch."))
         kind, _, index = name.rpartition(" ") if isinstance(name, str) else ("", "", "")
         if kind in ("parameter", "id of parameter") and index.isdigit() and int(index) < len(self._parameters):
             parameter = self._parameters[int(index)]
@@ -105,6 +147,10 @@ def _refilled(container: Any, items: Any) -> Any:
     container.clear()
     if isinstance(container, deque):
         container.extend(items)
+    elif isinstance(container, dict):
+        # The `update` of a subclass may do something else.
+        for key, item in items.items():
+            container[key] = item
     else:
         container.update(items)
     return container
