@@ -113,9 +113,13 @@ impl Taking {
         }
 
         let record = &cx.record;
-        let (attempt, cursor) = match record.step(step).filter(|_| step < record.agreed) {
-            Some(earlier) => (earlier.attempt, earlier.cursor.clone()),
-            None => (record.last_agreed, record.cursor.clone()),
+        let (attempt, cursor) = match (record.step(step), &record.commit.snapshot) {
+            (Some(earlier), _) if step < record.agreed => (earlier.attempt, earlier.cursor.clone()),
+            // The log no longer has the step of the present snapshot.
+            (None, Some(present)) if step < record.agreed && present.step == step => {
+                (present.attempt, present.cursor.clone())
+            }
+            _ => (record.last_agreed, record.cursor.clone()),
         };
         let mut taking = Self {
             manifest: Manifest { owner, id, step, attempt, cursor, pace: record.pace, ..Manifest::default() },
@@ -333,4 +337,27 @@ impl Taking {
 
 fn can_write(cx: &Context, host: HostId) -> bool {
     cx.fleet.get(host).is_some_and(|peer| peer.can_write(cx.sink()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commit::CommitRecord;
+    use crate::coordinator::{Config, Coordinator};
+    use crate::cursor::Cursor;
+    use crate::membership::HostInfo;
+    use crate::{AttemptId, Step};
+
+    #[test]
+    fn a_second_snapshot_of_a_step_that_has_left_the_log_has_that_steps_cursor_and_not_the_newest() {
+        let mut cx = Coordinator::new(Config::default()).cx;
+        let (attempt, cursor) = (AttemptId { index: 4, hash: 4 }, Cursor { next: 40, ..Cursor::default() });
+        let first = Manifest { step: Step(4), attempt, cursor: cursor.clone(), ..Manifest::default() };
+        cx.record.commit = Arc::new(CommitRecord { step: Step(4), snapshot: Some(first.into()), ..Default::default() });
+        (cx.record.agreed, cx.record.last_agreed.index, cx.record.cursor.next) = (Step(5), 5, 50);
+        let copiers = vec![(HostInfo::default(), vec![1])];
+        let sources = Sources { step: Step(4), copiers, hashers: BTreeMap::new(), comparison: Comparison::Whole };
+        let second = Taking::begin(&mut cx, sources, 1, true).manifest;
+        assert_eq!((second.attempt, second.cursor), (attempt, cursor));
+    }
 }
