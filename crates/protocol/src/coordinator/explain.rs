@@ -152,7 +152,7 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
     if let Some(reason) = saving {
         // One more copy would not be enough for another step.
         let lacks_workers = present_workers(cx) < record.min_members() && !record.is_over();
-        let is_both = lacks_workers && !record.finished && lone_disk::Wait::of(cx).is_some();
+        let is_both = lacks_workers && !record.finished && !record.can_step() && lone_disk::Wait::of(cx).is_some();
         return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
     }
     // Members that were lost between two loops must be replaced.

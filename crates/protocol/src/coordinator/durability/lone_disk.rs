@@ -22,6 +22,7 @@ use std::time::Duration;
 use super::copies::{needed_replicas, replica_hosts};
 use crate::clock::ms;
 use crate::commit::{CommitRecord, RecordId};
+use crate::coordinator::explain::some_of;
 use crate::coordinator::fleet::Peer;
 use crate::coordinator::{Context, Leader};
 use crate::message::ToHost;
@@ -148,7 +149,16 @@ impl<'a> Wait<'a> {
         self.cut_off.is_none()
     }
 
-    pub fn describe(&self) -> String {
+    pub fn describe(&self, cx: &Context) -> String {
+        // The operator has asked for these members to be waited for, so no second host would end the wait.
+        let is_spared = |peer: &&Peer| {
+            let is_within_patience = cx.config.patience.is_some_and(|patience| cx.since(peer.heard) < patience);
+            is_within_patience && !cx.fleet.is_heard(cx.now, peer.info().id)
+        };
+        let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
+        if let Some(hosts) = some_of(members.filter(is_spared).map(|peer| peer.info().name.as_str())) {
+            return format!("a sign of life from {hosts}");
+        }
         let wait = format!("a second host, to keep a copy: only {} can, and a new one will do", self.lone.info().name);
         match self.cut_off.map(|peer| &peer.info().name) {
             Some(name) => {

@@ -436,7 +436,7 @@ impl Durability {
                 set.len()
             )
         } else if let Some(wait) = lone_disk::Wait::of(cx).filter(|_| self.has_work(cx)) {
-            wait.describe()
+            wait.describe(cx)
         } else if let Some(change) = self.store_change.as_ref().filter(|it| it.pauses_steps()) {
             cx.store_calls.trouble(cx.now).unwrap_or_else(|| change.describe(cx))
         } else if let Some(reason) = self.snapshot_copies.holdup(cx) {

@@ -108,6 +108,19 @@ fn a_snapshot_with_too_few_copies_waits_for_a_host_that_has_the_older_one() {
 }
 
 #[test]
+fn a_silent_member_is_named_while_the_operators_patience_lasts_and_a_second_host_afterwards() {
+    let mut cx = job(2);
+    let commit = Arc::make_mut(&mut cx.record.commit);
+    commit.snapshot = Some(Arc::new(Manifest { replicas: vec![vec![host(1), host(2)].into()], ..Manifest::default() }));
+    commit.quorums.witnesses = [1, 2].into();
+    cx.fleet.get_mut(host(1)).unwrap().heard = ms(5_000);
+    for (patience, words) in [(60_000, "a sign of life"), (1_000, "a second host")] {
+        cx.config.patience = Some(ms(patience));
+        assert!(lone_disk::Wait::of(&cx).unwrap().describe(&cx).starts_with(words));
+    }
+}
+
+#[test]
 fn a_slow_copy_is_replaced_only_once_its_bytes_stop() {
     let (mut cx, holders, mut moved) = (job(4), [host(1)].into(), Moved::default());
     cx.config.copies = 2;
