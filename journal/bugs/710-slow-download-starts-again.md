@@ -1,14 +1,15 @@
 # 710: A slow download lost its hold after six snapshots
 
-**Status:** fixed with a store. Without one, disks are trimmed by step, so the snapshots that pass still count against the bound.
+**Status:** fixed. The log still counts against the bound, so a learner that downloads more slowly than the log grows starts again.
 
 **How it showed.** A learner whose download took more than six snapshot intervals began again for ever, and got no error.
 
 **Cause.** Every snapshot that passed was kept for the learner, and counted against the bound of six times the state.
 
-**Fix.** A host's heartbeat names the snapshot that it is downloading. The store keeps that one, the one before the newest, and the log. The others are deleted,
+**Fix.** A host's heartbeat names the snapshot that it is downloading. The store, or else the disks, keep that one, the one before the newest, and the log. The others are deleted,
 and don't count.
 
-**Test.** `snapshots_that_no_learner_reads_are_deleted_and_do_not_end_a_hold` in `crates/sim/tests/scripts/retention.rs`, which fails without the fix. Scenario 710 passes.
+**Test.** `snapshots_that_no_learner_reads_are_deleted_and_do_not_end_a_hold` and `without_a_store_a_snapshot_is_kept_for_as_long_as_it_is_read`
+in `crates/sim/tests/scripts/retention.rs`, which fail without the fix. Scenario 710 passes.
 
-**Cost.** One more field in the heartbeat.
+**Cost.** One more field in the heartbeat. A new leader doesn't know the snapshots that were replaced before its term, so those stay until the hold ends.

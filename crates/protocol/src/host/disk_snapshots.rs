@@ -29,18 +29,20 @@ impl DiskSnapshots {
 ///
 /// Those of steps before the newest recorded snapshot's are left out. They may be held for a learner, and a trim frees them.
 pub fn unrecorded(cx: &Context, synced: Option<u64>) -> Vec<u64> {
-    let reserve = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.id);
-    let named = [synced, reserve, cx.record.commit.snapshot_id(), cx.committed.snapshot_id()];
     let oldest = cx.record.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
-    let unnamed =
-        cx.disk_snapshots.0.iter().filter(|(id, step)| !named.contains(&Some(**id)) && Some(**step) >= oldest);
-    unnamed.map(|(id, _)| *id).take(MAX_LISTED).collect()
+    unnamed(cx, synced).filter(|(_, step)| Some(*step) >= oldest).map(|(id, _)| id).take(MAX_LISTED).collect()
 }
 
-/// Deletes those of the `abandoned` snapshots that are still [`unrecorded`], and returns their ids.
-pub fn discard(cx: &mut Context, synced: Option<u64>, abandoned: &[u64]) -> Vec<u64> {
-    let mut ids = unrecorded(cx, synced);
-    ids.retain(|id| abandoned.contains(id));
+fn unnamed(cx: &Context, synced: Option<u64>) -> impl Iterator<Item = (u64, Step)> {
+    let reserve = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.id);
+    let named = [synced, reserve, cx.record.commit.snapshot_id(), cx.committed.snapshot_id()];
+    cx.disk_snapshots.0.iter().map(|(id, step)| (*id, *step)).filter(move |(id, _)| !named.contains(&Some(*id)))
+}
+
+/// Deletes those of these snapshots that no record of this host names, and returns their ids. They were given up, or
+/// were replaced while a learner or an export read an older one.
+pub fn discard(cx: &mut Context, synced: Option<u64>, unwanted: &[u64]) -> Vec<u64> {
+    let ids: Vec<u64> = unnamed(cx, synced).map(|(id, _)| id).filter(|id| unwanted.contains(id)).collect();
     if !ids.is_empty() {
         cx.disk_snapshots.0.retain(|id, _| !ids.contains(id));
         cx.out.push_back(Action::DiscardSnapshots(ids.clone()));

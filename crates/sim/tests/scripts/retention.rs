@@ -269,9 +269,7 @@ fn disks_keep_the_snapshot_of_an_export_while_that_reads() {
     });
 }
 
-/// An open bug: journal/bugs/710-slow-download-starts-again.md.
 #[test]
-#[should_panic(expected = "it is no longer true that the snapshot is kept")]
 fn without_a_store_a_snapshot_is_kept_for_as_long_as_it_is_read() {
     Setup { state_bytes: 16 << 30, compute: secs(1), timings: 1, ..Setup::default() }.play(|job| {
         job.run_steps(5);
@@ -283,6 +281,9 @@ fn without_a_store_a_snapshot_is_kept_for_as_long_as_it_is_read() {
             job.command(Command::Hold(hold));
             job.expect_throughout(secs(10), "the snapshot is kept", is_kept);
         }
+        let slices = job.disk(0).pieces.keys().filter(|key| key.kind == PieceKind::Slice);
+        let snapshots = std::collections::BTreeSet::from_iter(slices.map(|key| key.origin));
+        assert!(snapshots.len() <= 4, "the disk has {} snapshots", snapshots.len());
     });
 }
 

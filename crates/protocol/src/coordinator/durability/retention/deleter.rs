@@ -23,6 +23,7 @@ use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
 use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
+use crate::message::ToHost;
 use crate::piece::{ExportHold, ObjectName};
 use crate::saved::{Manifest, Segment};
 
@@ -112,8 +113,13 @@ impl Deleter {
         self.has_snapshot = true;
         cx.room.handle_committed(snapshot.bytes);
         let read = Holds::being_read(cx);
-        let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, read.as_ref());
+        let mut snapshots = cx.holds.handle_replaced(before.snapshot.clone(), &committed, &read);
         snapshots.extend_from_slice(cx.holds.replaced());
+        // Disks are trimmed by step, which would keep these for as long as the hold lasts.
+        let skipped = Vec::from_iter(cx.holds.skipped());
+        if !skipped.is_empty() {
+            cx.send_to_all(ToHost::DiscardSnapshots(skipped));
+        }
         self.set_fallback(cx, Fallback::Previous { record: Box::new(before.clone()), snapshots });
         cx.room.handle_snapshot();
     }

@@ -72,10 +72,11 @@ impl Holds {
     }
 
     /// The ids of the replaced snapshots that somebody is reading. A learner needs no other, however long it takes.
-    /// `None` without a store, since disks are trimmed by step and so keep them all.
-    pub fn being_read(cx: &Context) -> Option<BTreeSet<u64>> {
+    /// A store keeps those of exports apart: see [`Self::exported`].
+    pub fn being_read(cx: &Context) -> BTreeSet<u64> {
         let hosts = cx.fleet.iter().filter(|peer| cx.since(peer.beaten) < LEASE_LASTS);
-        cx.config.store.as_ref().map(|_| hosts.filter_map(|peer| peer.beat.reads_snapshot).collect())
+        let exports = cx.holds.live_exports(cx.now).filter(|_| cx.config.store.is_none());
+        hosts.filter_map(|peer| peer.beat.reads_snapshot).chain(exports.map(|hold| hold.snapshot)).collect()
     }
 
     /// The oldest of the `held` steps that is within the bounds once `manifest` replaces the snapshot of `commit`.
@@ -85,13 +86,13 @@ impl Holds {
         commit: &CommitRecord,
         manifest: &Manifest,
         held: &BTreeSet<Step>,
-        read: Option<&BTreeSet<u64>>,
+        read: &BTreeSet<u64>,
     ) -> Step {
         let most = most_held_bytes(manifest.bytes, commit);
         let is_affordable = |from: &Step| {
             let log = commit.log.iter().filter(|segment| segment.last > *from);
             let steps = log.clone().flat_map(|segment| &segment.steps).filter(|step| step.step <= manifest.step);
-            let earlier = self.replaced.iter().filter(|snapshot| read.is_none_or(|read| read.contains(&snapshot.id)));
+            let earlier = self.replaced.iter().filter(|snapshot| read.contains(&snapshot.id));
             let snapshots = earlier.chain(&commit.snapshot).filter(|snapshot| snapshot.step >= *from);
             let bytes = steps.map(|step| step.bytes()).chain(snapshots.map(|it| it.bytes)).fold(0, u64::saturating_add);
             bytes <= most && log.map(encoded_len).sum::<usize>() <= MOST_LOG_DESCRIPTION
@@ -120,9 +121,9 @@ impl Holds {
         &mut self,
         old: Option<Arc<Manifest>>,
         committed: &CommitRecord,
-        read: Option<&BTreeSet<u64>>,
+        read: &BTreeSet<u64>,
     ) -> Vec<Arc<Manifest>> {
-        let is_unread = |snapshot: &mut Arc<Manifest>| read.is_some_and(|read| !read.contains(&snapshot.id));
+        let is_unread = |snapshot: &mut Arc<Manifest>| !read.contains(&snapshot.id);
         let mut gone: Vec<_> = self.replaced.extract_if(.., is_unread).collect();
         self.skipped.extend(gone.iter().map(|snapshot| (snapshot.step, snapshot.id)));
         self.skipped.retain(|(step, _)| *step >= committed.keep_from);
@@ -146,12 +147,13 @@ mod tests {
         Arc::new(Manifest { id: step, step: Step(step), bytes, ..Manifest::default() })
     }
 
-    /// How many steps a learner that stays at step 0 keeps, in a job with a snapshot every `interval` steps.
+    /// How many steps a learner that stays at step 0 keeps, in a job with a snapshot every `interval` steps, if
+    /// somebody reads each of them.
     fn longest_hold(state_bytes: u64, step_bytes: u64, interval: u64) -> u64 {
-        longest_hold_reading(state_bytes, step_bytes, interval, None)
+        longest_hold_reading(state_bytes, step_bytes, interval, &(0..20_000).collect())
     }
 
-    fn longest_hold_reading(state_bytes: u64, step_bytes: u64, interval: u64, read: Option<&BTreeSet<u64>>) -> u64 {
+    fn longest_hold_reading(state_bytes: u64, step_bytes: u64, interval: u64, read: &BTreeSet<u64>) -> u64 {
         let mut holds = Holds::default();
         let mut commit = CommitRecord { snapshot: Some(snapshot(0, state_bytes)), ..CommitRecord::default() };
         loop {
@@ -184,21 +186,32 @@ mod tests {
 
     #[test]
     fn the_snapshots_that_pass_during_a_download_do_not_end_its_hold() {
-        assert!(longest_hold_reading(STATE, 1 << 20, 100, Some(&[0].into())) > 2_000);
-        assert_eq!(longest_hold_reading(STATE, STEP, 7, Some(&[0].into())), 7);
+        assert!(longest_hold_reading(STATE, 1 << 20, 100, &[0].into()) > 2_000);
+        assert_eq!(longest_hold_reading(STATE, STEP, 7, &[0].into()), 7);
 
         let (mut holds, commit) = (Holds::default(), CommitRecord { step: Step(9), ..CommitRecord::default() });
         for step in 0..4 {
-            holds.handle_replaced(Some(snapshot(step, STATE)), &commit, Some(&[0].into()));
+            holds.handle_replaced(Some(snapshot(step, STATE)), &commit, &[0].into());
         }
         assert_eq!(Vec::from_iter(holds.replaced().iter().map(|snapshot| snapshot.id)), [0, 3]);
         assert_eq!(holds.skipped(), [1, 2].into());
     }
 
+    /// An open bug: journal/bugs/k35-export-holds-the-log.md. Without a store, an export holds the step of its snapshot.
+    #[test]
+    #[should_panic(expected = "the hold has ended")]
+    fn without_a_store_an_export_keeps_its_snapshot_however_much_the_job_logs() {
+        // A minute at three steps a second.
+        assert!(longest_hold_reading(STATE, STEP, 6, &[0].into()) >= 180, "the hold has ended");
+    }
+
     #[test]
     fn a_hold_that_is_too_old_does_not_cost_a_later_one_its_log() {
         let commit = CommitRecord { keep_from: Step(5), ..CommitRecord::default() };
-        assert_eq!(Holds::default().keep_from(&commit, &snapshot(20, 8), &[Step(2), Step(9)].into(), None), Step(9));
+        assert_eq!(
+            Holds::default().keep_from(&commit, &snapshot(20, 8), &[Step(2), Step(9)].into(), &[].into()),
+            Step(9)
+        );
     }
 
     #[test]

@@ -36,7 +36,7 @@ use crate::saved::Manifest;
 /// The step from which everything is kept, once `manifest` is the snapshot.
 pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
     let held = if shortage(cx).is_some() { BTreeSet::new() } else { Holds::steps(cx) };
-    cx.holds.keep_from(&cx.record.commit, manifest, &held, Holds::being_read(cx).as_ref())
+    cx.holds.keep_from(&cx.record.commit, manifest, &held, &Holds::being_read(cx))
 }
 
 /// Whether a snapshot is due because it would free room that is short.
