@@ -115,6 +115,16 @@ class MakingAnObjectLate(Scaled):
         return 1 / self.schedule.calls
 
 
+class KeepingSchedulers(Scaled):
+    def begin(self):
+        self.param_groups[0]["lr"] = 0.1
+        self.schedulers = [torch.optim.lr_scheduler.LambdaLR(self, lambda count: 1 / (count + 1))]
+
+    def rate(self, parameter):
+        self.schedulers[0].step()
+        return self.param_groups[0]["lr"]
+
+
 class Timed(Scaled):
     def begin(self):
         self.total, self.durations, self.decay = 0.0, [], 1.0
@@ -186,6 +196,7 @@ def train(name, until, killed_in=None):
         "KeepingTuples",
         "KeepingDicts",
         "KeepingMembers",
+        "KeepingSchedulers",
         pytest.param("MakingAnObjectLate", marks=pytest.mark.xfail(reason="a load deletes what it can't restore")),
         pytest.param("KeepingAnObject", marks=pytest.mark.xfail(reason="an object without state_dict is not saved")),
     ],

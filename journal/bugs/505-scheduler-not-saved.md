@@ -19,3 +19,6 @@ way.
 **Review.** An independent review tried `SequentialLR`, `ChainedScheduler`, `SWALR`, `CyclicLR`, `OneCycleLR` and three
 schedules of `transformers`, with `AveragedModel`, through a clean end and a kill. None was refused, and the weights
 were those of a plain loop.
+It also found that a scheduler was accepted and not saved if something only held it, such as a warm-up wrapper, or a list
+in an optimizer. PyTorch's own schedulers are now saved there. The case `KeepingSchedulers` in
+`tests/test_torch_resumed_state.py` fails without that. After `gc.freeze()` the search for the others finds nothing.

@@ -15,3 +15,6 @@ negative rate there, which is replaced by `min_lr`. Gradients are sent and rebui
 passes.
 
 **Cost.** A bfloat16 parameter with float32 gradients sends four bytes an element, unless `wire_dtype` says otherwise.
+
+**Review.** An independent review ran one worker past the end of `OneCycleLR` with three phases, inside `SequentialLR` and
+inside `ChainedScheduler`, and past the end of `PolynomialLR` and `CosineAnnealingLR`. It found no error and no negative rate.

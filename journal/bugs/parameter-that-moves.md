@@ -14,3 +14,5 @@ has not been run on an accelerator.
 makes such a move on the CPU.
 
 **Cost.** `weight.data = ...` with only a few changed elements is now found by the hash of the state, and not by the guard.
+
+**Review.** An independent review tried a move in the loop that also changed the values by a thousandth. The guard refused it.

@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import torch
-from torch.optim.lr_scheduler import LRScheduler, OneCycleLR
+from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, OneCycleLR, SequentialLR
 
 from .._errors import UsageError
 from .._replica import Stateful
@@ -40,6 +40,22 @@ def _cycles(scheduler: Any) -> list[Any]:
     if isinstance(scheduler, OneCycleLR):
         return [scheduler]
     return [cycle for inner in getattr(scheduler, "_schedulers", ()) for cycle in _cycles(inner)]
+
+
+def held_but_left_out(
+    optimizers: Sequence[torch.optim.Optimizer], holders: Sequence[object], parts: Mapping[str, Stateful]
+) -> list[LRScheduler]:
+    """PyTorch's schedulers inside a warm-up wrapper or an optimizer whose own state doesn't include theirs."""
+    held = {id(value): value for holder in holders for _, value in contents("", holder)}
+    return [
+        each
+        for each in held.values()
+        if isinstance(each, LRScheduler)
+        and type(each).__module__.startswith("torch.optim.")
+        and each.optimizer in optimizers
+        and not isinstance(each, ChainedScheduler | SequentialLR)
+        and not _shows_in(parts, each)
+    ]
 
 
 def check_all_are_saved(

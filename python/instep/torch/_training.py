@@ -19,7 +19,7 @@ from ._clocks import marking_clocks
 from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
-from ._schedulers import check_all_are_saved, step_scheduler
+from ._schedulers import check_all_are_saved, held_but_left_out, step_scheduler
 from ._usage import Usage
 from ._wire import GRADIENT, USED, gradient_type, tensor_like
 
@@ -81,7 +81,9 @@ class Training:
         for name, part in extra_state.items():
             # The guard looks inside a scaler.
             users[f"extra/{name}"] = part if isinstance(part, GradScaler) else _Extra(part)
-        check_all_are_saved(layers, [*schedulers, *extra_state.values(), *map(vars, custom)], users)
+        holders = [*schedulers, *extra_state.values(), *map(vars, custom)]
+        users |= _by_name("inner scheduler", held_but_left_out(layers, holders, users))
+        check_all_are_saved(layers, holders, users)
         self._parts: dict[str, Stateful] = {"order": _Order(self.parameters, layers), "arithmetic": self._arithmetic}
         self._parts |= {"freezing": self.freezing, "usage": self.usage, **users}
         self.guard = Guard(model, list(self._innermost.values()), users)
