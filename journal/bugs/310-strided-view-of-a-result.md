@@ -14,3 +14,6 @@ the error is raised again if it was caught.
 the fix. Scenario 310 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried a transposed tensor, a broadcast, a diagonal, a view of another type, and a
+reversed view inside a list. Each was refused.

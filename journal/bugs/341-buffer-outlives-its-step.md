@@ -15,3 +15,6 @@ fails without the fix. Scenario 341 passes.
 
 **Cost.** Memory for what the program still refers to when the next step begins. A loop that keeps all of the last
 step's buffers uses twice the shared memory: 10.5 GB a worker for 5.26 GB a step.
+
+**Review.** An independent review kept a buffer through a `memoryview`, a strided view, a tensor and DLPack, and wrote to
+those that allowed it in later steps. All 40 steps of one worker had the right results.

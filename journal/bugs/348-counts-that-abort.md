@@ -13,3 +13,6 @@ More is a `UsageError` that names the argument. Python makes the lists, so a lac
 the fix. Scenario 348 passes.
 
 **Cost.** Those two limits.
+
+**Review.** An independent review tried `global_batch=2**40`, huge batches with `samples=5`, and buffers of 2⁴⁰ and 2⁸⁰
+elements. Each ran or gave a `UsageError`.
