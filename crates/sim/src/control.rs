@@ -58,6 +58,8 @@ pub struct Control {
     /// Where a closing record of this process sends the job. The process may have taken that for its `--store`.
     moving_to: Option<Option<StoreId>>,
     links: BTreeMap<HostId, usize>,
+    /// For how long its clock has stood still, as that of a suspended machine does.
+    pub clock_lag: Time,
 }
 
 impl Control {
@@ -98,7 +100,7 @@ impl Control {
             accepted: None,
         });
         world.within(TICK, Event::Control(pid, Input::Tick));
-        Self { pid, seat, machine, store, moving_to: None, links: BTreeMap::new() }
+        Self { pid, seat, machine, store, moving_to: None, links: BTreeMap::new(), clock_lag: Time::ZERO }
     }
 
     pub fn may_use_other_store(&self, store: Option<StoreId>) -> bool {
@@ -106,7 +108,7 @@ impl Control {
     }
 
     pub fn handle(&mut self, world: &mut World, input: Input) {
-        let now = world.now;
+        let now = world.now - self.clock_lag;
         match input {
             Input::Tick => {
                 self.machine.handle_tick(now);
@@ -181,7 +183,7 @@ impl Control {
                 if let Some(replaced) = self.links.insert(host, connection) {
                     world.send_down(replaced, None);
                 }
-                self.machine.handle_hello(world.now, hello);
+                self.machine.handle_hello(world.now - self.clock_lag, hello);
             }
             Packet::Inventory(message, mut knowledge) if current && !reset => {
                 let LeaderKnowledge { heard, newest_attempt, .. } = &mut world.knowledge[self.pid];
@@ -197,12 +199,12 @@ impl Control {
             }
             Packet::Message(message) if current && !reset => {
                 trace!(world, Messages, "c{} <- a{}: {message:?}", self.seat, host.boot);
-                self.machine.handle_message(world.now, host, message);
+                self.machine.handle_message(world.now - self.clock_lag, host, message);
             }
             Packet::Closed if current => {
                 self.links.remove(&host);
                 world.knowledge[self.pid].heard.entry(host.disk).and_modify(|heard| heard.has_left = true);
-                self.machine.handle_closed(world.now, host);
+                self.machine.handle_closed(world.now - self.clock_lag, host);
             }
             _ => {}
         }

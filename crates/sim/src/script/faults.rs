@@ -155,6 +155,13 @@ impl Script {
         })
     }
 
+    /// The clock of a paused coordinator has stood still for this long, so it doesn't notice that part of its pause.
+    #[track_caller]
+    pub fn hide_pause(&mut self, coordinator: usize, time: Duration) {
+        let pid = self.cluster.world.seats[coordinator].process.expect("the coordinator runs");
+        self.cluster.controls[pid].as_mut().expect("it runs").clock_lag += time;
+    }
+
     /// Cuts every link between the two sides, both ways. What is sent meanwhile arrives when the cut ends.
     pub fn cut(&mut self, one_side: &[Node], other_side: &[Node]) -> Ongoing {
         let links: Vec<_> = one_side.iter().flat_map(|a| other_side.iter().map(|b| (*a, *b))).collect();

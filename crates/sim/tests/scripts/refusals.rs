@@ -109,3 +109,15 @@ fn a_host_remembers_a_refusal_although_it_loses_power_at_once() {
         expect_a_stop(job, &race);
     });
 }
+
+/// An open bug: journal/bugs/l11-refused-step-and-a-lost-fence.md.
+#[test]
+#[should_panic(expected = "is committed by an attempt that a member was refused")]
+fn a_step_that_an_absent_host_has_refused_is_given_to_no_worker() {
+    with_two_hosts().play(|job| {
+        let race = refuse_and_commit(job);
+        job.cut(&[Node::Host(0)], &[Node::Host(1)]);
+        job.start_host(0);
+        job.expect_throughout(secs(30), "no worker has the step", |job| job.committed() < race.step);
+    });
+}
