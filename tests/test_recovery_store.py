@@ -57,7 +57,7 @@ def test_a_flipped_bit_in_the_last_step_is_made_good_from_the_hosts(cluster):
 
 
 @pytest.mark.parametrize("blackout", [False, True])
-def test_a_damaged_record_that_nobody_has_is_passed_over_only_if_the_hosts_never_stopped(cluster, blackout):
+def test_a_damaged_record_that_nobody_has_is_passed_over_only_by_command(cluster, blackout):
     # An idle leader then writes no records. The forged one must follow a record that has reached the ledger.
     coordinator = cluster.coordinator(min_workers=3, **with_store(cluster) | {"takeover_wait": 600})
     hosts = start_hosts(cluster, 3)
@@ -76,11 +76,12 @@ def test_a_damaged_record_that_nobody_has_is_passed_over_only_if_the_hosts_never
     release(cluster, hosts)
     if blackout:
         restart_hosts_first(cluster, coordinator, hosts)
-        assert_waits_for(cluster, "it is damaged in the store")
-        assert not goes_on(cluster, 2)
     else:
         coordinator.start()
-        assert_goes_on(cluster)
+    assert_waits_for(cluster, "it is damaged in the store")
+    assert not goes_on(cluster, 2)
+    assert "the newest that is known to be committed" in cluster.operate("recover", "--accept-data-loss")
+    assert_goes_on(cluster)
 
 
 def test_hosts_that_are_ahead_veto_a_ledger_and_a_store_from_one_backup(cluster):

@@ -190,6 +190,19 @@ class Job(disasters.Job):
         self.start(hosts)
         return "a blackout: one disk is old, one is empty, and a third host is late"
 
+    def pass_over_unknown_record(self):
+        """A leader may have died just after putting the record that is now damaged. The job then waits for a command."""
+
+        def is_waiting(status):
+            return "it is damaged in the store" in (status.get("waiting_for") or "")
+
+        def has_looked(status):
+            return status.get("leading") and (is_waiting(status) or not status["recovering"])
+
+        if is_waiting(self.await_status(has_looked, "a leader that has read the store")):
+            report = self.fleet.operate("recover", "--accept-data-loss")
+            self.expect("the newest that is known to be committed" in report, f"`recover` gave steps up: {report}")
+
     def damage_store(self) -> str:
         store, part = self.fleet.store, self.chance.choice(["data", "records"])
         # The store has the only copy of a snapshot that is older than the hosts' disks, and nothing could repair that.
@@ -198,6 +211,8 @@ class Job(disasters.Job):
         objects = store.objects(part)
         store.damage(objects[-2:] + self.chance.sample(objects[:-2], len(objects[:-2]) // 3), self.chance)
         self.start(self.fleet.machines)
+        if part == "records" and also != "nothing else":
+            self.pass_over_unknown_record()
         self.resume_from_store_alone()
         return f"objects in {part}/ are damaged, with {also}"
 

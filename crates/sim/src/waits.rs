@@ -34,7 +34,7 @@ pub enum Wait {
     DataLost,
     /// Too many disks of a witness set are gone.
     NoQuorum,
-    /// The store's newest record is damaged, and nobody has a copy.
+    /// The store's newest record is damaged, and nobody has a copy. Or all of its records are damaged.
     RecordLost,
     /// The job's store has no record at all, just like a share that is not mounted.
     StoreEmptied(StoreId),
@@ -229,6 +229,10 @@ impl Cluster {
         if in_store
             .is_some_and(|slot| slot.is_damaged && (slot.record.id > newest.id || highest > Some(newest.id.sequence)))
         {
+            waits.push(Wait::RecordLost);
+        }
+        // Nothing shows whose store it is.
+        if in_store.is_some() && contents.is_some_and(|contents| contents.sound_records().next().is_none()) {
             waits.push(Wait::RecordLost);
         }
         if let Some(store) = store.filter(|store| in_store.is_none() && world.storage.store(*store).was_emptied) {

@@ -49,12 +49,21 @@ fn damage_next_fence(job: &mut Script) -> (Hold, u64) {
     (answer, number)
 }
 
+/// Nothing shows that the damaged record was a fence, so the job waits. The operator's command costs no step.
+fn pass_over_the_damaged_record(job: &mut Script) {
+    job.run_until_waiting_for("it is damaged in the store");
+    let committed = job.committed();
+    assert!(matches!(job.decide(DecisionKind::Recover, true), Answer::Done(_)));
+    assert!(job.ledger().commit.step.0 >= committed);
+}
+
 #[test]
 fn a_fence_that_cannot_be_read_is_never_deleted() {
     Setup { store: true, ..Setup::default() }.play(|job| {
         let (_, number) = damage_next_fence(job);
         job.kill_coordinator(0);
         job.start_coordinator(0);
+        pass_over_the_damaged_record(job);
         job.run_until("later records are deleted", |job| {
             job.store().records.keys().any(|other| *other > number + 3)
                 && !job.store().records.contains_key(&(number + 3))
@@ -71,6 +80,7 @@ fn a_term_makes_only_one_fence() {
         let term = job.store().records[&number].record.id.term;
         // The leader repeats its put, and finds the number taken by something that it can't read.
         job.fail_answers(answer);
+        pass_over_the_damaged_record(job);
         job.run_steps(3);
         assert!(job.ledger().commit.id.term > term);
         job.settle();

@@ -1,7 +1,7 @@
 //! Takeovers during which the store or the ledger loses something.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
-use instep_protocol::message::{DecisionKind, ToLeader};
+use instep_protocol::message::{Answer, DecisionKind, ToLeader};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Hold, LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
@@ -110,7 +110,12 @@ fn a_new_ledger_waits_for_the_last_leader_although_every_record_is_damaged() {
         job.restore_ledger(LedgerBackup::EMPTY);
         job.start_coordinator(0);
         let last = newest_number(job);
+        // The command overrules the damage, and not the wait for the last leader.
+        let committed = job.committed();
+        job.begin_decision(DecisionKind::Recover, true);
         job.expect_throughout(secs(5), "the store is not fenced", |job| newest_number(job) == last);
+        assert!(matches!(job.await_decision(), Answer::Done(_)));
+        assert!(job.ledger().commit.step.0 >= committed);
         job.settle();
     });
 }
@@ -140,11 +145,12 @@ fn the_epochs_of_a_fence_that_is_lost_below_a_damaged_record_are_not_used_again(
     Setup { store: true, cold: true, ..Setup::default() }.play(|job| {
         job.start_coordinator(0);
         job.decide(DecisionKind::Init, false);
+        job.run_until("there is a second record", |job| job.ledger().commit.id.sequence == 2);
         let (store, created) = (job.back_up_store(), job.back_up_ledger());
         job.kill_coordinator(0);
 
-        // A leader that finds the first record damaged skips ahead, and its members compute a step.
-        job.damage_record(1);
+        // A leader that finds the newest record damaged skips ahead, and its members compute a step.
+        job.damage_record(2);
         let agreement = job.hold(|request| {
             matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
         });
