@@ -316,6 +316,8 @@ impl Leader {
         let is_committing = is_uncommitted && !(cx.record.finished && self.durability.missing_witnesses().is_some());
         let is_committing =
             is_committing || finish::is_finished_without_members(cx) || finish::is_closed_by_a_worker(cx);
+        // On one machine the leader exits with the host.
+        let is_committing = is_committing || self.durability.is_snapshot_named_once();
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);

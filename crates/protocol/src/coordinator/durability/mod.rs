@@ -152,6 +152,11 @@ impl Durability {
         self.records.is_sure()
     }
 
+    /// Whether the store has yet to get a second record that names the newest snapshot.
+    pub fn is_snapshot_named_once(&self) -> bool {
+        self.records.is_snapshot_named_once
+    }
+
     pub fn lacks_witnesses(&self) -> bool {
         self.records.missing.is_some()
     }

@@ -20,7 +20,7 @@ use crate::coordinator::fleet::Peer;
 use crate::coordinator::recovery::quorum::{fatal_losses, is_majority};
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
-use crate::{Epoch, HostId, Time};
+use crate::{Epoch, HostId, Step, Time};
 
 /// Epoch numbers are reserved in blocks of this size.
 const EPOCH_BLOCK: u64 = 100;
@@ -73,6 +73,9 @@ pub struct RecordWriter {
     was_out_of_touch: bool,
     /// The record in flight will show that it has not been replaced.
     is_proving: bool,
+    /// Only the store's newest record names the snapshot, which is of the newest step. No further step may come to give
+    /// it a second, and a lost record must not cost a finished job its result.
+    pub is_snapshot_named_once: bool,
     /// With a store, the check that it has not been replaced.
     pub read_back: ReadBack,
     /// The set whose hosts must come back before anything is committed.
@@ -89,6 +92,7 @@ impl RecordWriter {
             last_stored: cx.now,
             was_out_of_touch: false,
             is_proving: false,
+            is_snapshot_named_once: false,
             read_back: ReadBack::Passed,
             missing: None,
         }
@@ -186,7 +190,8 @@ impl RecordWriter {
         }
         if commit.store.is_some() {
             // So that a leader on another ledger sees that this one is alive.
-            return cx.since(self.last_committed) >= takeover_wait(cx) / 4;
+            let is_sign_of_life_due = cx.since(self.last_committed) >= takeover_wait(cx) / 4;
+            return is_sign_of_life_due || self.is_snapshot_named_once;
         }
         let witnesses = self.witnesses(cx);
         let is_unconfirmed = commit.confirmed < commit.state() && cx.since(self.last_committed) >= IDLE;
@@ -324,6 +329,10 @@ impl RecordWriter {
         if !is_witnessed || (cx.config.store.is_none() && self.may_be_replaced(cx, &commit.quorums.witnesses)) {
             return false;
         }
+        let is_fence = cx.committed.id.term != commit.id.term;
+        let is_new_snapshot = !is_fence && commit.snapshot_id() != cx.committed.snapshot_id();
+        let is_of_last_step = commit.snapshot.as_ref().is_some_and(|it| it.step == commit.step && it.step > Step(0));
+        self.is_snapshot_named_once = cx.config.store.is_some() && is_new_snapshot && is_of_last_step;
         self.last_sets = vec![commit.quorums.witnesses.clone()];
         (self.flight, self.last_committed, self.is_proving, self.missing) = (Flight::None, cx.now, false, None);
         cx.send_to_all(ToHost::Committed(commit.id));

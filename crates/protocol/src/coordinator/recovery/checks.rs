@@ -115,16 +115,6 @@ impl Recovery {
         ))
     }
 
-    /// Whether the store's one record after `commit` can't have been reported. Receipts wait for the ledger and are given
-    /// by hosts, and neither the ledger nor most of the hosts, which never stopped, have heard of it.
-    pub(super) fn is_damaged_record_unreported(&self, cx: &Context, commit: &CommitRecord, listing: &Listing) -> bool {
-        let uninterrupted = self.promises(commit.job).filter(|(_, answer)| answer.has_followed);
-        cx.record.commit.id == commit.id
-            && listing.highest == commit.id.sequence.checked_add(1)
-            && quorum::is_majority(&commit.quorums.witnesses, &uninterrupted.map(|(host, _)| host.disk).collect())
-            && !self.is_any_answer_due(cx)
-    }
-
     /// A record from before the first witnesses has no quorum. But a connected host that holds the job may know more.
     /// A member that has vanished keeps its link, and counts no more than a host whose link is closed.
     pub(super) fn check_holders_answered(&self, cx: &Context, job: JobId) -> Result<(), Holdup> {
@@ -169,4 +159,15 @@ pub fn check_newest_readable(commit: &CommitRecord, listing: &Listing) -> Result
             data_lost: true,
         }),
     }
+}
+
+/// A record's name doesn't say whose it is. So a store is fenced only once a record of this job has been read there.
+pub fn check_some_record_readable(listing: &Listing) -> Result<(), Holdup> {
+    if listing.highest.is_none() || listing.record.is_some() {
+        return Ok(());
+    }
+    wait(
+        "a commit record that can be read: all in the store are damaged, so it may be another job's store by now. If it \
+         is this job's, run `instep recover`",
+    )
 }

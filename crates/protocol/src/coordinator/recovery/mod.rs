@@ -16,6 +16,7 @@ pub mod quorum;
 mod resume;
 mod salvage;
 mod search;
+mod snapshot_choice;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -26,6 +27,7 @@ pub use self::agreed::REDIAL;
 use self::history::Sightings;
 use self::plan::Plan;
 use self::search::Search;
+use self::snapshot_choice::ObjectListing;
 use super::store_calls::Answered;
 use super::store_scan::StoreScan;
 use super::{Context, StoreAnswer, StoreRequest};
@@ -100,6 +102,7 @@ pub struct Recovery {
     /// The scan has created the store's folders and tested it.
     is_prepared: bool,
     search: Option<Search>,
+    object_listing: Option<ObjectListing>,
     /// What the ledger is to be given next.
     forecast: Option<Forecast>,
     phase: Phase,
@@ -140,6 +143,7 @@ impl Recovery {
             scan: cx.config.store.clone().map(|url| StoreScan::begin(cx, &url, false)),
             is_prepared: false,
             search: None,
+            object_listing: None,
             forecast: None,
             phase: Phase::Gathering,
             holdup: Holdup { reason: "the hosts and the store, to say where the job stands".into(), data_lost: false },
@@ -259,6 +263,9 @@ impl Recovery {
 
     pub fn handle_store(&mut self, cx: &mut Context, answered: Answered) {
         if self.search.as_mut().is_some_and(|search| search.handle_store(cx.now, &answered)) {
+            return;
+        }
+        if self.object_listing.as_mut().is_some_and(|listing| listing.handle_store(&answered)) {
             return;
         }
         let phase = std::mem::replace(&mut self.phase, Phase::Gathering);

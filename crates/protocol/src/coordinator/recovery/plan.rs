@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | which job | there is none, or the ledger, the store and the hosts don't point to one |
 //! | which record | committed steps are on two histories, or a host may have refused one of them |
-//! | which store | the coordinator's store is not the job's, or has lost records that nobody else has |
+//! | which store | the coordinator's store is not the job's, has no record that can be read, or has lost some that nobody else has |
 //! | the last leader | it is on another ledger, and its records in the store are still moving |
 //! | the quorum | there is no store, or it was rolled back, and too few witnesses have answered |
 //! | agreed steps | hosts that may hold them have not had the time to answer |
@@ -12,7 +12,7 @@
 //! `job.rs` has the first and the third, `history.rs` the second, `checks.rs` the next two and `agreed.rs` the last. Only
 //! that one is decided by a timer. `accept.rs` has what an operator may overrule, and `fence.rs` how the term begins.
 
-use super::checks::{check_newest_readable, is_rolled_back};
+use super::checks::{check_newest_readable, check_some_record_readable, is_rolled_back};
 use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
 use crate::commit::CommitRecord;
@@ -104,9 +104,8 @@ impl Recovery {
                 self.list_store(cx, store.as_deref(), true)?;
             }
             self.check_last_leader(cx, &commit, listing)?;
-            if !self.is_damaged_record_unreported(cx, &commit, listing) {
-                overrule(Doubt::DamagedRecord, check_newest_readable(&commit, listing))?;
-            }
+            let readable = check_newest_readable(&commit, listing).and_then(|()| check_some_record_readable(listing));
+            overrule(Doubt::DamagedRecord, readable)?;
         }
         self.outbid(cx, job)?;
         let is_stored = listing.as_ref().is_some_and(|listing| !is_rolled_back(&commit, listing));
@@ -148,7 +147,8 @@ impl Recovery {
                 self.states.clear();
                 return Ok(Plan::Begin(Box::new(self.start(cx, commit, store, listing.as_ref(), true))));
             }
-            let start = self.start(cx, self.sightings.with_newest_snapshot(&commit), store, listing.as_ref(), false);
+            let commit = self.choose_snapshot(cx, &commit, store.as_deref())?;
+            let start = self.start(cx, commit, store, listing.as_ref(), false);
             return Ok(Plan::Begin(Box::new(start)));
         };
         self.check_all_have_promised(cx, job)?;

@@ -1,0 +1,122 @@
+//! Commit records that a store has lost or damaged, while the ledger and the hosts can't make up for them.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::message::DecisionKind;
+use instep_protocol::record::{Body, Item};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, ms, secs};
+
+fn with_a_store() -> Setup {
+    Setup { store: true, ..Setup::default() }
+}
+
+fn newest_number(job: &Script) -> u64 {
+    *job.store().records.keys().last().unwrap()
+}
+
+#[test]
+fn a_damaged_record_may_have_receipts_although_neither_the_ledger_nor_most_hosts_have_heard_of_it() {
+    Setup { steady: true, ..with_a_store() }.play(|job| {
+        job.run_steps(3);
+        let agreement = job.intercept("a step's entry", |request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        let (ledger, step) = (job.back_up_ledger(), job.ledger().agreed.0 + 1);
+        let news = job.hold(|request| matches!(request, Request::ToHost { host: 1 | 2, .. }));
+        job.release(agreement);
+        job.run_until_committed(step);
+        job.kill_coordinator(0);
+        job.lose_disk(0);
+        job.discard(news);
+        (1..3).for_each(|host| job.reset_links(host));
+        job.restore_ledger(ledger);
+        job.damage_record(newest_number(job));
+        job.start_coordinator(0);
+        job.run_until_waiting_for("it is damaged in the store");
+        job.settle_with_operator();
+    });
+}
+
+#[test]
+fn a_store_in_which_no_record_can_be_read_is_not_fenced_since_it_may_be_another_jobs() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        job.kill_coordinator(0);
+        job.allow_excused_fork();
+        job.damage_store(|store| store.records.clear());
+        let stray = job.start_stray_run();
+        job.run_until("the other job has put a record", |job| !job.store().records.is_empty());
+        job.kill_host(stray);
+        job.run_for(ms(500));
+        let theirs: Vec<u64> = job.store().records.keys().copied().collect();
+        theirs.iter().for_each(|number| job.damage_record(*number));
+        job.start_coordinator(0);
+        job.expect_throughout(secs(10), "nothing is put there", |job| job.store().records.keys().eq(&theirs));
+    });
+}
+
+#[test]
+fn a_job_goes_on_without_a_loss_once_its_operator_has_said_that_the_damaged_records_are_its_own() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        job.run_for(ms(500));
+        job.damage_store(|store| store.records.values_mut().for_each(|slot| slot.is_damaged = true));
+        let step = job.committed();
+        job.start_all();
+        job.run_until_waiting_for("instep recover");
+        job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step.0 >= step);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_newer_snapshot_that_has_been_deleted_does_not_take_the_place_of_a_sound_one() {
+    Setup { hosts: 1, first_loop: Some(6), ..with_a_store() }.play(|job| {
+        let record = job.intercept("the record of the loop's last snapshot", |request| {
+            let Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } = request else {
+                return false;
+            };
+            record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step.0 == 6)
+        });
+        let (records, next) = (job.store().records.clone(), newest_number(job) + 1);
+        job.hang_worker(0, 0);
+        job.stall_disk(0);
+        job.release(record);
+        job.run_until("the ledger names that snapshot", |job| job.snapshot() == Some(6));
+        job.black_out();
+        job.run_for(ms(500));
+        job.lose_disk(0);
+        job.damage_store(|store| store.records = records);
+
+        let stray = job.start_stray_run();
+        job.run_until("a leader on another ledger has fenced the store", |job| job.store().records.contains_key(&next));
+        job.kill_host(stray);
+        // Such a leader deletes the slices if the store is full, since no record that it knows of names them.
+        let slices: Vec<_> = job.ledger().commit.needed().map(|location| location.object).collect();
+        job.damage_store(|store| store.objects.retain(|name, _| !slices.contains(name)));
+        job.settle();
+    });
+}
+
+#[test]
+fn the_result_of_a_finished_job_survives_the_loss_of_any_one_record() {
+    for is_lost in [true, false] {
+        Setup { last_step: Some(6), takeover_wait: secs(20), ..with_a_store() }.play(|job| {
+            job.run_until("the job has finished", |job| job.ledger().finished);
+            job.run_for(secs(1));
+            job.black_out();
+            job.run_for(ms(500));
+            (0..3).for_each(|host| job.lose_disk(host));
+            job.restore_ledger(LedgerBackup::EMPTY);
+            if is_lost {
+                job.lose_newest_record();
+            } else {
+                job.damage_record(newest_number(job));
+            }
+            job.start_coordinator(0);
+            job.decide(DecisionKind::Recover, true);
+            assert_eq!((job.ledger().commit.step.0, job.snapshot()), (6, Some(6)));
+        });
+    }
+}
