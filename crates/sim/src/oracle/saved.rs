@@ -50,6 +50,8 @@ pub struct Loss {
     kept: Option<Step>,
     /// The fence is committed. Until then it may be lost, and the old history go on.
     is_final: bool,
+    /// When the operator gave the command, if the fence carries one out.
+    decided: Option<Time>,
 }
 
 impl Applied {
@@ -268,10 +270,10 @@ impl Oracle {
     }
 
     /// An operator lets the job go back at this fence, which voids the promise for the later steps alone.
-    pub fn may_give_up(&mut self, fence: &CommitRecord) {
+    pub fn may_give_up(&mut self, fence: &CommitRecord, decided: Option<Time>) {
         let (ballot, kept) = (fence.ballot(), fence.lineage.current().kept);
         let (job, base) = (fence.job, Position::of(fence));
-        self.losses.push(Loss { ballot, job, base, recorded: fence.state(), kept, is_final: false });
+        self.losses.push(Loss { ballot, job, base, recorded: fence.state(), kept, is_final: false, decided });
     }
 
     /// A loss may keep steps that were only agreed, as far as its leader knew. A later fence may give those up, if no
@@ -286,7 +288,7 @@ impl Oracle {
         };
         let mut losses = self.losses.iter().filter(|loss| self.records.descends(ballot, loss.ballot));
         if losses.next_back().is_some_and(|loss| kept < loss.kept && kept >= loss.recorded && !is_named_since(loss)) {
-            self.may_give_up(fence);
+            self.may_give_up(fence, None);
         }
     }
 
@@ -302,9 +304,7 @@ impl Oracle {
                 }
                 // The leader may have been paused for so long that a later term has steps, which it never decided about.
                 let next = self.log.get(loss.kept.map_or(0, |kept| kept.0 as usize));
-                if next
-                    .is_none_or(|next| self.records.began_before(self.records.origin(next.attempt).ballot, loss.ballot))
-                {
+                if next.is_none_or(|next| self.precedes(self.records.origin(next.attempt).ballot, &loss)) {
                     self.give_up_after(loss.kept);
                 }
                 let tips = std::mem::take(&mut self.other_tips);
@@ -360,6 +360,16 @@ impl Oracle {
         self.is_lost_to_operator(attempt, step) || self.is_overlooked(attempt)
     }
 
+    /// Whether this term is from before the loss. Two leaders may carry out one command, and the fence of the slower
+    /// one doesn't give up what has followed that of the other.
+    fn precedes(&self, term: Ballot, loss: &Loss) -> bool {
+        let is_same_command = |other: &&Loss| {
+            loss.decided.is_some() && other.decided == loss.decided && !self.records.descends(loss.ballot, other.ballot)
+        };
+        let mut twins = self.losses.iter().filter(is_same_command);
+        self.records.began_before(term, loss.ballot) && !twins.any(|twin| self.records.descends(term, twin.ballot))
+    }
+
     /// A loss gives up the earlier terms' steps after those that it keeps, and their steps of any other history.
     fn gives_up(&self, loss: &Loss, position: Position) -> bool {
         let origin = self.records.origin(position.attempt);
@@ -368,9 +378,7 @@ impl Oracle {
             let step = position.step.min(loss.base.map_or(Step(0), |base| base.step));
             self.fork.is_some() && self.ancestor(loss.base, step) != self.ancestor(Some(position), step)
         };
-        self.records.began_before(origin.ballot, loss.ballot)
-            && !is_apart
-            && (Some(position.step) > loss.kept || is_of_other_history())
+        self.precedes(origin.ballot, loss) && !is_apart && (Some(position.step) > loss.kept || is_of_other_history())
     }
 
     /// Why the leader that opened an attempt could not know that steps were given up.

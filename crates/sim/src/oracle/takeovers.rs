@@ -134,7 +134,7 @@ impl World {
             let lineage = record.lineage.fences().map(|fence| fence.ballot).collect();
             let takeover = Takeover { lineage, evidence: Vec::new(), had_quorum: true, fence };
             self.oracle.records.begins(record.ballot(), takeover);
-            self.oracle.may_give_up(record);
+            self.oracle.may_give_up(record, None);
         }
     }
 
@@ -246,7 +246,7 @@ impl World {
             if self.job.replace(record.job) != Some(record.job) {
                 self.job_created = self.now;
                 self.forget_old_job(StoreId::of(record));
-                self.oracle.may_give_up(record);
+                self.oracle.may_give_up(record, None);
             }
         } else if let (Some(since), Some(newest)) = (accepted, newest) {
             trace!(self, Story, "a loss is accepted, and {:?} kept", record.state());
@@ -266,7 +266,7 @@ impl World {
                 let is_kept = ours == kept || !ours.is_some_and(|it| self.oracle.is_reported(it.attempt));
                 demand!(is_kept, Saved, "the ledger's step {step} is given up, though it can be rebuilt");
             }
-            self.oracle.may_give_up(record);
+            self.oracle.may_give_up(record, Some(since));
         } else {
             self.oracle.may_drop_carried_steps(record);
             for (disk, host) in &self.knowledge[control].heard_at_fence {

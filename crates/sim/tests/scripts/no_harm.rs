@@ -6,7 +6,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::piece::ObjectName;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{LedgerBackup, Request, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Request, Setup, ms, secs};
 
 #[test]
 fn a_step_whose_object_is_lost_after_it_was_found_is_reported_although_its_spare_copy_is_deleted() {
@@ -46,6 +46,43 @@ fn a_new_jobs_leader_that_wakes_to_a_restored_ledger_and_a_new_host_is_a_known_l
         job.start_host(0);
         job.run_until("the first step is committed again", |job| job.excuse().is_some());
         assert_eq!(job.excuse(), Some("excused: a ledger rolled back to before any host, and none there"));
+    });
+}
+
+#[test]
+fn a_command_that_two_leaders_carry_out_does_not_give_up_the_steps_that_follow_it() {
+    Setup { hosts: 2, coordinators: 2, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        job.run_for(ms(500));
+        let cut = job.cut(&[Node::Coordinator(0)], &[Node::Host(1)]);
+        job.cut(&[Node::Coordinator(1)], &[Node::Host(0)]);
+        (0..2).for_each(|host| job.start_host(host));
+        job.start_coordinator(0);
+        job.run_until_waiting_for("1 more of the last 2 hosts");
+        job.begin_decision(DecisionKind::Recover, true);
+        let fence = job.intercept("the first leader's fence", |request| {
+            matches!(request, Request::Append { coordinator: 0, item: Item::Checkpoint(_) })
+        });
+        let (ledger, pause) = (job.back_up_ledger(), job.pause_coordinator(0));
+        job.start_coordinator(1);
+        job.run_steps(5);
+        let committed = job.committed();
+        job.kill_coordinator(1);
+        job.run_for(ms(50));
+
+        job.restore_ledger(ledger);
+        job.hold(|request| matches!(request, Request::Fetch { host: 0 }));
+        job.release(fence);
+        job.end(pause);
+        job.run_until("the first leader has committed its fence", |job| {
+            job.status_of(0)
+                .is_some_and(|status| status.generation == job.ledger().commit.last_loss && !status.recovering)
+        });
+        job.run_for(ms(100));
+        job.end(cut);
+        job.run_until("the second leader's steps are kept", |job| job.ledger().commit.step.0 >= committed);
+        job.settle();
     });
 }
 
