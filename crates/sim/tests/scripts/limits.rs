@@ -169,7 +169,7 @@ fn a_spot_fleet_loses_nothing_when_most_hosts_are_preempted_at_once() {
             job.lose_disk(host);
             job.start_host(host);
         }
-        replace_in_turn(job, 0..2);
+        replace_in_turn(job, 0..5);
         expect_no_loss(job);
     });
 }
