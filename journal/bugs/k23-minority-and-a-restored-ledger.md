@@ -11,7 +11,7 @@ the very step at which the three left, and they return. They are a quorum, so th
 
 - *A majority for every commit* was built and run by an independent review. After an ordinary wave of preemptions it waits for an operator while the survivors' memory is the only whole
   copy, and the next preemptions then lose the job (scenario 43). That needs no restored ledger.
-- *A starting leader that hears all of the last hosts* would need an operator after every blackout that costs one machine, and fails scenarios 21 and 40. This was not built.
+- *A starting leader that hears all of the last hosts* needs an operator after every blackout that costs one machine. It was [built and run](l3-l7-l8-minority-and-another-ledger.md), and loses a spot job whose leader dies with one host.
 
 A job with a store is not affected, and neither is one whose ledger is never restored.
 
