@@ -191,7 +191,7 @@ class Job(disasters.Job):
         return "a blackout: one disk is old, one is empty, and a third host is late"
 
     def pass_over_unknown_record(self):
-        """A leader may have died just after putting the record that is now damaged. The job then waits for a command."""
+        """A leader may have died just after putting the record that is now damaged. The job then waits."""
 
         def is_waiting(status):
             return "it is damaged in the store" in (status.get("waiting_for") or "")
