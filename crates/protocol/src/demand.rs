@@ -30,7 +30,9 @@ impl Demand {
         let renewed = record.epoch() > self.made;
         match &self.change {
             Change::Resize(limits) => renewed && record.limits == *limits,
-            Change::Evict(workers) => !record.membership.workers().any(|member| workers.contains(&member)),
+            Change::Evict(workers) => {
+                workers.iter().all(|it| record.evicted.contains(it) && !record.membership.contains(*it))
+            }
             Change::Stop => renewed && record.stopped,
         }
     }

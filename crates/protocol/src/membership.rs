@@ -73,12 +73,14 @@ pub struct Proposal {
     pub pace: Option<Pace>,
     pub limits: Option<Limits>,
     pub stop: bool,
+    /// Workers that may never join again. Those of them that are members are in `leave` too.
+    pub evict: BTreeSet<WorkerId>,
     pub reason: String,
 }
 
 impl Proposal {
     pub fn is_empty(&self) -> bool {
-        self.leave.is_empty() && self.join.is_empty() && self.limits.is_none() && !self.stop
+        self.leave.is_empty() && self.join.is_empty() && self.limits.is_none() && !self.stop && self.evict.is_empty()
     }
 
     /// Adds to the reason, which stays short even when half the fleet goes.

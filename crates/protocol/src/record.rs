@@ -22,6 +22,8 @@ use crate::{AttemptId, Epoch, HostId, JobId, SAVED_FORMAT, Step, Term, WorkerId,
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
 const FAREWELLS: usize = 2048;
+/// Evicted workers whose ids are kept: four times the largest job.
+const EVICTIONS: usize = 2048;
 /// Epochs whose reasons are kept for `instep status`.
 const HISTORY: usize = 32;
 /// Claims whose nonces are kept. A leader whose claim is older is fenced only once its records stand still. Coordinators
@@ -173,6 +175,8 @@ pub struct Record {
     pub history: VecDeque<EpochNote>,
     /// For each host that was removed, the last attempt that was agreed before.
     pub farewells: VecDeque<(HostId, AttemptId)>,
+    /// The workers that an operator has evicted, newest last. Their hosts may not have heard of it yet.
+    pub evicted: VecDeque<WorkerId>,
 
     pub agreed: Step,
     pub last_agreed: AttemptId,
@@ -401,6 +405,15 @@ impl Record {
         self.cause = cause;
     }
 
+    pub(crate) fn note_evicted(&mut self, workers: impl Iterator<Item = WorkerId>) {
+        for worker in workers {
+            if !self.evicted.contains(&worker) {
+                self.evicted.push_back(worker);
+            }
+        }
+        self.evicted.drain(..self.evicted.len().saturating_sub(EVICTIONS));
+    }
+
     fn change(&mut self, proposal: &Proposal) {
         let next = Membership { epoch: self.next_epoch, ..self.membership.changed_by(proposal) };
         self.next_epoch = self.next_epoch.next();
@@ -410,6 +423,7 @@ impl Record {
         self.farewells.extend(removed.map(|host| (host, self.last_agreed)));
         self.farewells.drain(..self.farewells.len().saturating_sub(FAREWELLS));
 
+        self.note_evicted(proposal.evict.iter().copied());
         self.newcomers.extend(proposal.join.iter().flat_map(|crew| crew.workers()));
         self.newcomers.retain(|worker| !proposal.leave.contains(worker));
         self.listeners.retain(|host| !staying.contains(&host.id));

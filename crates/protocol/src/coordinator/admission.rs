@@ -218,9 +218,19 @@ impl Admission {
     fn add_operators(&mut self, cx: &Context, proposal: &mut Proposal) {
         let membership = &cx.record.membership;
         self.asked = None;
-        for worker in std::mem::take(&mut self.evict).into_iter().filter(|worker| membership.contains(*worker)) {
-            proposal.leave.insert(worker);
-            proposal.because(format!("an operator evicted {}", membership.whereabouts(worker)));
+        for worker in std::mem::take(&mut self.evict) {
+            if membership.contains(worker) {
+                proposal.leave.insert(worker);
+            } else if cx.record.evicted.contains(&worker) {
+                continue;
+            }
+            proposal.evict.insert(worker);
+            let whom = if membership.contains(worker) {
+                membership.whereabouts(worker)
+            } else {
+                format!("{}, worker {worker}", cx.fleet.name(worker.host))
+            };
+            proposal.because(format!("an operator evicted {whom}"));
         }
         if std::mem::take(&mut self.stop) {
             proposal.stop = true;
@@ -259,7 +269,8 @@ impl Admission {
             let mut members = roster.candidates.clone();
             members.retain(|member| {
                 let worker = WorkerId { host: peer.info().id, serial: member.serial };
-                !liveness.is_barred(cx.now, worker) && !record.membership.contains(worker)
+                let is_evicted = record.evicted.contains(&worker) || proposal.evict.contains(&worker);
+                !is_evicted && !liveness.is_barred(cx.now, worker) && !record.membership.contains(worker)
             });
             members.truncate(most.min(record.cursor.most_members(roster.pace)).saturating_sub(count));
             if !members.is_empty() {

@@ -432,6 +432,9 @@ impl Host {
             self.crew = (crew, self.cx.record.epoch());
         }
         self.begun = self.cx.record.attempt;
+        let evicted = self.cx.record.evicted.iter().filter(|worker| worker.host == self.cx.id());
+        let evicted: Vec<Serial> = evicted.map(|worker| worker.serial).collect();
+        self.for_workers(&evicted, |worker| worker.going = true);
         self.forget_unchecked_states();
         self.supply.follow_record(&self.cx);
         self.catalogue.next_attempt();

@@ -60,6 +60,7 @@ pub fn resume(
         (state.configured, state.limits) = (ledger.configured, ledger.limits);
     }
     state.listeners.clear();
+    state.note_evicted(ledger.evicted.iter().copied());
     Record {
         job: Some(commit.job),
         head: ledger.head,
