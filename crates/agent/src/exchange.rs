@@ -30,6 +30,8 @@ const TICK: Duration = Duration::from_millis(100);
 const PING_AFTER: u32 = 2;
 /// A peer that is silent this long after a ping is reported, with a tick more for every so many bytes in a shard.
 const REPORT_AFTER: (u32, u64) = (8, 256 << 10);
+/// While its bytes arrive it may take this many times as long over one frame. A trickle must not hold the job for ever.
+const SLOWEST_FRAME: u32 = 32;
 /// One request in this many goes straight to the peer, in case it is the go-betweens that can't be reached.
 const STRAIGHT_EVERY: u32 = 4;
 
@@ -39,14 +41,20 @@ struct Stage {
     parts: Arc<Parts>,
 }
 
+/// The ticks for which an awaited peer has kept us waiting.
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    since_frame: u32,
+    since_bytes: u32,
+}
+
 struct Open {
     team: Team,
     exchange: Exchange,
     seats: FxHashMap<HostId, usize>,
     contributors: Arc<(Vec<Contributor>, Vec<Arc<Arena>>)>,
     stages: FxHashMap<u32, Arc<Stage>>,
-    /// For how many ticks each awaited peer has not been heard.
-    silences: FxHashMap<HostId, u32>,
+    silences: FxHashMap<HostId, Silence>,
 }
 
 impl Open {
@@ -112,7 +120,7 @@ impl Plane {
             (Input::Begin(attempt, team), _) => self.begin(attempt, team),
             (Input::Peer(from, message, payload), _) => self.handle_peer(from, message, payload),
             (Input::LineIn(peer, flow), _) => self.lines.handle_incoming(peer, flow),
-            (Input::LineDown(peer), _) => {
+            (Input::LineDown(peer, line), _) if self.lines.is_current(peer, line) => {
                 let lost = self.lines.hang_up(peer);
                 lost.then(|| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
             }
@@ -138,6 +146,11 @@ impl Plane {
 
     fn begin(&mut self, attempt: AttemptId, team: Option<(Team, Vec<Arc<Arena>>)>) {
         self.attempt = attempt;
+        // Only the receiver notices a dead connection, and only the sender can replace it. A host that was out may
+        // have been cut off, and TCP would then sit out its backoff.
+        if team.as_ref().is_some_and(|(team, _)| team.follows_broken_link || self.open.is_none()) {
+            self.lines.hang_up_all();
+        }
         self.open = team.map(|(team, arenas)| {
             let crews = &team.membership.crews;
             let (hosts, members) = (crews.len(), team.membership.len() as u64);
@@ -306,19 +319,22 @@ impl Plane {
         let limit = PING_AFTER + REPORT_AFTER.0 + (largest / REPORT_AFTER.1) as u32;
         let crews = &open.team.membership.crews;
         let counted = |seat: usize| {
-            (seat, crews[seat].host.id, open.silences.get(&crews[seat].host.id).map_or(1, |ticks| ticks + 1))
+            let peer = crews[seat].host.id;
+            let before = open.silences.get(&peer).copied().unwrap_or_default();
+            let since_bytes = if self.lines.is_flowing(peer, TICK) { 1 } else { before.since_bytes + 1 };
+            (seat, peer, Silence { since_frame: before.since_frame + 1, since_bytes })
         };
         let awaited: Vec<_> = open.exchange.awaited().into_iter().map(counted).collect();
-        open.silences = awaited.iter().map(|&(_, peer, ticks)| (peer, ticks)).collect();
+        open.silences = awaited.iter().map(|&(_, peer, silence)| (peer, silence)).collect();
         let refused: Vec<_> =
             std::iter::from_fn(|| open.exchange.poll_refused()).map(|(seat, _)| crews[seat].host.id).collect();
         refused.into_iter().for_each(|peer| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
-        for (seat, peer, ticks) in awaited {
-            if ticks == limit {
+        for (seat, peer, Silence { since_frame, since_bytes }) in awaited {
+            if since_bytes == limit || since_frame == SLOWEST_FRAME * limit {
                 // A new connection doesn't have to sit out the old one's backoff.
                 self.lines.hang_up(peer);
                 self.desk.post(Event::PeerTrouble(self.attempt, peer));
-            } else if ticks % PING_AFTER == 0 && ticks < limit {
+            } else if since_bytes % PING_AFTER == 0 && since_bytes < limit {
                 self.lines.push(open.host(seat), Frame::of(&ToPeer::Ping));
             }
         }

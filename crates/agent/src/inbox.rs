@@ -20,10 +20,21 @@ pub enum Input {
     Withdraw(std::ops::Range<u32>),
     Peer(HostId, ToPeer, Bytes),
     LineIn(HostId, Flow),
-    LineDown(HostId),
-    Summed { attempt: AttemptId, round: u32, shard: u32, partial: Bytes },
+    /// With the line's number.
+    LineDown(HostId, u64),
+    Summed {
+        attempt: AttemptId,
+        round: u32,
+        shard: u32,
+        partial: Bytes,
+    },
     Computed(Done),
-    Shelved { attempt: AttemptId, round: u32, shard: u32, part: Option<Part> },
+    Shelved {
+        attempt: AttemptId,
+        round: u32,
+        shard: u32,
+        part: Option<Part>,
+    },
 }
 
 #[derive(Clone)]

@@ -46,6 +46,8 @@ pub struct Lines {
     security: Security,
     inbox: Inbox,
     lines: FxHashMap<HostId, Line>,
+    /// How many have been dialled, which numbers them.
+    dialled: u64,
     /// The peers' lines to us.
     incoming: FxHashMap<HostId, Flow>,
     /// The go-between for each peer whose line has stood still.
@@ -59,7 +61,7 @@ pub struct Lines {
 impl Lines {
     pub fn new(me: HostId, security: Security, inbox: Inbox) -> Self {
         let (lines, incoming, detours, used, sent, finished) = Default::default();
-        Self { me, security, inbox, lines, incoming, detours, used, sent, finished }
+        Self { me, security, inbox, lines, dialled: 0, incoming, detours, used, sent, finished }
     }
 
     /// Forgets the last attempt's chunks.
@@ -80,7 +82,10 @@ impl Lines {
     }
 
     fn line(&mut self, peer: &HostInfo) -> &Line {
-        self.lines.entry(peer.id).or_insert_with(|| Line::dial(self.me, peer, &self.security, &self.inbox))
+        self.lines.entry(peer.id).or_insert_with(|| {
+            self.dialled += 1;
+            Line::dial(self.me, peer, self.dialled, &self.security, &self.inbox)
+        })
     }
 
     pub fn push(&mut self, to: &HostInfo, frame: Frame) {
@@ -103,6 +108,16 @@ impl Lines {
     pub fn hang_up(&mut self, peer: HostId) -> bool {
         self.lines.remove(&peer);
         self.used.contains(&peer)
+    }
+
+    /// The detours stay, since a link that is cut for good still needs its own.
+    pub fn hang_up_all(&mut self) {
+        self.lines.clear();
+    }
+
+    /// A line may have reported its end just before it was replaced.
+    pub fn is_current(&self, peer: HostId, number: u64) -> bool {
+        self.lines.get(&peer).is_some_and(|line| line.number == number)
     }
 
     pub fn handle_incoming(&mut self, peer: HostId, flow: Flow) {

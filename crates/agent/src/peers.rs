@@ -87,11 +87,12 @@ impl Server {
 /// Our connection to one peer. Frames may be pushed at once; they are written when it is up.
 pub struct Line {
     pub outbox: Outbox,
+    pub number: u64,
     _task: Task,
 }
 
 impl Line {
-    pub fn dial(me: HostId, peer: &HostInfo, security: &Security, inbox: &Inbox) -> Self {
+    pub fn dial(me: HostId, peer: &HostInfo, number: u64, security: &Security, inbox: &Inbox) -> Self {
         let (outbox, queue) = Outbox::channel();
         outbox.push(Frame::of(&Purpose::Exchange { from: me, to: peer.id }));
         let (peer, security, inbox) = (peer.clone(), security.clone(), inbox.clone());
@@ -103,9 +104,9 @@ impl Line {
                     _ = reader.recv::<()>() => {}
                 }
             }
-            inbox.post(Input::LineDown(peer.id));
+            inbox.post(Input::LineDown(peer.id, number));
         });
-        Self { outbox, _task: Task(task) }
+        Self { outbox, number, _task: Task(task) }
     }
 }
 

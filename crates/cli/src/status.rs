@@ -136,7 +136,7 @@ fn concern(host: &HostStatus) -> u8 {
     let any = |state| host.workers.iter().any(|(_, theirs)| *theirs == state);
     match () {
         () if host.disk_failing || host.silent_ms >= SILENT_MS || any(WorkerState::Silent) => 0,
-        () if any(WorkerState::Stalled) => 0,
+        () if any(WorkerState::Stalled) || !host.cannot_reach.is_empty() => 0,
         () if any(WorkerState::Learning) || any(WorkerState::Resting) => 1,
         () if any(WorkerState::Computing) => 2,
         () => 3,
@@ -150,10 +150,15 @@ fn activity(host: &HostStatus) -> String {
     });
     let silence = (host.silent_ms >= SILENT_MS).then(|| format!("not heard for {:.1} s", host.silent_ms as f64 / 1e3));
     let disk = host.disk_failing.then(|| "its disk is failing".into());
+    let unreached = host.cannot_reach.split_first().map(|(first, rest)| match rest.len() {
+        0 => format!("can't reach {first}"),
+        more => format!("can't reach {first} and {more} more"),
+    });
     doing
         .chain(host.workers.is_empty().then(|| "none".into()))
         .chain(silence)
         .chain(disk)
+        .chain(unreached)
         .collect::<Vec<_>>()
         .join(", ")
 }

@@ -101,6 +101,8 @@ pub enum Cause {
     Dispute,
     /// The members who were wrong in that dispute are removed, and the others have shown that they agree.
     Settlement,
+    /// A link between two members failed, so every host dials its peers anew.
+    BrokenLink(String),
 }
 
 /// Whether workers have disagreed about the result of the last agreed step.
@@ -120,7 +122,7 @@ impl fmt::Display for Cause {
             Self::Audit => f.write_str("replicas disagree about the state"),
             Self::Dispute => f.write_str("workers disagree about the last step's result"),
             Self::Settlement => f.write_str("the members with a wrong result are removed"),
-            Self::Trouble(why) | Self::Abort(why) => f.write_str(why),
+            Self::Trouble(why) | Self::Abort(why) | Self::BrokenLink(why) => f.write_str(why),
         }
     }
 }

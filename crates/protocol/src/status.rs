@@ -88,6 +88,8 @@ pub struct HostStatus {
     pub address: String,
     pub silent_ms: u64,
     pub disk_failing: bool,
+    /// The names of the hosts that it can't reach, if that keeps its workers out of the job.
+    pub cannot_reach: Vec<String>,
     pub workers: Vec<(String, WorkerState)>,
 }
 

@@ -13,6 +13,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         address: format!("10.0.1.{host}:7100"),
         silent_ms: 20,
         disk_failing: false,
+        cannot_reach: Vec::new(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };
     let (hosts, members): (Vec<_>, _) = ((0..hosts).map(host).collect(), (hosts * each) as u32);

@@ -7,10 +7,10 @@ use super::leader::Leader;
 use super::{Context, Coordinator, Role, finish, liveness, moving};
 use crate::clock::ms;
 use crate::commit::Witnesses;
-use crate::message::{Holdup, Stage};
+use crate::message::{Holdup, Stage, ToHost};
 use crate::mismatch::spans;
 use crate::status::{HostStatus, Phase, Status, WorkerState};
-use crate::{Rank, WorkerId};
+use crate::{HostId, Rank, WorkerId};
 
 impl Coordinator {
     pub fn status(&self) -> Status {
@@ -18,7 +18,7 @@ impl Coordinator {
         let leader = if let Role::Leading(leader) = &self.role { Some(leader) } else { None };
         let holdup = self.holdup();
         let protection = Protection::of(&self.cx);
-        let hosts = leader.map(|_| hosts(&self.cx)).unwrap_or_default();
+        let hosts = leader.map(|leader| hosts(&self.cx, leader)).unwrap_or_default();
         let workers = hosts.iter().flat_map(|host| &host.workers);
         let learners = workers.filter(|(_, state)| matches!(state, WorkerState::Learning | WorkerState::Spare));
         let committed = record.commit.confirmed.max(leader.and(self.cx.committed.state())).unwrap_or_default();
@@ -225,11 +225,41 @@ fn present_workers(cx: &Context) -> usize {
 
 fn awaited_workers(cx: &Context, leader: &Leader) -> String {
     let (members, least) = (cx.record.membership.len(), cx.record.min_members());
+    let kept_out = cx.fleet.heard(cx.now).find_map(|peer| {
+        let hosts = some_of(cannot_reach(cx, leader, peer.info().id).iter().map(String::as_str))?;
+        Some(format!("; {} is kept out, since it can't reach {hosts}", peer.info().name))
+    });
     format!(
-        "workers: {members} of at least {least} are members, {} are on their way{}",
+        "workers: {members} of at least {least} are members, {} are on their way{}{}",
         present_workers(cx).saturating_sub(members),
-        leader.failed_downloads.describe_downloads(cx)
+        leader.failed_downloads.describe_downloads(cx),
+        kept_out.unwrap_or_default()
     )
+}
+
+/// The names of the live hosts that this one can't exchange with or download from.
+fn cannot_reach(cx: &Context, leader: &Leader, host: HostId) -> Vec<String> {
+    let mut others = BTreeSet::from_iter(leader.troubles.links.obstacles(cx, &leader.liveness, host));
+    others.extend(leader.failed_downloads.silent_sources(cx, host));
+    others.into_iter().filter(|other| cx.fleet.is_heard(cx.now, *other)).map(|other| cx.fleet.name(other)).collect()
+}
+
+/// While the job goes on without a host that can't reach others, no holdup of the job tells its workers why they wait.
+pub fn tell_unreachable_hosts(cx: &mut Context, leader: &Leader) {
+    if !cx.record.can_step() || !Leader::has_state(cx) {
+        return;
+    }
+    for host in cx.fleet.ids().collect::<Vec<_>>() {
+        if let Some(others) = some_of(cannot_reach(cx, leader, host).iter().map(String::as_str))
+            && cx.record.membership.crew(host).is_none()
+        {
+            let reason = format!(
+                "the network, since {} can't reach {others}. Each host must be able to dial the others' --listen ports",
+                cx.fleet.name(host)
+            );
+            cx.send(host, ToHost::Holdup(Holdup { reason, data_lost: false }));
+        }
+    }
 }
 
 pub fn some_of<'a>(names: impl Iterator<Item = &'a str>) -> Option<String> {
@@ -263,7 +293,7 @@ fn survives(cx: &Context, protection: Protection) -> String {
     }
 }
 
-fn hosts(cx: &Context) -> Vec<HostStatus> {
+fn hosts(cx: &Context, leader: &Leader) -> Vec<HostStatus> {
     let host = |peer: &super::fleet::Peer| {
         let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
         let crew = cx.record.membership.crew(info.id);
@@ -286,6 +316,7 @@ fn hosts(cx: &Context) -> Vec<HostStatus> {
             address: info.address.clone(),
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
+            cannot_reach: cannot_reach(cx, leader, info.id),
             workers: roster
                 .alive
                 .iter()

@@ -562,7 +562,7 @@ impl Leader {
             self.durability.segments.forget_after(cx.record.agreed);
             self.catalogue.next_attempt();
             self.liveness.next_attempt(cx.now);
-            self.troubles.next_attempt(cx.now);
+            self.troubles.next_attempt(cx, &mut self.liveness);
             (self.inquest, self.census) = Default::default();
             self.blocked_since = None;
             let is_first_attempt = matches!(entry.body, Body::Agree { .. });

@@ -197,6 +197,13 @@ impl Liveness {
         (0..3).for_each(|_| self.strike(now, worker));
     }
 
+    /// Ends a host's wait, since the members for which it was kept out have left.
+    pub fn let_in(&mut self, host: HostId) {
+        if let Some(reputation) = self.reputations.get_mut(&whole(host)) {
+            reputation.strikes = 0;
+        }
+    }
+
     pub fn is_barred(&self, now: Time, worker: WorkerId) -> bool {
         let barred = |id| self.reputations.get(&id).is_some_and(|reputation| now < reputation.barred_until());
         barred(worker) || barred(whole(worker.host))

@@ -7,6 +7,7 @@ mod aborts;
 mod action;
 mod admission;
 mod advancing;
+mod broken_links;
 mod context;
 mod culprits;
 mod decisions;
@@ -279,6 +280,9 @@ impl Coordinator {
                 self.cx.send_to_all(ToHost::StateIsHere);
             }
             self.cx.send_to_all(holdup.map_or(ping, ToHost::Holdup));
+            if let Role::Leading(leader) = &self.role {
+                explain::tell_unreachable_hosts(&mut self.cx, leader);
+            }
             lone_disk::send_last_committed(&mut self.cx);
         }
         self.cx.store_calls.retry(self.cx.now, &mut self.cx.out);

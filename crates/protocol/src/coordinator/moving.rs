@@ -74,6 +74,14 @@ impl FailedDownloads {
         Some(Holdup { reason: format!("{} to read {}{why}", cx.fleet.name(host), failure.what), data_lost: false })
     }
 
+    /// The hosts that gave no answer in this host's last download, if that brought nothing.
+    pub fn silent_sources(&self, cx: &Context, host: HostId) -> Vec<HostId> {
+        let (Some((failure, at)), Some(peer)) = (self.0.get(&host), cx.fleet.get(host)) else { return Vec::new() };
+        let age = cx.since(*at);
+        let is_outdated = age >= REPORT_LASTS + STALL || peer.activity.has_moved_within(Flow::Fetch, age, cx.now);
+        if is_outdated || failure.is_only_slow() { Vec::new() } else { failure.silent.clone() }
+    }
+
     /// Whether learners need a piece that neither the store nor any host that is here has.
     pub fn shows_loss(&self, cx: &Context) -> bool {
         self.holdup(cx).is_some_and(|holdup| holdup.data_lost)

@@ -5,31 +5,16 @@ use std::time::Duration;
 
 use super::Context;
 use super::aborts::Aborts;
+use super::broken_links::BrokenLinks;
 use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::membership::Proposal;
-use crate::message::{ToHost, Trouble};
+use crate::message::Trouble;
 use crate::record::{Body, Cause};
-use crate::{AttemptId, HostId, Time, WorkerId};
+use crate::{HostId, Time, WorkerId};
 
 /// Complaints are gathered for this long. If their cause is a death, the loss is known by then and explains them.
 const GATHERING: Duration = ms(100);
-/// Two complaints about one link within this time mean that connecting again did not help.
-const RELAPSE: Duration = ms(10_000);
-
-#[derive(Clone, Copy, Debug)]
-struct Complaint {
-    attempt: AttemptId,
-    at: Time,
-    by: HostId,
-    about: HostId,
-}
-
-impl Complaint {
-    fn link(&self) -> (HostId, HostId) {
-        (self.by.min(self.about), self.by.max(self.about))
-    }
-}
 
 #[derive(Clone, Debug, Default)]
 pub struct Troubles {
@@ -38,14 +23,17 @@ pub struct Troubles {
     /// A member has called `abort` in the open attempt.
     aborted: bool,
     aborts: Aborts,
-    complaints: Vec<Complaint>,
+    /// A host has complained of a link in the open attempt.
+    has_link_failed: bool,
+    pub links: BrokenLinks,
 }
 
 impl Troubles {
-    pub fn next_attempt(&mut self, now: Time) {
+    pub fn next_attempt(&mut self, cx: &Context, liveness: &mut Liveness) {
         self.broken = None;
         self.aborted = false;
-        self.complaints.retain(|complaint| now < complaint.at + RELAPSE);
+        self.has_link_failed = false;
+        self.links.next_attempt(cx, liveness);
     }
 
     pub fn break_attempt(&mut self, now: Time, why: String) {
@@ -67,8 +55,9 @@ impl Troubles {
             Trouble::Peer(about) => {
                 // A host that the leader can't hear either is not behind a bad link.
                 if cx.fleet.awake(cx.now).any(|(peer, _)| peer.info().id == about) {
-                    self.complaints.push(Complaint { attempt: cx.record.attempt, at: cx.now, by: host, about });
+                    self.links.handle_failure(host, about);
                 }
+                self.has_link_failed = true;
                 format!("{name} lost its link to {}", cx.fleet.name(about))
             }
         };
@@ -87,36 +76,22 @@ impl Troubles {
         if !members().all(|peer| peer.is_some_and(|peer| awake.contains(&peer.info().id))) {
             return None;
         }
-        let cause = if self.aborted { Cause::Abort(why) } else { Cause::Trouble(why) };
-        let mut proposal = self.separate(cx);
+        let cause = if self.aborted {
+            Cause::Abort(why)
+        } else if self.has_link_failed {
+            Cause::BrokenLink(why)
+        } else {
+            Cause::Trouble(why)
+        };
+        let mut proposal = match cause {
+            Cause::BrokenLink(_) => self.links.separate(cx, liveness),
+            _ => Proposal { changes: cx.record.epoch(), ..Proposal::default() },
+        };
         for worker in self.aborts.take_failed(&cx.record, liveness.ready_learners(cx).count()) {
             proposal.leave.insert(worker);
             proposal.because(format!("{} kept giving its step up", cx.record.membership.whereabouts(worker)));
             liveness.keep_out(cx.now, worker);
         }
         Some(Body::Retry { cause, proposal: (!proposal.is_empty()).then_some(proposal) })
-    }
-
-    /// Removes one end of every link that has failed twice, the host with the most such links first.
-    fn separate(&mut self, cx: &mut Context) -> Proposal {
-        let record = &cx.record;
-        let (fresh, old): (Vec<_>, Vec<_>) = self.complaints.iter().partition(|c| c.attempt == record.attempt);
-        let relapsed = fresh.iter().filter(|c: &&&Complaint| old.iter().any(|earlier| earlier.link() == c.link()));
-        let mut links: BTreeSet<_> = relapsed.map(|complaint| complaint.link()).collect();
-        let mut proposal = Proposal { changes: record.epoch(), ..Proposal::default() };
-        let mut orders = Vec::new();
-        while let Some((out, other)) = links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).max_by_key(|(host, _)| {
-            let is_new = record.newcomers.iter().any(|worker| worker.host == *host);
-            (links.iter().filter(|(a, b)| a == host || b == host).count(), is_new)
-        }) {
-            links.retain(|(a, b)| *a != out && *b != out);
-            if let (Some(crew), Some(peer)) = (record.membership.crew(out), record.membership.crew(other)) {
-                proposal.leave.extend(crew.workers());
-                proposal.because(format!("{} can't reach {}", crew.host.name, peer.host.name));
-                orders.push((out, peer.host.clone()));
-            }
-        }
-        orders.into_iter().for_each(|(host, peer)| cx.send(host, ToHost::MustReach(peer)));
-        proposal
     }
 }

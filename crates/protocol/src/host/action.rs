@@ -117,6 +117,8 @@ pub struct Team {
     pub total_samples: u64,
     /// Hosts outside the membership to which it passes on every shard.
     pub listeners: Vec<HostInfo>,
+    /// The attempt before this one was void for a link that failed.
+    pub follows_broken_link: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -13,6 +13,7 @@ mod lateness;
 mod later_pieces;
 mod learners;
 mod limits;
+mod links;
 mod lone_disk;
 mod lost_data;
 mod lost_records;

@@ -16,6 +16,7 @@ use crate::message::{Cadence, Closing, Progress, Report, Stage, ToLeader, Troubl
 use crate::mismatch::{Conduct, Posture, Tenure};
 use crate::piece::{Buffer, SHARD_BYTES};
 use crate::plan::StepProfile;
+use crate::record::Cause;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::tensor::{Key, Signature};
 use crate::{AttemptId, Epoch, Rank, Serial, Step, Time, WorkerId, decode};
@@ -101,6 +102,7 @@ impl Attempt {
                 .collect(),
             total_samples: record.deal.total(),
             listeners: record.listeners.iter().skip(me).step_by(record.membership.crews.len()).cloned().collect(),
+            follows_broken_link: matches!(record.cause, Some(Cause::BrokenLink(_))),
         };
         cx.out.push_back(Action::Begin(record.attempt, Some(team)));
         Some(Self {

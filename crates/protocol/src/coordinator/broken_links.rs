@@ -1,0 +1,154 @@
+//! Links between members that no relay gets round, and which end of each to remove.
+//!
+//! One attempt often shows only one of a faulty host's links, so the first removal may hit the healthy end. Links are
+//! therefore remembered while either end is out. The faulty host then has the most at its next failure and is removed,
+//! which lets in those that were kept out for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::Context;
+use super::liveness::{self, Liveness};
+use crate::clock::ms;
+use crate::membership::{Crew, Proposal};
+use crate::message::ToHost;
+use crate::record::{Cause, Record};
+use crate::{HostId, Time};
+
+/// A link that fails twice within this time, although it was dialled anew in between, is broken.
+const RELAPSE: Duration = ms(10_000);
+/// So are a host's links once any of them have failed in this many attempts within that time. Small tensors are summed
+/// by another host in each attempt, so in a large fleet the same link would seldom fail twice.
+const ATTEMPTS_OF_A_HOST: usize = 3;
+/// A failure is forgotten once both ends have been members for this long.
+const MEMORY: Duration = ms(30_000);
+
+/// Two hosts, the lower id first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Link(HostId, HostId);
+
+impl Link {
+    fn ends(self) -> [HostId; 2] {
+        [self.0, self.1]
+    }
+
+    /// `None` if `host` is neither end.
+    fn other_end(self, host: HostId) -> Option<HostId> {
+        self.ends().contains(&host).then_some(if host == self.0 { self.1 } else { self.0 })
+    }
+}
+
+#[derive(Clone, Debug)]
+struct FailedAttempt {
+    ended: Time,
+    links: BTreeSet<Link>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct BrokenLinks {
+    /// The links that have failed in the open attempt.
+    failing: BTreeSet<Link>,
+    recent: Vec<FailedAttempt>,
+    /// The links that count against their ends, each with when it last failed or had an end outside the membership.
+    remembered: BTreeMap<Link, Time>,
+    /// The hosts that were removed for a link, and have not been members since.
+    kept_out: BTreeSet<HostId>,
+}
+
+impl BrokenLinks {
+    pub fn handle_failure(&mut self, one: HostId, other: HostId) {
+        self.failing.insert(Link(one.min(other), one.max(other)));
+    }
+
+    /// Takes the record that opens the next attempt.
+    pub fn next_attempt(&mut self, cx: &Context, liveness: &mut Liveness) {
+        let links = std::mem::take(&mut self.failing);
+        // Otherwise a loss may explain the failures, and no link is dialled anew.
+        if matches!(cx.record.cause, Some(Cause::BrokenLink(_))) {
+            self.remembered.extend(links.iter().map(|link| (*link, cx.now)));
+            self.recent.push(FailedAttempt { ended: cx.now, links });
+        }
+        self.recent.retain(|attempt| cx.since(attempt.ended) < RELAPSE);
+        if self.remembered.is_empty() && self.kept_out.is_empty() {
+            return;
+        }
+        let members: BTreeSet<HostId> = cx.record.membership.crews.iter().map(|crew| crew.host.id).collect();
+        self.remembered.retain(|link, last| {
+            if !link.ends().iter().all(|host| members.contains(host)) {
+                *last = cx.now;
+            }
+            cx.since(*last) < MEMORY && link.ends().iter().all(|host| cx.fleet.get(*host).is_some())
+        });
+        for host in std::mem::take(&mut self.kept_out).difference(&members).copied() {
+            if self.unreached_by(host).any(|other| members.contains(&other)) {
+                self.kept_out.insert(host);
+            } else {
+                liveness.let_in(host);
+            }
+        }
+    }
+
+    fn unreached_by(&self, host: HostId) -> impl Iterator<Item = HostId> {
+        self.remembered.keys().filter_map(move |link| link.other_end(host))
+    }
+
+    /// The members for which this host is kept out. There are none once it only waits for room.
+    pub fn obstacles(&self, cx: &Context, liveness: &Liveness, host: HostId) -> Vec<HostId> {
+        let is_ready = || cx.fleet.get(host).is_some_and(|peer| peer.applied.is_some());
+        if !self.kept_out.contains(&host) || (is_ready() && !liveness.is_barred(cx.now, liveness::whole(host))) {
+            return Vec::new();
+        }
+        self.unreached_by(host).filter(|other| cx.record.membership.crew(*other).is_some()).collect()
+    }
+
+    fn is_broken(&self, link: Link) -> bool {
+        let has_end = |attempt: &FailedAttempt, host| attempt.links.iter().any(|it| it.ends().contains(&host));
+        let attempts_of = |host| 1 + self.recent.iter().filter(|attempt| has_end(attempt, host)).count();
+        self.recent.iter().any(|attempt| attempt.links.contains(&link))
+            || link.ends().into_iter().any(|host| attempts_of(host) >= ATTEMPTS_OF_A_HOST)
+    }
+
+    /// Removes one end of every link of the open attempt that is broken.
+    ///
+    /// | the two ends | who goes |
+    /// | --- | --- |
+    /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
+    /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
+    /// | otherwise | the one with more links that have failed, then the newcomer, then the higher id |
+    pub fn separate(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Proposal {
+        let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
+        let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
+        let mut failures: BTreeMap<HostId, usize> = BTreeMap::new();
+        let known: BTreeSet<&Link> = self.failing.iter().chain(self.remembered.keys()).collect();
+        for host in known.into_iter().flat_map(|link| link.ends()) {
+            *failures.entry(host).or_default() += 1;
+        }
+        let veterans = veteran_hosts(&cx.record);
+        let is_new = |host: &HostId| !veterans.contains(host);
+        // Without a store the newcomers had their state from the sole veteran, and may be unable to copy from each other.
+        let is_unproven = veterans.len() == 1 && cx.config.store.is_some();
+        let may_go = |(host, other): &(HostId, HostId)| is_new(host) || !is_new(other) || is_unproven;
+        let membership = cx.record.membership.clone();
+        loop {
+            let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
+            let Some((out, other)) = ends.max_by_key(|(host, _)| (failures.get(host), is_new(host), *host)) else {
+                return proposal;
+            };
+            broken.retain(|link| !link.ends().contains(&out));
+            if let (Some(crew), Some(peer)) = (membership.crew(out), membership.crew(other)) {
+                proposal.leave.extend(crew.workers());
+                proposal.because(format!("{} can't reach {}", crew.host.name, peer.host.name));
+                cx.send(out, ToHost::MustReach(peer.host.clone()));
+                // A probe passes if only the other direction fails, or only large packets are lost.
+                liveness.keep_out(cx.now, liveness::whole(out));
+                self.kept_out.insert(out);
+            }
+        }
+    }
+}
+
+/// The members' hosts that took part in the last step.
+fn veteran_hosts(record: &Record) -> BTreeSet<HostId> {
+    let is_veteran = |crew: &&Crew| crew.workers().any(|worker| !record.newcomers.contains(&worker));
+    record.membership.crews.iter().filter(is_veteran).map(|crew| crew.host.id).collect()
+}

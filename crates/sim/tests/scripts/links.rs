@@ -1,0 +1,92 @@
+//! Links between hosts that are cut while the leader hears every host, and evictions that a host doesn't hear of.
+
+use instep_protocol::message::Command;
+use instep_sim::script::{Node, Script, Setup, ms, secs};
+
+/// The machines that have members. A host is called after its machine and its process, as in `m2/a5`.
+fn member_hosts(job: &Script) -> Vec<String> {
+    let hosts = job.ledger().membership.crews.iter().map(|crew| &crew.host.name);
+    let mut machines: Vec<_> = hosts.map(|name| name.split('/').next().unwrap().to_owned()).collect();
+    machines.sort();
+    machines
+}
+
+fn names(hosts: &[usize]) -> Vec<String> {
+    hosts.iter().map(|host| format!("m{host}")).collect()
+}
+
+fn nodes(hosts: &[usize]) -> Vec<Node> {
+    hosts.iter().copied().map(Node::Host).collect()
+}
+
+#[test]
+fn the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out() {
+    for faulty in 0..4 {
+        Setup { hosts: 4, store: true, ..Setup::default() }.play(|job| {
+            let healthy: Vec<_> = (0..4).filter(|host| *host != faulty).collect();
+            let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
+            job.run_for(secs(15));
+            job.expect_throughout(secs(10), "the healthy hosts are the members", |job| {
+                member_hosts(job) == names(&healthy)
+            });
+            job.end(cut);
+            job.run_until_members(4);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_sole_host_that_no_newcomer_reaches_makes_way_for_them() {
+    Setup { hosts: 1, late_hosts: 3, store: true, ..Setup::default() }.play(|job| {
+        job.cut(&nodes(&[0]), &nodes(&[1, 2, 3]));
+        for host in 1..4 {
+            job.start_host(host);
+            job.run_for(secs(5));
+        }
+        job.run_for(secs(10));
+        assert_eq!(member_hosts(job), names(&[1, 2, 3]));
+        job.run_steps(3);
+        job.settle();
+    });
+}
+
+#[test]
+fn hosts_that_work_together_are_not_removed_for_any_number_of_newcomers_that_reach_nobody() {
+    Setup { hosts: 2, late_hosts: 4, store: true, ..Setup::default() }.play(|job| {
+        for host in 2..6 {
+            job.cut(&nodes(&[host]), &nodes(&Vec::from_iter(0..host)));
+        }
+        for host in 2..6 {
+            job.start_host(host);
+            job.expect_throughout(secs(8), "the first two hosts are members", |job| {
+                member_hosts(job).starts_with(&names(&[0, 1]))
+            });
+        }
+        job.settle();
+    });
+}
+
+#[test]
+fn a_worker_that_is_evicted_while_its_host_is_paused_never_joins_again() {
+    for (wait, changes_leader) in [(ms(10), false), (secs(3), false), (secs(3), true)] {
+        Setup { store: true, ..Setup::default() }.play(|job| {
+            let crews = &job.ledger().membership.crews;
+            let worker = crews.iter().find(|crew| crew.host.name.starts_with("m2/")).unwrap().workers().next().unwrap();
+            let pause = job.pause_host(2);
+            job.run_for(wait);
+            job.command(Command::Evict(worker.to_string()));
+            job.run_for(secs(3));
+            job.reset_links(2);
+            if changes_leader {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(12));
+            job.end(pause);
+            job.expect_throughout(secs(10), "it stays out", |job| !job.ledger().membership.contains(worker));
+            assert!(!job.status().learners.contains(&worker.to_string()), "its loop has ended");
+            job.settle();
+        });
+    }
+}

@@ -1,0 +1,25 @@
+# 407: The healthy hosts were removed in turn, and the faulty one stayed
+
+**Status:** fixed, with the limits below.
+
+**How it showed.** One of four hosts was cut off from the other three, or had a line of 10 Mbit/s, or advertised 127.0.0.1. The job
+ended up on that host alone.
+
+**Cause.** The leader judged each broken link by itself, and forgot it with the host that it removed. A host also reported a link as
+broken if one chunk took over a second or so, although its bytes were arriving.
+
+**Fix.** `coordinator/broken_links.rs` remembers failed links while either end is out, and removes the end that has more. Those that
+were kept out for it then come back. Hosts that have just taken a step together are never removed for a newcomer, so no number of
+newcomers behind a firewall displaces them. Failures of one host's links in three attempts count like two of one link. A peer whose
+bytes arrive gets 32 times as long for a chunk.
+
+**Limits.** The first removal may still hit the healthy end, until the faulty host fails with another. Two or more members that reach
+each other keep out any number of newcomers that can't reach them, and so does one member without a store; `status` names them. With a
+store, a sole member makes way once two newcomers have failed with it, even if they are the faulty ones.
+
+**Test.** In `crates/sim/tests/scripts/links.rs`, `the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out` and
+`a_sole_host_that_no_newcomer_reaches_makes_way_for_them`; and `tests/test_links.py::test_a_link_on_which_bytes_keep_arriving_is_not_broken`.
+All fail without the fix. Scenario 407 passes.
+
+**Cost.** A host on a thin line stays a member, and the job runs at its speed until an operator evicts it: over 7 s a step for 8 MB at
+10 Mbit/s.

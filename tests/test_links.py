@@ -1,0 +1,149 @@
+"""Links between hosts that are dead, slow or closed, while every host hears the leader."""
+
+import contextlib
+import socket
+import threading
+import time
+
+import numpy as np
+
+import instep
+from harness import flagged, log
+
+
+class Gateway:
+    """A TCP proxy in front of a host's port, as a firewall or a NAT is."""
+
+    def __init__(self, listen: str, to: str):
+        self.bytes_per_second: int | None = None
+        self.refuses_connections = False
+        self._generation = 0
+        self._to = _split(to)
+        self._listener = socket.create_server(_split(listen))
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def forget_connections(self) -> None:
+        """Those that are open lose all their bytes from now on, and neither end is told."""
+        self._generation += 1
+
+    def close(self) -> None:
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):
+            while near := self._listener.accept()[0]:
+                if self.refuses_connections:
+                    near.close()
+                    continue
+                with contextlib.suppress(ConnectionError):
+                    far = socket.create_connection(self._to)
+                    for ends in (near, far), (far, near):
+                        threading.Thread(target=self._pump, args=(*ends, self._generation), daemon=True).start()
+
+    def _pump(self, source: socket.socket, sink: socket.socket, generation: int) -> None:
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 13):
+                if generation == self._generation:
+                    sink.sendall(data)
+                if rate := self.bytes_per_second:
+                    time.sleep(len(data) / rate)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def _split(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+def train(timeout=600):
+    state = {"count": np.zeros(1, np.int64)}
+
+    def apply(update):
+        state["count"] += 1
+
+    try:
+        with instep.join(state, apply, batch=1, timeout=timeout) as job:
+            for step in job.steps():
+                time.sleep(0.05)
+                step.submit("gradient", np.ones(1 << 17 if flagged("large") else 16, np.float32))
+                step.commit()
+    except instep.Unreachable as error:
+        log("unreachable", text=str(error))
+
+
+def host_behind_gateway(cluster, stack, **args) -> Gateway:
+    listen = cluster.free_address()
+    advertised = listen.replace(".1:", ".254:")
+    gateway = stack.enter_context(contextlib.closing(Gateway(advertised, to=listen)))
+    cluster.host(train, args=args, listen=listen, advertise=advertised.rpartition(":")[0])
+    return gateway
+
+
+def host_that_cannot_be_dialled(cluster, **args) -> None:
+    listen = cluster.free_address()
+    cluster.host(train, args=args, listen=listen, advertise=listen.replace(".1:", ".253:").rpartition(":")[0])
+
+
+def goes_on(cluster, members, steps=3) -> dict:
+    return cluster.wait_committed(cluster.wait_members(members)["committed"] + steps)
+
+
+def removals(status) -> list[str]:
+    return [note["reason"] for note in status["epochs"] if "reach" in note["reason"]]
+
+
+def test_a_connection_that_has_died_in_silence_is_replaced_and_nobody_is_removed(cluster):
+    cluster.coordinator(patience=600)
+    with contextlib.ExitStack() as stack:
+        gateway, _ = [host_behind_gateway(cluster, stack) for _ in range(2)]
+        goes_on(cluster, 2)
+        gateway.forget_connections()
+        assert not removals(goes_on(cluster, 2, steps=10))
+
+
+def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
+    cluster.coordinator(patience=600, store=cluster.store(), min_workers=2)
+    with contextlib.ExitStack() as stack:
+        gateway, _ = [host_behind_gateway(cluster, stack) for _ in range(2)]
+        goes_on(cluster, 2)
+        gateway.bytes_per_second = 100_000
+        cluster.flag("large")
+        step = cluster.status()["committed"] + 2
+        status = cluster.wait_status(lambda it: it["committed"] >= step or removals(it), "two slow steps")
+        assert not removals(status)
+
+
+def test_a_host_that_cannot_be_dialled_is_tried_ever_more_rarely_and_is_told_why(cluster):
+    cluster.coordinator(patience=600, store=cluster.store())
+    for _ in range(2):
+        cluster.host(train)
+    goes_on(cluster, 2)
+    host_that_cannot_be_dialled(cluster)
+    cluster.wait_status(removals, "a removal")
+    began = time.monotonic()
+    status = cluster.wait_status(lambda it: len(removals(it)) >= 3, "three removals", timeout=120)
+    assert time.monotonic() - began > 5
+    assert all(reason.startswith("host-2 can't reach") for reason in removals(status))
+    assert [host["name"] for host in goes_on(cluster, 2)["hosts"] if host["cannot_reach"]] == ["host-2"]
+    assert "can't reach host-" in cluster.attempt("status").stdout.partition("address")[2].partition("epoch")[0]
+
+
+def test_a_job_that_needs_a_host_which_is_kept_out_says_so(cluster):
+    cluster.coordinator(patience=600, store=cluster.store(), min_workers=2)
+    for _ in range(2):
+        host_that_cannot_be_dialled(cluster)
+    reason = "is kept out, since it can't reach host-"
+    cluster.wait_status(lambda status: reason in (status["waiting_for"] or ""), "the reason", timeout=30)
+
+
+def test_a_joiner_that_cannot_dial_the_members_says_so_when_it_gives_up(cluster):
+    cluster.coordinator(patience=600)
+    with contextlib.ExitStack() as stack:
+        gateway = host_behind_gateway(cluster, stack)
+        goes_on(cluster, 1)
+        gateway.refuses_connections = True
+        cluster.host(train, args={"timeout": 8})
+        assert "host-1 can't reach host-0" in cluster.wait_events("unreachable")[0].text
