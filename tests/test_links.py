@@ -44,7 +44,7 @@ class Gateway:
     def _pump(self, source: socket.socket, sink: socket.socket, generation: int) -> None:
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 13):
+            while data := source.recv(1 << 11):
                 if generation == self._generation:
                     sink.sendall(data)
                 if rate := self.bytes_per_second:
@@ -112,7 +112,7 @@ def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
         gateway.bytes_per_second = 100_000
         cluster.flag("large")
         step = cluster.status()["committed"] + 2
-        status = cluster.wait_status(lambda it: it["committed"] >= step or removals(it), "two slow steps")
+        status = cluster.wait_status(lambda it: it["committed"] >= step or removals(it), "two slow steps", timeout=150)
         assert not removals(status)
 
 

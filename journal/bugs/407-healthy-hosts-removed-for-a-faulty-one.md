@@ -11,7 +11,8 @@ broken if one chunk took over a second or so, although its bytes were arriving.
 **Fix.** `coordinator/broken_links.rs` remembers failed links while either end is out, and removes the end that has more. Those that
 were kept out for it then come back. Hosts that have just taken a step together are never removed for a newcomer, so no number of
 newcomers behind a firewall displaces them. Failures of one host's links in three attempts count like two of one link. A peer whose
-bytes arrive gets 32 times as long for a chunk.
+bytes arrive gets 32 times as long for a chunk, and is told every 100 ms that they do. A first attempt lacked that message, and the
+sender, whose pings wait behind its chunk, then reported the link.
 
 **Limits.** The first removal may still hit the healthy end, until the faulty host fails with another. Two or more members that reach
 each other keep out any number of newcomers that can't reach them, and so does one member without a store; `status` names them. With a

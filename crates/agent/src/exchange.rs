@@ -329,6 +329,12 @@ impl Plane {
         let refused: Vec<_> =
             std::iter::from_fn(|| open.exchange.poll_refused()).map(|(seat, _)| crews[seat].host.id).collect();
         refused.into_iter().for_each(|peer| self.desk.post(Event::PeerTrouble(self.attempt, peer)));
+        // The pings of a peer on a slow line wait behind its own chunk, so it is told unasked that its bytes arrive.
+        for peer in open.exchange.peers().into_iter().map(|seat| open.host(seat)) {
+            if self.lines.is_flowing(peer.id, TICK) {
+                self.lines.push(peer, Frame::of(&ToPeer::Pong));
+            }
+        }
         for (seat, peer, Silence { since_frame, since_bytes }) in awaited {
             if since_bytes == limit || since_frame == SLOWEST_FRAME * limit {
                 // A new connection doesn't have to sit out the old one's backoff.
