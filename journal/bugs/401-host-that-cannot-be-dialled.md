@@ -10,10 +10,12 @@ outgoing packets were lost: about 90 removals a minute.
 direction nor large packets, and the removal was not held against it.
 
 **Fix.** Such a removal also keeps the host out for 1 s, then 8 s, then 64 s (`coordinator/broken_links.rs`). The wait ends
-at once if the members that it had trouble with leave.
+at once if the members that it had trouble with leave. A probe now also checks the id of the host that answers, since a
+peer's loopback address could lead the prober to itself (`another_host_at_the_address_does_not_pass_for_the_peer` in `agent/src/peers.rs`).
 
 **Test.** `tests/test_links.py::test_a_host_that_cannot_be_dialled_is_tried_ever_more_rarely_and_is_told_why`, which fails without
 the fix. Scenario 401 passes, and so does the check's job `host_loses_large_packets`.
 
 **Cost.** After its third removal in a row, a host may be back only 64 s after its link is mended. A job that needs it for
 `--min-workers` waits that long. Each further try costs the job a step or a few seconds. A new leader begins again at 1 s.
+Hosts have a new first message, `Purpose::Probe`, and a probe takes one more round trip.

@@ -12,6 +12,8 @@ pub enum Purpose {
     Exchange { from: HostId, to: HostId },
     /// Each `PieceKey` that follows is answered with whether it is here, and its bytes.
     Fetch,
+    /// Answered with the host's id.
+    Probe,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

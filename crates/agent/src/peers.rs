@@ -40,6 +40,7 @@ impl Server {
                 match timeout(DIAL, reader.recv()).await {
                     Ok(Ok((Purpose::Exchange { from, to }, _))) if to == server.me => server.listen(from, reader).await,
                     Ok(Ok((Purpose::Fetch, _))) => server.serve(reader, writer).await,
+                    Ok(Ok((Purpose::Probe, _))) => answer_probe(server.me, writer).await,
                     _ => {}
                 }
             });
@@ -110,6 +111,39 @@ impl Line {
     }
 }
 
+async fn answer_probe(me: HostId, mut writer: Writer) {
+    writer.send(Frame::of(&me)).await.ok();
+}
+
+/// A handshake alone would not do: a peer that advertises a loopback address leads every host to its own port.
 pub async fn is_reachable(peer: &HostInfo, security: &Security) -> bool {
-    matches!(timeout(DIAL, instep_net::dial(&peer.address, security)).await, Ok(Ok(_)))
+    let ask = async {
+        let (mut reader, mut writer) = instep_net::dial(&peer.address, security).await.ok()?;
+        writer.send(Frame::of(&Purpose::Probe)).await.ok()?;
+        reader.recv::<HostId>().await.ok()
+    };
+    matches!(timeout(DIAL, ask).await, Ok(Some((id, _))) if id == peer.id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn another_host_at_the_address_does_not_pass_for_the_peer() {
+        let (security, [there, other]) = (Security::default(), [1, 2].map(|disk| HostId { disk, boot: 0 }));
+        let mut listener = Listener::bind("127.0.0.1:0", &security).await.unwrap();
+        let address = listener.local_addr().to_string();
+        tokio::spawn(async move {
+            loop {
+                let (mut reader, writer, _) = listener.accept().await;
+                if let Ok((Purpose::Probe, _)) = reader.recv().await {
+                    answer_probe(there, writer).await;
+                }
+            }
+        });
+        let peer = |id| HostInfo { id, address: address.clone(), name: String::new() };
+        assert!(is_reachable(&peer(there), &security).await);
+        assert!(!is_reachable(&peer(other), &security).await);
+    }
 }
