@@ -289,7 +289,7 @@ def test_a_strided_view_of_a_result_in_the_state_is_refused(view):
         run_with(view)
 
 
-@pytest.mark.parametrize("kind", [Settings, History, lambda: collections.defaultdict(lambda: 1)])
+@pytest.mark.parametrize("kind", [Settings, History, lambda: collections.defaultdict(lambda: np.ones(1))])
 def test_a_class_that_no_other_worker_could_make_is_refused_when_it_appears(kind):
     with pytest.raises(instep.UnsupportedType, match='"odd" in the state has become a '):
         run_with(lambda _: kind())
