@@ -22,5 +22,9 @@ passes.
 Enum)` came back as a plain string, so a comparison with `is` gave a wrong model. It now keeps its class, under the new
 node `str`. Two refusals were new and needless: a result of `torch.linalg.eigh` in the state, and an `OrderedDict` whose
 `__init__` takes arguments. The cases `strings` and `dict_with_arguments` test that, and so do `KeepingTuples` and
-`KeepingMembers` in `tests/test_torch_resumed_state.py`. A `defaultdict` with a lambda that first appears in a step is
-still refused, although such a job could sometimes be resumed before.
+`KeepingMembers` in `tests/test_torch_resumed_state.py`.
+
+A `defaultdict` with a lambda that first appeared in a step was refused too, although such a job could sometimes be
+resumed before. If the lambda returns a literal, as `lambda: 1` does, the literal is now saved.
+`tests/test_late_default_dicts.py` fails without that. Any other lambda is still refused, and its case `array` is
+expected to fail.

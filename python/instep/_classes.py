@@ -8,16 +8,20 @@ unpickled to restore it, so it must be a class that every worker can make:
 | a namedtuple | the program's class of that name and those fields, or else a new one |
 | an enumeration | the program's class of that name and with that member |
 | `Counter`, `OrderedDict`, `defaultdict` of a built-in type, `matrix`, `recarray`, `str_` | its name |
+| a `defaultdict` of a lambda that returns a literal, such as `lambda: 1` | that literal |
 | `torch.Size`, and the tuples that PyTorch's functions return | its name |
 | any other | the object that the state had in the same place at `join` |
 """
 
+import ast
 import collections
 import copy
 import enum
+import inspect
 import itertools
 import json
 import sys
+import types
 from collections.abc import Iterator
 from typing import Any
 
@@ -45,7 +49,7 @@ class Classes:
         """The JSON that describes the class of the entry `name`. Raises if a later worker could not make one."""
         description = _identity(value)
         kind = type(value)
-        if description.keys() & {"fields", "factory", "member"} or kind is _standard(kind.__qualname__):
+        if description.keys() & {"fields", "factory", "default", "member"} or kind is _standard(kind.__qualname__):
             return json.dumps(description)
         text = json.dumps(description | {"at": name})
         if not self.has_joined:
@@ -61,6 +65,8 @@ class Classes:
         """An empty dict or list of that class."""
         if "factory" in description:
             return collections.defaultdict(_FACTORIES[description["factory"]])
+        if "default" in description:
+            return collections.defaultdict(_Literal(description["default"]))
         found = self.find(description)
         return copied(found) if "at" in description else found()
 
@@ -107,7 +113,38 @@ def _identity(value: Any) -> Description:
         for name, factory in _FACTORIES.items():
             if value.default_factory is factory:
                 description["factory"] = name
+        if text := _literal_of(value.default_factory):
+            description["default"] = text
     return description
+
+
+class _Literal:
+    """Stands in for a lambda that returns a literal."""
+
+    def __init__(self, text: str) -> None:
+        self.text = text
+
+    def __call__(self) -> Any:
+        return ast.literal_eval(self.text)
+
+
+def _literal_of(factory: Any) -> str | None:
+    """The text of what a function returns, if that is a literal and the function refers to nothing outside itself."""
+    if isinstance(factory, _Literal):
+        return factory.text
+    if not isinstance(factory, types.FunctionType):
+        return None
+    code = factory.__code__
+    if code.co_names or code.co_freevars or code.co_varnames or any(map(inspect.iscode, code.co_consts)):
+        return None
+    text = repr(factory())
+    try:
+        ast.literal_eval(text)
+    except (ValueError, SyntaxError):
+        return None
+    # The order of a set of strings differs between processes.
+    is_set = any(isinstance(node, ast.Set) for node in ast.walk(ast.parse(text)))
+    return None if is_set else text
 
 
 def _standard(name: str) -> Any:
