@@ -144,6 +144,12 @@ class TimedInIntegers(Scaled):
         return 0.1
 
 
+class TimedWithADeadline(Scaled):
+    def rate(self, parameter):
+        self.next_report = time.time() + 60
+        return 0.1
+
+
 class KeepingAnObject(Scaled):
     def begin(self):
         self.schedule = types.SimpleNamespace(calls=0)
@@ -209,7 +215,11 @@ def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
 
 @pytest.mark.parametrize(
     "name",
-    ["Timed", pytest.param("TimedInIntegers", marks=pytest.mark.xfail(reason="only floats are known as readings"))],
+    [
+        "Timed",
+        pytest.param("TimedInIntegers", marks=pytest.mark.xfail(reason="only floats are known as readings")),
+        pytest.param("TimedWithADeadline", marks=pytest.mark.xfail(reason="a deadline is saved, and so it is hashed")),
+    ],
 )
 def test_the_log_of_an_optimizer_that_keeps_durations_can_be_replayed(cluster, name):
     killed = cluster.host(train, args={"name": name, "until": 8, "killed_in": 6}, dir=cluster.dir / "job")

@@ -1,6 +1,7 @@
 """What the adapter must save, or refuse, so that a job that is run again trains the model of one that never stopped."""
 
 import copy
+import gc
 import random
 import types
 from collections import deque
@@ -112,6 +113,19 @@ def test_a_scheduler_that_the_state_leaves_out_is_refused():
         join(model, optimizer, on_apply=lambda _: scheduler.step()).close()
 
 
+def test_such_a_scheduler_is_found_among_the_objects_that_the_program_has_frozen():
+    model = network()
+    optimizer = torch.optim.SGD(model.parameters())
+    scheduler = lr_scheduler.StepLR(optimizer, 2)
+    gc.freeze()
+    try:
+        with pytest.raises(instep.UsageError, match="a StepLR that was not given"):
+            join(model, optimizer, on_apply=lambda _: scheduler.step()).close()
+        assert not any(each is optimizer for each in gc.get_objects())
+    finally:
+        gc.unfreeze()
+
+
 @pytest.mark.parametrize("how", ["nested", "through a closure", "dropped"])
 def test_a_scheduler_that_is_saved_in_another_way_is_not_refused(how):
     model = network()
@@ -169,6 +183,16 @@ def test_the_weights_that_torch_ema_keeps_from_an_evaluation_are_no_part_of_the_
     assert job.applied == 3
 
 
+def test_the_averages_of_torch_ema_may_be_saved_as_a_list():
+    model = network()
+    average = {"shadow_params": [], "collected_params": None}
+    part = types.SimpleNamespace(state_dict=lambda: [average.copy()], load_state_dict=id)
+    with join(model, extra_state={"averages": part}) as job:
+        train(job, model, 1)
+        average["collected_params"] = [torch.ones(1)]
+        train(job, model, 2)
+
+
 @pytest.mark.parametrize(
     ("frozen_in", "applied"),
     [({2, 4, 6}, 3), ({1, 3, 5}, 3), ({2, 3, 5, 6}, 4), ({3, 4}, 6), ({1, 2, 5, 6}, 6)],
@@ -198,6 +222,18 @@ def test_a_skipped_step_keeps_a_mask_that_the_loop_has_set_and_drops_what_has_ov
             step.commit()
     assert job.skipped and model[1].num_batches_tracked == 0
     assert [each[0] for each in (model.mask, model.bias_mask, model.largest)] == [0, -torch.inf, 1]
+
+
+def test_a_baseline_that_overflows_to_minus_infinity_does_not_spoil_later_steps():
+    model = network()
+    model.register_buffer("baseline", torch.zeros(()))
+    with join(model) as job:
+        for step in job.steps(until=2):
+            score = model(torch.ones(3)).sum() - (torch.inf if step.number == 1 else 0)
+            model.baseline.mul_(0.9).add_(0.1 * score.detach())
+            (score - model.baseline).square().backward()
+            step.commit()
+    assert not job.skipped
 
 
 def test_a_complex_buffer_keeps_both_of_its_parts():
@@ -234,6 +270,19 @@ def test_weights_may_be_borrowed_after_a_break(keeps_the_iterator):
             model.load_state_dict({name: value / 2 for name, value in own.items()})
             model.load_state_dict(own)
     assert job.applied == 2
+
+
+@pytest.mark.xfail(reason="flush can't tell that the loop has ended", raises=instep.UsageError)
+def test_weights_may_be_borrowed_before_a_flush_after_a_break_that_keeps_the_iterator():
+    model = network()
+    with join(model) as job:
+        steps = job.steps()
+        for step in steps:
+            backward(model)
+            step.advance()
+            break
+        model.load_state_dict(copy.deepcopy(model.state_dict()))
+        job.flush()
 
 
 def test_gradients_may_be_divided_by_the_number_of_passes_although_their_hooks_fire_more_often():

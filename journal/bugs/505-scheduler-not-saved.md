@@ -21,4 +21,8 @@ schedules of `transformers`, with `AveragedModel`, through a clean end and a kil
 were those of a plain loop.
 It also found that a scheduler was accepted and not saved if something only held it, such as a warm-up wrapper, or a list
 in an optimizer. PyTorch's own schedulers are now saved there. The case `KeepingSchedulers` in
-`tests/test_torch_resumed_state.py` fails without that. After `gc.freeze()` the search for the others finds nothing.
+`tests/test_torch_resumed_state.py` fails without that.
+
+A second review confirmed that the search found nothing after `gc.freeze()`. If an optimizer is frozen, `join` now thaws
+the objects for the search and freezes them again, along with those made since.
+`test_such_a_scheduler_is_found_among_the_objects_that_the_program_has_frozen` fails without that.

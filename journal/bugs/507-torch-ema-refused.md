@@ -13,3 +13,7 @@ an error.
 without the fix. Scenario 507 passes.
 
 **Cost.** Weights that `store` keeps from one step to a later one are not saved, so `restore` raises its own error after a load.
+
+**Review.** An independent review tried stand-ins for the package's averages inside a dict and inside a list of another
+object's state. Those in a list were still refused. `test_the_averages_of_torch_ema_may_be_saved_as_a_list` fails
+without the repair.

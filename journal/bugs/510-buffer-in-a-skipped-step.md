@@ -13,3 +13,8 @@ out to be sent as integers. It is now averaged as pairs of real numbers.
 `test_a_complex_buffer_keeps_both_of_its_parts` in `tests/test_torch_saved_state.py`, which fail without the fix. Scenario 510 passes.
 
 **Cost.** None.
+
+**Review.** An independent review found a new bug: a baseline, or the minimum of a quantization observer, that had
+overflowed to minus infinity was kept. With the baseline, the next step was skipped too. A buffer that holds nothing but
+minus infinity is now dropped, and `test_a_baseline_that_overflows_to_minus_infinity_does_not_spoil_later_steps` fails
+without that. One in which only some elements have overflowed so looks like a mask, and is kept, as in plain PyTorch.

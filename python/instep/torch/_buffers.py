@@ -145,12 +145,16 @@ class Buffers:
             if not changed or (is_skipped and name in self._statistics):
                 continue
             values = tensor_like(_real(shadow), update[BUFFER + name])
-            # A mask may hold minus infinity.
-            if not is_skipped or not values.is_floating_point() or (values < torch.inf).all():
+            if not (is_skipped and _has_overflowed(values)):
                 _real(shadow).copy_(values)
         if not is_skipped:
             self._carried.clear()
         self.reset()
+
+
+def _has_overflowed(values: torch.Tensor) -> bool:
+    """A mask may hold minus infinity, but not in every place, as a running minimum or a baseline then does."""
+    return values.is_floating_point() and not ((values < torch.inf).all() and values.isfinite().any())
 
 
 def _real(tensor: torch.Tensor) -> torch.Tensor:

@@ -15,7 +15,7 @@ from .._tensors import adopt_layouts
 from ._arithmetic import Arithmetic
 from ._attributes import Attributes
 from ._buffers import Buffers
-from ._clocks import marking_clocks
+from ._clocks import marking_clocks, with_placeholders, without_placeholders
 from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
@@ -91,11 +91,14 @@ class Training:
     def state_dict(self) -> dict[str, Any]:
         optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
         parts = {name: part.state_dict() for name, part in self._parts.items()}
-        return {"model": self.buffers.model_state()} | optimizers | parts
+        state = {"model": self.buffers.model_state()} | optimizers | parts
+        return with_placeholders(state) if self._custom else state
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         if odd := state.keys() ^ {"model", *self._innermost, *self._parts}:
             raise StateMismatch(f"only one of this worker and the job has: {', '.join(sorted(odd))}")
+        if self._custom:
+            state = without_placeholders(state)
         for name, part in self._parts.items():
             part.load_state_dict(state[name])
         # The state holds shadows of the buffers, which must stay apart from them.
@@ -194,6 +197,8 @@ class _Extra:
 
 
 def _without_collected(tree: Any) -> Any:
+    if type(tree) in (list, tuple):
+        return type(tree)(map(_without_collected, tree))
     if type(tree) is not dict:
         return tree
     if "shadow_params" in tree and "collected_params" in tree:

@@ -1,8 +1,7 @@
 """Turns what a hand-written optimizer keeps into values that the state can hold, and back.
 
-Random generators, deques, sets, members of enumerations, readings of a clock, and dicts whose keys are parameters
-become dicts with the key `_KIND`. Numbers, strings and tensors stay as they are, so that a load refills the tensors in
-place.
+Random generators, deques, sets, members of enumerations, and dicts whose keys are parameters become dicts with the key
+`_KIND`. Numbers, strings and tensors stay as they are, so that a load refills the tensors in place.
 """
 
 import enum
@@ -15,7 +14,6 @@ import numpy as np
 import torch
 
 from .._classes import emptied, find_member
-from ._clocks import ClockReading
 
 _KIND = "instep kind"
 _LARGEST_INDEX = 1 << 32
@@ -37,8 +35,6 @@ class Values:
 
     def encode(self, value: Any) -> Any:
         """Returns the value itself if the state can hold it as it is."""
-        if isinstance(value, ClockReading):
-            return {_KIND: "clock"}
         if isinstance(value, enum.Enum) and value.name in type(value).__members__:
             return {_KIND: "member", "class": type(value).__qualname__, "name": value.name}
         if is_own_generator(value):
@@ -82,9 +78,6 @@ class Values:
         if not (isinstance(saved, dict) and _KIND in saved):
             return saved
         kind = saved[_KIND]
-        if kind == "clock":
-            # The optimizer may divide by it, so it is never zero.
-            return ClockReading(old if isinstance(old, float) and old else 1.0)
         if kind == "member":
             return find_member(saved["class"], saved["name"], old)
         if kind == "generator":

@@ -1,0 +1,117 @@
+"""A hand-written optimizer may read clocks. That must neither change the model nor stop the job."""
+
+import io
+import threading
+import time
+
+import pytest
+import torch
+from torch import nn
+
+import instep.torch
+from harness import log
+
+DAY = 86_400
+
+
+class Clocked(torch.optim.Optimizer):
+    """Gradient descent that stops once a subclass says that its day is over, which it never is in a test."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {})
+        self.kept = None
+
+    @torch.no_grad()
+    def step(self):
+        if not self.is_over():
+            for parameter in self.param_groups[0]["params"]:
+                parameter.sub_(parameter.grad)
+
+
+class KeepingItsStart(Clocked):
+    def is_over(self):
+        self.kept = self.kept or time.time()
+        return time.time() - self.kept > DAY
+
+
+class KeepingADeadline(Clocked):
+    def is_over(self):
+        self.kept = self.kept or time.monotonic() + DAY
+        return time.monotonic() > self.kept
+
+
+class CountingDown(Clocked):
+    def is_over(self):
+        began = time.perf_counter()
+        self.kept = (self.kept or DAY) - (time.perf_counter() - began)
+        return self.kept < DAY / 2
+
+
+class KeepingADurationInItsGroup(Clocked):
+    def is_over(self):
+        began = time.perf_counter()
+        self.param_groups[0]["duration"] = time.perf_counter() - began
+
+
+class KeepingADurationInItsStateDict(Clocked):
+    def is_over(self):
+        began = time.perf_counter()
+        self.kept = time.perf_counter() - began
+
+    def state_dict(self):
+        return super().state_dict() | {"duration": self.kept}
+
+    def load_state_dict(self, state):
+        self.kept = state["duration"]
+        super().load_state_dict(state)
+
+
+OPTIMIZERS = {kind.__name__: kind for kind in Clocked.__subclasses__()}
+
+
+def train(make_optimizer, until):
+    model = nn.Linear(1, 1, bias=False)
+    nn.init.zeros_(model.weight)
+    optimizer = make_optimizer(model.parameters())
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(until):
+            model.weight.sum().backward()
+            step.commit()
+    return model, optimizer
+
+
+def train_and_log(name, until):
+    model, _ = train(OPTIMIZERS[name], until)
+    log("ended", weight=model.weight.item())
+
+
+@pytest.mark.parametrize("name", OPTIMIZERS)
+def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
+    for until in 2, 4:
+        cluster.finish(cluster.host(train_and_log, args={"name": name, "until": until}, dir=cluster.dir / "job"))
+    assert [event.weight for event in cluster.events("ended")] == [-2, -4]
+
+
+def test_the_clocks_work_as_before_in_a_class_in_another_thread_and_after_an_error():
+    seen, original = {}, time.time
+
+    class Failing(Clocked):
+        def is_over(self):
+            # As in a module that is first imported during a step.
+            seen["timer"] = type("Timer", (), {"clock": time.time})()
+            thread = threading.Thread(target=lambda: seen.update(reading=time.time()))
+            thread.start()
+            thread.join()
+            raise ZeroDivisionError
+
+    with pytest.raises(ZeroDivisionError):
+        train(Failing, 1)
+    assert time.time is original
+    assert type(seen["timer"].clock()) is type(seen["reading"]) is float
+
+
+@pytest.mark.xfail(reason="a subclass of float is pickled as a call, which weights_only refuses")
+def test_a_checkpoint_of_the_programs_own_with_a_duration_loads_as_weights_only():
+    _, optimizer = train(KeepingADurationInItsGroup, 1)
+    torch.save(optimizer.state_dict(), file := io.BytesIO())
+    torch.load(io.BytesIO(file.getvalue()), weights_only=True)
