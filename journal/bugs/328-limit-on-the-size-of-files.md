@@ -12,3 +12,6 @@
 Scenario 328 passes.
 
 **Cost.** None. A job still can't run under a limit below a terabyte.
+
+**Review.** An independent review set only the soft limit, for a script that joins without `instep run`. The limit was
+named.

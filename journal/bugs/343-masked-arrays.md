@@ -14,3 +14,6 @@ subclasses in the state [keep their class](345-classes-of-containers.md).
 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried `broadcast`, `all_gather`, `submit_group`, `np.ma.masked` and a masked array
+deep in the state. Each was refused. PyTorch's `MaskedTensor` is refused too, by PyTorch's own `RuntimeError`.

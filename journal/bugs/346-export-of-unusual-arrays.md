@@ -14,3 +14,7 @@ any other whose name is taken. The export warns of the arrays that it still has 
 without the fix. Scenario 346 passes.
 
 **Cost.** The saved form of such arrays has changed.
+
+**Review.** An independent review exported a conjugated tensor, a complex scalar, `float8_e5m2fnuz`, and both
+`__metadata__` and `__metadata__'`, and read them with safetensors. All were right. A big-endian array was written as
+bytes, with the warning.

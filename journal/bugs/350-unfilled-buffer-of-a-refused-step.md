@@ -13,3 +13,6 @@
 which fails without the fix. Scenario 350 passes.
 
 **Cost.** None.
+
+**Review.** An independent review let the refusal come from `barrier` and from `all_gather`, and ended the step with
+`commit` and with `advance`. Both held.

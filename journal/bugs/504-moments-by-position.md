@@ -16,3 +16,6 @@ changed buffers were also sent by position, so buffers are now sorted by name.
 Scenario 504 passes.
 
 **Cost.** Such a script must sort its sets. The state has a new entry, `order`, of about 15 kB for 400 parameters.
+
+**Review.** An independent review resumed a job with its groups in another order, and with its optimizers in another
+order. Both were refused.

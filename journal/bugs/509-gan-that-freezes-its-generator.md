@@ -16,3 +16,7 @@ fails without the fix. Scenario 509 passes.
 
 **Cost.** A loop that freezes and thaws a trunk repeatedly, with one optimizer for the trunk and one for the head, looks the same and now
 needs `shared_losses=True`.
+
+**Review.** An independent review tried a GAN with five steps of the discriminator to one of the generator, which was
+refused in step 12, when its second step of the generator came. A GAN that freezes each half in turn, and a trunk that
+is thawed layer by layer, were not refused.

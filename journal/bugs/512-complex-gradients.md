@@ -13,3 +13,6 @@
 512 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried a frozen complex parameter with `wire_dtype`, which was accepted, and thawed it
+in `on_apply`, which was refused.

@@ -14,3 +14,6 @@ kernel.
 without the fix. Scenario 514 passes.
 
 **Cost.** The addresses of shared memory are no longer random. It holds no code and no pointers.
+
+**Review.** An independent review ran 150 jobs in one process, and kept a buffer and a result of each. None of those
+showed a later job's data, and the numbers of descriptors, threads and mappings did not grow.
