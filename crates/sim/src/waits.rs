@@ -244,7 +244,8 @@ impl Cluster {
             waits.push(Wait::NoQuorum);
         }
         let is_early = newest.quorums.earlier.iter().chain([&newest.quorums.witnesses]).any(BTreeSet::is_empty);
-        if needs_hosts && is_early && ledger.state.commit.id != newest.id {
+        let names_nobody = is_recovering && store.is_none() && newest.quorums.sets().next().is_none();
+        if (needs_hosts && is_early && ledger.state.commit.id != newest.id) || names_nobody {
             waits.push(Wait::OnlyStart);
         }
         waits

@@ -24,6 +24,17 @@ impl Script {
         self.cluster.world.decide(kind, accept_data_loss);
     }
 
+    /// The `init` that created the job never got its answer, and now repeats itself to this coordinator, once that
+    /// leads. So the coordinator believes a ledger that names no host.
+    #[track_caller]
+    pub fn repeat_init(&mut self, coordinator: usize) {
+        self.run_until("it leads", |job| job.status_of(coordinator).is_some_and(|status| status.leading));
+        let (pid, now) = (self.cluster.world.seats[coordinator].process.expect("it runs"), self.now());
+        let job = self.cluster.controls[pid].as_ref().expect("it runs").machine.record().commit.job;
+        let init = Decision::new(job.0, DecisionKind::Init, false);
+        self.cluster.world.after(ms(1), Event::Control(pid, Input::Decide(init, now)));
+    }
+
     /// Gives `store --dry-run`, and runs until it has ended.
     #[track_caller]
     pub fn ask_what_changing_store_loses(&mut self, url: Option<String>) -> Answer {

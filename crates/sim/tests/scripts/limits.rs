@@ -86,29 +86,21 @@ fn hosts_that_are_restored_with_the_ledger_do_not_commit_the_steps_of_later_host
 /// An open bug: journal/bugs/l6-ledger-from-before-the-first-host.md.
 #[test]
 #[should_panic(expected = "two histories (excused: a ledger rolled back to before any host, and none there)")]
-fn a_ledger_from_before_the_first_host_does_not_begin_the_job_again() {
-    Setup { hosts: 1, late_hosts: 1, cold: true, ..Setup::default() }.play(|job| {
-        job.start_coordinator(0);
+fn a_leader_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_again() {
+    Setup { hosts: 1, late_hosts: 1, coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        (0..2).for_each(|coordinator| job.start_coordinator(coordinator));
         job.decide(DecisionKind::Init, false);
-        let created = job.back_up_ledger();
+        job.run_for(ms(500));
+        let first = job.leader().unwrap();
+        let (created, pause) = (job.back_up_ledger(), job.pause_coordinator(first));
         job.start_host(0);
         job.run_steps(10);
-        job.black_out();
+        job.kill_coordinator(1 - first);
+        job.kill_host(0);
         job.restore_ledger(created);
-        job.start_coordinator(0);
+        job.end(pause);
         job.start_host(1);
         job.run_for(secs(30));
-    });
-}
-
-#[test]
-fn a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives() {
-    Setup { cold: true, ..Setup::default() }.play(|job| {
-        job.start_coordinator(0);
-        job.decide(DecisionKind::Init, false);
-        job.kill_coordinator(0);
-        job.start_all();
-        job.run_steps(3);
     });
 }
 

@@ -36,6 +36,7 @@ fn a_new_jobs_leader_that_wakes_to_a_restored_ledger_and_a_new_host_is_a_known_l
         job.decide(DecisionKind::Init, false);
         let (created, pause) = (job.back_up_ledger(), job.pause_coordinator(0));
         job.start_coordinator(1);
+        job.repeat_init(1);
         job.start_host(0);
         job.run_steps(2);
         job.kill_coordinator(1);
@@ -130,6 +131,7 @@ fn a_flush_fails_while_the_worker_has_an_initial_state_that_is_not_the_jobs() {
         });
         job.allow_excused_fork();
         let rival = job.start_rival(created);
+        job.repeat_init(rival);
         job.start_host(1);
         job.run_until("the new host has computed a step from a state of its own", |job| job.is_holding(steps));
         job.kill_coordinator(rival);
@@ -149,6 +151,7 @@ fn a_flush_fails_for_an_initial_state_that_a_deposed_leader_saved_after_its_succ
         job.run_for(ms(10));
         let created = job.back_up_ledger();
         job.start_coordinator(1);
+        job.repeat_init(1);
         let steps = job.hold(|request| {
             matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
         });
@@ -219,6 +222,7 @@ fn the_steps_of_a_second_history_are_given_up_although_the_first_has_nothing_lef
 
         job.allow_excused_fork();
         let rival = job.start_rival(created);
+        job.repeat_init(rival);
         job.start_host(1);
         job.run_until("the rival has committed steps", |job| {
             job.status_of(rival).is_some_and(|it| it.committed.0 >= 3)

@@ -356,6 +356,7 @@ fn another_initial_state_is_kept_when_nothing_else_is_left() {
             matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
         });
         let rival = job.start_rival(created);
+        job.repeat_init(rival);
         (0..3).for_each(|host| job.start_host(host));
         job.run_until("the new hosts have saved a state under the rival", |job| job.is_holding(steps));
         job.black_out();

@@ -181,6 +181,7 @@ fn a_host_that_returns_makes_the_leader_skip_the_epochs_that_it_has_seen() {
             matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
         });
         job.start_coordinator(0);
+        job.repeat_init(0);
         job.start_host(0);
         job.run_until("the first step is voted", |job| job.is_holding(steps));
         let (away, reserved) = (job.pause_host(0), job.ledger().commit.epoch_limit);
@@ -192,6 +193,7 @@ fn a_host_that_returns_makes_the_leader_skip_the_epochs_that_it_has_seen() {
         job.run_for(ms(100));
         job.kill_coordinator(0);
         job.start_all();
+        job.repeat_init(0);
         job.run_steps(3);
         job.end(away);
         job.run_until_members(2);
