@@ -351,6 +351,7 @@ impl Coordinator {
         let Record { term, agreed, .. } = cx.record;
         cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
         cx.fleet.begin_term(cx.now);
+        cx.has_seen_job_led = true;
         cx.lone_disk = Default::default();
         cx.lone_disk.is_accepted = start.outcome.is_some();
         cx.config.store.clone_from(&start.store);

@@ -95,6 +95,7 @@ impl Coordinator {
             (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
             self.cx.has_seen_stop |= from > 0 && self.cx.record.stopped && !self.cx.record.recovering;
+            self.cx.has_seen_job_led |= seen.is_some() && self.cx.record.job.is_some() && !self.cx.record.recovering;
         } else {
             watch.quiet_reads += 1;
         }
@@ -120,6 +121,7 @@ impl Coordinator {
 
     /// Our record may not be the ledger's, which is read anew. What we knew is a witness against a rollback.
     pub(super) fn start_over(&mut self) {
+        self.cx.has_seen_job_led = false;
         let known = std::mem::take(&mut self.cx.record);
         if self.remembered.as_ref().is_none_or(|remembered| remembered.commit.id <= known.commit.id) {
             self.remembered = Some(known);

@@ -19,6 +19,7 @@ mod lost_data;
 mod lost_records;
 mod lost_store;
 mod membership;
+mod new_job;
 mod no_harm;
 mod notice;
 mod other_jobs;

@@ -6,13 +6,14 @@
 //! | which record | committed steps are on two histories, or a host may have refused one of them |
 //! | which store | the coordinator's store is not the job's, has no record that can be read, or has lost some that nobody else has |
 //! | the last leader | it is on another ledger, and its records in the store are still moving |
+//! | a new job | there is no store, the ledger names no host, and this process has not seen the job led |
 //! | the quorum | there is no store, or it was rolled back, and too few witnesses have answered |
 //! | agreed steps | hosts that may hold them have not had the time to answer |
 //!
-//! `job.rs` has the first and the third, `history.rs` the second, `checks.rs` the next two and `agreed.rs` the last. Only
+//! `job.rs` has the first and the third, `history.rs` the second, `checks.rs` the next three and `agreed.rs` the last. Only
 //! that one is decided by a timer. `accept.rs` has what an operator may overrule, and `fence.rs` how the term begins.
 
-use super::checks::{check_newest_readable, check_some_record_readable, is_rolled_back};
+use super::checks::{check_job_is_new, check_newest_readable, check_some_record_readable, is_rolled_back};
 use super::history::{Fork, Sighting};
 use super::{Recovery, Start, resume};
 use crate::commit::CommitRecord;
@@ -124,6 +125,10 @@ impl Recovery {
         if commit.quorums.is_provisional() && !is_stored && !has_just_closed {
             overrule(Doubt::AbsentHosts, self.check_holders_answered(cx, job))?;
         }
+        let is_new = check_job_is_new(cx, &commit);
+        // A standby may have followed the job since its creation.
+        self.lacks_access = is_new.is_err();
+        overrule(Doubt::AbsentHosts, is_new)?;
         // `instep recover` must report the hosts that it gives up, also those that a trusted leader would not wait for.
         let is_trusted = self.is_trusted && (recovering.is_none() || abandons_store);
         if !is_stored && !is_trusted {

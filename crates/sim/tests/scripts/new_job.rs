@@ -1,0 +1,74 @@
+//! A job without a store between `instep init` and its first host, and a ledger that has gone back to that time.
+
+use instep_protocol::message::DecisionKind;
+use instep_sim::script::{Script, Setup, secs};
+
+const WAIT: &str = "the ledger knows of none";
+
+fn create(job: &mut Script) {
+    job.start_coordinator(0);
+    job.decide(DecisionKind::Init, false);
+}
+
+#[test]
+fn a_ledger_from_before_the_first_host_does_not_begin_the_job_again() {
+    Setup { hosts: 1, late_hosts: 1, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        let created = job.back_up_ledger();
+        job.start_host(0);
+        job.run_steps(10);
+        job.black_out();
+        job.restore_ledger(created);
+        job.start_coordinator(0);
+        job.start_host(1);
+        job.run_for(secs(30));
+        assert!(job.waiting_for().contains(WAIT));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_new_job_whose_only_coordinator_has_restarted_begins_at_its_operators_word() {
+    Setup { cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_until_waiting_for(WAIT);
+        job.decide(DecisionKind::Recover, true);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_standby_takes_a_new_job_over_by_itself() {
+    Setup { coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        job.start_coordinator(1);
+        job.run_for(secs(1));
+        job.kill_coordinator(0);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_standby_that_starts_while_the_leader_is_paused_hands_a_new_job_back() {
+    Setup { coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        let pause = job.pause_coordinator(0);
+        job.start_all();
+        job.run_until("it waits", |job| {
+            job.status_of(1).and_then(|it| it.waiting_for).is_some_and(|it| it.contains(WAIT))
+        });
+        job.end(pause);
+        job.run_steps(3);
+    });
+}
+
+#[test]
+fn a_new_job_with_a_store_needs_no_operator_after_a_restart() {
+    Setup { store: true, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        job.kill_coordinator(0);
+        job.settle();
+    });
+}
