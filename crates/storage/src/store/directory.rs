@@ -84,9 +84,15 @@ impl Directory {
     }
 
     pub async fn create(&self, path: &str, bytes: Bytes) -> Answer<Created> {
-        let path = self.root.join(path);
+        let (path, progress) = (self.root.join(path), Progress::current());
         let create = move |_: &Path| {
-            let created = match publish(&path, |file| write_synced(file, &bytes), |draft| fs::hard_link(draft, &path)) {
+            // Each of the two syncs gets the whole limit on silence, and that limit grows if it is too short.
+            let note_progress = || progress.iter().for_each(|progress| progress.moved(0));
+            let write = |file: &mut File| {
+                note_progress();
+                write_synced(file, &bytes).inspect(|()| note_progress())
+            };
+            let created = match publish(&path, write, |draft| fs::hard_link(draft, &path)) {
                 Ok(()) => Created::Yes,
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::Refused,
                 Err(error) => return Err(error).doing("link", &path),
@@ -335,6 +341,21 @@ mod tests {
         deletion.end();
         assert!(deletion.scope(directory.delete(DATA, vec!["b".into()])).await.is_err());
         assert_eq!(files::names(&root.path().join(DATA)).unwrap(), ["b"]);
+    }
+
+    /// Otherwise both of its syncs must fit in one limit, which never grows.
+    #[tokio::test]
+    async fn creating_a_record_is_seen_to_move() {
+        use instep_protocol::transfer::{Kind, Timing};
+
+        let root = tempfile::tempdir().unwrap();
+        let directory = Directory::new(root.path().into(), Duration::ZERO);
+        directory.create_folders().await.unwrap();
+        let origin = tokio::time::Instant::now() - Duration::from_secs(1);
+        let progress = Progress::new(Timing::new(Kind::put(1)).begin(Duration::ZERO), origin, None);
+        let at_first = progress.transfer().stalls_at();
+        progress.scope(directory.create(&format!("{RECORDS}/1"), vec![1].into())).await.unwrap();
+        assert!(progress.transfer().stalls_at() > at_first);
     }
 
     /// The reader is paused in the middle of each of its first listings. Meanwhile the newest record, which it has yet
