@@ -26,7 +26,7 @@ a socket take up to 4 MB at once. With 20 puts on a line of 1 MB/s, all are "sen
 | **`TCP_NOTSENT_LOWAT`** | It limits only what has not been sent. reqwest can't set it, so puts of over 320 KiB go through hyper directly. |
 
 Only the last was built; the others were rejected by reading. Some hundreds of KB are still hidden in buffers. So after a
-stall that followed progress, the next request of that kind gets twice as long, up to 160 s.
+stall that followed progress, the next request of that kind gets twice as long, up to a week.
 
 A directory store syncs a chunk at a time, and a host's disk counts each direct write. Both use smaller chunks when one
 takes over half a second. On a quick disk a part or a slice still takes one sync.

@@ -41,6 +41,24 @@ mod tests {
     use super::*;
     use crate::transfer::Moved;
 
+    /// An open bug: journal/bugs/k20-progress-that-is-not-seen.md.
+    #[test]
+    #[should_panic(expected = "no write counted as progress")]
+    fn writes_count_although_another_fails_every_twenty_seconds() {
+        let (mut cx, mut failures, mut moved) = (Context::default(), WriteFailures::default(), Moved::default());
+        let mut has_advanced = false;
+        for second in 0..600 {
+            cx.now = ms(second * 1_000);
+            moved.add(Flow::Disk, 1 << 20);
+            cx.activity.observe(cx.now, moved);
+            if second % 20 == 0 {
+                failures.handle_failed(&cx, Sink::Disk);
+            }
+            has_advanced |= failures.advancing(&cx).writes;
+        }
+        assert!(has_advanced, "no write counted as progress");
+    }
+
     #[test]
     fn only_recent_bytes_count_and_no_writes_that_keep_failing() {
         let (mut cx, mut failures, mut moved) = (Context::default(), WriteFailures::default(), Moved::default());

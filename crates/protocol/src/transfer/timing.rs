@@ -6,8 +6,8 @@ use super::{Latency, SMALL_BYTES, STALL};
 use crate::Time;
 use crate::clock::ms;
 
-/// The limit on silence doubles up to this many times, to 160 s.
-const MOST_DOUBLINGS: u32 = 4;
+/// The limit on silence doubles up to this many times, to a week. A transfer that needs longer unseen could never end.
+const MOST_DOUBLINGS: u32 = 16;
 /// Each further copy of a request waits this many times as long as the last, up to [`STALL`].
 const HEDGE_GROWTH: u32 = 3;
 /// A request that has been moving for some time is on a slow line, where its last bytes may still be in buffers. It is
@@ -250,6 +250,19 @@ mod tests {
         for (silence, limit) in [(3 * STALL, 4 * STALL), (ms(1), 2 * STALL), (ms(1), STALL), (ms(1), STALL)] {
             timing.handle_done(silence, &timing.begin(Time::ZERO), silence);
             assert_eq!(timing.begin(Time::ZERO).stalls_at(), limit);
+        }
+    }
+
+    #[test]
+    fn a_transfer_whose_progress_is_hidden_for_an_hour_is_given_that_long_in_the_end() {
+        for kind in [Kind::LargePut, Kind::LargeGet, Kind::FromHost] {
+            let mut timing = Timing::new(kind);
+            for _ in 0..12 {
+                let mut transfer = timing.begin(Time::ZERO);
+                transfer.handle_moved(Time::ZERO);
+                timing.handle_stalled(&transfer);
+            }
+            assert!(timing.begin(Time::ZERO).stalls_at() > ms(3_600_000), "{kind:?}");
         }
     }
 
