@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Context;
 use super::finish;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
+use super::leader::Leader;
 use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::demand::{Change, Demand};
@@ -134,7 +135,8 @@ impl Admission {
     }
 
     /// A learner may be admitted a step or two behind, and then find those steps lost. If another has the state, it
-    /// takes that place, since it may be the only one that can save the state anew.
+    /// takes that place, since it may be the only one that can save the state anew. While no step can run, it also
+    /// leaves if a member has the state, since that member's snapshot would wait for its hash.
     fn replace_stranded(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         for &worker in &cx.record.newcomers {
@@ -148,7 +150,8 @@ impl Admission {
             return None;
         }
         self.add_joins(cx, liveness, &mut proposal, |_| true);
-        (!proposal.join.is_empty()).then_some(proposal)
+        let holds_up_repair = !cx.record.can_step() && Leader::has_state(cx);
+        (holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
     }
 
     /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.

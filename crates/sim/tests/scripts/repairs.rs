@@ -65,6 +65,29 @@ fn a_slice_that_is_lost_while_the_last_snapshot_is_being_saved_is_put_again() {
 }
 
 #[test]
+fn a_member_that_can_never_get_the_last_step_does_not_keep_the_others_from_saving_the_state() {
+    Setup { spares: 1, min_workers: 3, copies: 1, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        // The spare gets no further result from hosts 0 and 1, and is admitted when the first of them is lost.
+        job.cut(&[Node::Host(3)], &[0, 1].map(Node::Host));
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 3 }));
+        job.run_steps(1);
+        job.lose_disk(0);
+        job.run_until("the spare is admitted", |job| {
+            job.ledger().membership.workers().any(|worker| worker.host.disk == job.disk_id(3))
+        });
+        let step = job.ledger().agreed;
+        assert!(job.applied_on(3)[0] < step);
+        job.lose_disk(1);
+        job.damage_disk(2, |disk| disk.pieces.retain(|key, _| key.step.0 + 2 < step.0));
+        job.run_for(ms(100));
+        job.release(fetches);
+        job.expect_within(secs(30), "the state is saved anew", |job| job.snapshot() >= Some(step.0));
+        job.settle();
+    });
+}
+
+#[test]
 fn hosts_that_come_and_go_while_the_job_waits_do_not_fill_the_disks() {
     Setup { hosts: 4, min_workers: 4, ..Setup::default() }.play(|job| {
         lose_a_member(job);
