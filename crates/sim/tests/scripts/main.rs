@@ -22,6 +22,7 @@ mod membership;
 mod new_job;
 mod no_harm;
 mod notice;
+mod open_waits;
 mod other_jobs;
 mod recover;
 mod refusals;

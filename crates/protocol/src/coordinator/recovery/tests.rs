@@ -51,6 +51,20 @@ fn a_coordinator_that_has_just_started_waits_for_hosts_to_dial_it_again() {
     assert_eq!(recovery.advance(&mut cx).unwrap().agreed, Step(0));
 }
 
+/// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
+#[test]
+#[should_panic(expected = "both go on from the same epoch")]
+fn two_leaders_that_accept_a_loss_from_one_record_use_different_epochs() {
+    let [first, second] = [1, 2].map(|nonce| {
+        let (cx, mut recovery) = recovery(false);
+        recovery.ballot.nonce = nonce;
+        let mut commit = CommitRecord::clone(&cx.record.commit);
+        commit.id.sequence = 1;
+        recovery.start(&cx, commit, None, None, true).state.next_epoch
+    });
+    assert_ne!(first, second, "both go on from the same epoch");
+}
+
 #[test]
 fn a_leader_that_gives_steps_up_keeps_the_job_stopped() {
     let (mut cx, mut recovery) = recovery(true);

@@ -1,0 +1,107 @@
+//! Open bugs that cost time or a promise, and no committed step. Each script is expected to fail.
+
+use instep_protocol::Step;
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, Command, ToLeader};
+use instep_protocol::record::{Body, Item};
+use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+
+/// The host whose worker has been dealt this sample.
+fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
+    let rank = job.ledger().deal.hands.iter().position(|hand| hand.iter().any(|it| it == sample))?;
+    let worker = job.ledger().membership.workers().nth(rank)?;
+    (0..hosts).find(|host| job.disk_id(*host) == worker.host.disk)
+}
+
+/// An open bug: journal/bugs/k19-sample-that-every-worker-gives-up.md.
+#[test]
+#[should_panic(expected = "the job neither consumes the sample nor ends")]
+fn a_sample_that_every_worker_gives_up_ends_the_job_with_an_error() {
+    const HOSTS: usize = 12;
+    Setup { hosts: HOSTS, samples: Some(1_000_000), compute: ms(300), steady: true, ..Setup::default() }.play(|job| {
+        let (sample, end) = (job.ledger().deal.hands[0].iter().next().unwrap() + 50, job.now() + secs(120));
+        let has_ended = |job: &Script| job.count("workers that kept giving up") >= HOSTS as u64;
+        while job.now() < end && !has_ended(job) {
+            let attempt = job.ledger().attempt;
+            if job.run_at_most(secs(1), |job| job.ledger().attempt != attempt)
+                && let Some(host) = host_with(job, sample, HOSTS)
+            {
+                job.make_give_up(host, 0, 1);
+            }
+        }
+        assert!(has_ended(job), "the job neither consumes the sample nor ends");
+    });
+}
+
+/// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
+#[test]
+#[should_panic(expected = "workers have applied the step that they were refused")]
+fn a_step_that_was_refused_beyond_a_partition_is_never_replayed_there() {
+    Setup { hosts: 5, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let agreement = job.intercept("a step's entry", |request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        let (copy, step) = (job.back_up_ledger(), job.ledger().agreed.0 + 1);
+        let (minority, majority) = ([0, 1].map(Node::Host), [2, 3, 4].map(Node::Host));
+        let cut = job.cut(&[Node::Coordinator(0), minority[0], minority[1]], &majority);
+        job.cut(&[Node::Coordinator(job.rival())], &minority);
+        job.release(agreement);
+        job.run_until_committed(step);
+        job.run_for(secs(3));
+        job.allow_excused_fork();
+        let rival = job.rival();
+        job.hold(move |it| matches!(it, Request::ToCoordinator { coordinator, message: ToLeader::Report(..), .. } if coordinator == rival));
+        let refusals = |job: &Script| job.count("turns carried") + job.count("turns refused");
+        let before = refusals(job);
+        job.start_rival(copy);
+        job.run_until("the majority's workers are refused the step", |job| refusals(job) > before);
+        job.kill_coordinator(job.rival());
+        job.end(cut);
+        job.run_for(secs(30));
+        let has_replayed = (2..5).flat_map(|host| job.applied_on(host)).any(|applied| applied.0 >= step);
+        assert!(!has_replayed, "workers have applied the step that they were refused");
+    });
+}
+
+/// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
+#[test]
+#[should_panic(expected = "doesn't count, since it has lost its commit record")]
+fn pieces_of_steps_that_were_given_up_do_not_stop_a_job_that_has_lost_one_record() {
+    Setup { finish: Finish::Advance, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let records = job.hold(|request| matches!(request, Request::WriteRecord { .. }));
+        job.run_until("several steps are agreed", |job| job.ledger().agreed.0 > job.ledger().commit.step.0 + 3);
+        let (agreed, term) = (job.ledger().agreed, job.ledger().term);
+        job.black_out();
+        job.discard(records);
+        job.start_all();
+        job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        assert!(job.ledger().agreed.next() < agreed, "steps have been given up");
+        job.run_for(ms(30));
+        job.black_out();
+        job.damage_disk(0, |disk| (disk.record, disk.promised) = (None, None));
+        job.start_all();
+        job.expect_within(secs(60), "the job goes on", |job| job.committed() > agreed.0);
+    });
+}
+
+/// An open bug: journal/bugs/timeline-after-a-takeover.md.
+#[test]
+#[should_panic(expected = "the new leader has no timeline")]
+fn a_new_leader_has_the_timeline_of_the_last_steps() {
+    Setup { coordinators: 2, min_workers: 3, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.kill_host(0);
+        job.run_for(secs(2));
+        let has_timeline = |job: &mut Script| {
+            matches!(job.ask(Command::Timeline(Step(1))), Answer::Timeline(timeline) if !timeline.steps.is_empty())
+        };
+        assert!(has_timeline(job));
+        let term = job.ledger().term;
+        job.kill_coordinator(job.leader().unwrap());
+        job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        job.run_for(secs(1));
+        assert!(has_timeline(job), "the new leader has no timeline");
+    });
+}
