@@ -16,3 +16,12 @@ A first version simply raised `until`. The simulator showed that it then compute
 
 **Cost.** A resumed program whose first loop is over replays the log and waits for one snapshot before that loop returns. What it evaluates between the loops is then the newest state.
 One new message.
+
+**Review.** An independent review resumed a program with two loops whose `apply` depends on which loop is running, and found two
+new faults. If `apply` raised on a step of the second loop, the job could never be resumed. Such an error is now a warning, the
+state is loaded again, and the loop ends as it used to. And if the log had just one step of the second loop, whose result had no
+saved hash, the first loop replayed it with the wrong settings, and the job finished with a wrong state. A loop now goes beyond
+its end only if the first step there can be checked. So a loop that ends one step short of a crashed job keeps that state, and the
+export warns that it lacks the last step. Three of the four cases of the first test in `tests/test_resumed_loops.py` failed
+before. One case is left, and is expected to fail there: an `apply` that depends on something outside the state, which the API
+forbids, and which changes only at a later loop, after whose very first step the host is killed.

@@ -18,3 +18,9 @@ there is a notice. A program that has not joined 30 s after a notice is killed t
 
 **Cost.** Work in the loop's body that outlasts the job by more than `timeout` is cut short. A hang in one of the spared places,
 or before `join` without a notice, can't be told from work and is still waited for.
+
+**Review.** An independent review tried other ends and other places to hang, and found three faults, all now fixed. A hung worker
+still outlived a job that ended by `break`, and so did one that hung in `apply` while it replayed a step. And a sound worker was
+killed if the first step of a second loop outlasted its `timeout`, since the job counts as finished until that step is agreed. A
+step beyond the last is now spared unless the job is stopped or has no samples left. The first three tests of
+`tests/test_launcher_endings.py` failed before.

@@ -18,3 +18,8 @@ without the fix. Scenario 323 passes.
 
 **Cost.** Behind a script, `os._exit(0)` before the job is closed can't be told from a kill, and counts as a failure. A kill after
 the job is closed is still judged by the script's exit status.
+
+**Review.** An independent review tried one script that starts two workers, and found that only the newer one was judged: the
+other's failure was hidden behind `wait`. Every worker of a launch now counts, until another attaches in its place.
+`tests/test_launcher_endings.py::test_a_script_hides_the_failure_of_none_of_its_workers` failed before. A script that restarts its
+worker by itself still succeeds.

@@ -39,11 +39,17 @@ impl AttachedWorker {
         self.pid.into_iter().for_each(kill_with_descendants);
     }
 
+    fn has_failed_with_changed_state(&self) -> bool {
+        self.has_exited && self.status.has_changed_state() && !self.status.has_ended_well()
+    }
+
     fn look_for_hang(&mut self, ending: HostEnding) -> bool {
-        // Work after the job's last step may be what the program was run for.
         let is_in_step = match (self.status.phase(), ending) {
             (LoopPhase::Elsewhere, _) => false,
-            (LoopPhase::AfterStep(step), HostEnding::JobEnded(last)) => step < last,
+            // Work after the job's last step may be what the program was run for.
+            (LoopPhase::AfterStep(step), HostEnding::JobEnded(end)) => step < end.last,
+            // A later step may be the first of a further loop.
+            (LoopPhase::Computing(step), HostEnding::JobEnded(end)) => step <= end.last || end.is_over,
             _ => true,
         };
         let activity = self.status.activity();
@@ -53,11 +59,18 @@ impl AttachedWorker {
     }
 }
 
+/// Where the job has ended: it has finished, its members have left their loops, or it was stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LastStep {
+    pub last: Step,
+    /// No further loop can resume the job.
+    pub is_over: bool,
+}
+
 /// Why the host is waiting only for its workers to exit.
 #[derive(Clone, Copy, Debug)]
 pub enum HostEnding {
-    /// The job has finished at this step, or was stopped there.
-    JobEnded(Step),
+    JobEnded(LastStep),
     Notice,
 }
 
@@ -79,7 +92,7 @@ pub struct Child {
     pub restarts: u32,
     pub given_up: bool,
     pub exit: Option<ExitStatus>,
-    /// Oldest first. Of those that have exited, only the newest is kept.
+    /// Oldest first. One that has exited is forgotten when another attaches, which may be its replacement.
     workers: Vec<AttachedWorker>,
     starting_since_notice: Duration,
 }
@@ -96,11 +109,7 @@ impl Child {
 
     pub fn handle_attached(&mut self, worker: AttachedWorker) {
         // A script that restarts its worker by itself must not get round the rule on changes to the state.
-        if self
-            .workers
-            .last()
-            .is_some_and(|last| last.has_exited && last.status.has_changed_state() && !last.status.has_ended_well())
-        {
+        if self.workers.iter().any(AttachedWorker::has_failed_with_changed_state) {
             self.kill();
             return worker.kill();
         }
@@ -119,25 +128,26 @@ impl Child {
             return None;
         }
         let failed = Verdict::Failed(format!("failed with {exit}"));
-        let Some(worker) = self.workers.last() else {
+        if self.workers.is_empty() {
             let was_ended_by_us = self.starting_since_notice >= LONGEST_START;
             return Some(match exit.success() {
                 true if !has_notice => Verdict::NeverJoined,
                 false if !was_ended_by_us => failed,
                 _ => Verdict::Done,
             });
-        };
-        let is_wrapped = worker.pid != self.pid;
+        }
+        let mut wrapped = self.workers.iter().filter(|worker| worker.pid != self.pid);
+        let is_wrapper = self.workers.iter().all(|worker| worker.pid != self.pid);
         // A notice to every process ends a shell at once, while its worker finishes the step.
         let term = Signal::TERM.as_raw();
         let has_died_of_notice = has_notice && (exit.signal() == Some(term) || exit.code() == Some(128 + term));
-        let is_child_fine = exit.success() || (is_wrapped && has_died_of_notice);
-        let is_worker_fine = !is_wrapped || worker.status.has_ended_well();
-        Some(if is_child_fine && is_worker_fine {
+        let is_child_fine = exit.success() || (is_wrapper && has_died_of_notice);
+        let failed_worker = wrapped.find(|worker| !worker.status.has_ended_well());
+        Some(if is_child_fine && failed_worker.is_none() {
             Verdict::Done
-        } else if worker.status.has_changed_state() {
+        } else if self.workers.iter().any(|worker| worker.status.has_changed_state()) {
             Verdict::ChangedState
-        } else if is_child_fine {
+        } else if let Some(worker) = failed_worker.filter(|_| is_child_fine) {
             let pid = Pid::as_raw(worker.pid);
             Verdict::Failed(format!(
                 "ended with {exit}, but the process that had joined the job (pid {pid}) has failed"

@@ -17,7 +17,7 @@ use instep_worker::heap::Heap;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
-use crate::child::AttachedWorker;
+use crate::child::{AttachedWorker, LastStep};
 use crate::desk::{Desk, Event};
 use crate::disk_writer::DiskWriter;
 use crate::exchange::Plane;
@@ -167,8 +167,8 @@ impl Control {
 
     fn report_job_stage(&mut self) {
         let record = self.machine.record();
-        let stage = if record.finished || record.is_over() {
-            JobStage::Ended(record.agreed)
+        let stage = if record.has_ended() || record.is_over() {
+            JobStage::Ended(LastStep { last: record.agreed, is_over: record.is_over() })
         } else if record.job.is_some() && record.commit.snapshot.is_none() {
             JobStage::WithoutState
         } else {

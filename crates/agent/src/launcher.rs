@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use instep_protocol::{Serial, Step};
+use instep_protocol::Serial;
 use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
 use rustix::process::{Pid, Signal};
 use tokio::io::AsyncReadExt;
@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
-use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, Verdict};
+use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict};
 use crate::desk::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
 
@@ -48,8 +48,7 @@ pub enum Tiding {
 pub enum JobStage {
     /// The job is new, and no worker has given it a state yet.
     WithoutState,
-    /// The job has finished at this step, or was stopped there. A further loop can resume one that has finished.
-    Ended(Step),
+    Ended(LastStep),
     Other,
 }
 
@@ -281,7 +280,7 @@ pub async fn supervise(
             _ = hang_checks.tick() => {
                 let ending = match stage {
                     _ if brood.is_leaving => Some(HostEnding::Notice),
-                    JobStage::Ended(last) => Some(HostEnding::JobEnded(last)),
+                    JobStage::Ended(end) => Some(HostEnding::JobEnded(end)),
                     JobStage::WithoutState | JobStage::Other => None,
                 };
                 brood.children.values_mut().for_each(|child| child.kill_if_hung(ending));

@@ -140,7 +140,7 @@ impl<R: Replica> Job<R> {
                 Next::Pending => self.block(&mut wait)?,
                 Next::Step => {
                     self.process.state.lend()?;
-                    self.process.link.status.set_phase(LoopPhase::Computing);
+                    self.process.link.status.set_phase(LoopPhase::Computing(self.applied().next()));
                     let start = self.machine.attempt().map(|attempt| attempt.start());
                     return Ok(start.map(|start| Offer { number: start.step, samples: start.samples.clone() }));
                 }

@@ -16,7 +16,8 @@ use crate::link::{Link, Pinned};
 use crate::notice::Notice;
 use crate::places::Places;
 use crate::shm::Mapping;
-use crate::{Error, Image, Replica, Tensor, Update, tell_user};
+use crate::status::LoopPhase;
+use crate::{Error, Image, Replica, Tensor, Update, UserError, tell_user};
 
 pub(crate) struct RealProcess<R> {
     pub state: Guarded<R>,
@@ -73,6 +74,24 @@ impl<R: Replica> RealProcess<R> {
         self.state.restore(&image)?;
         self.model = model;
         Ok(())
+    }
+
+    /// The inner result is that of the user's `apply`.
+    fn call_apply(&mut self, results: StepResults<Pinned>) -> Result<Result<(), UserError>, Error> {
+        let StepResults { step, epoch, rounds, replayed, .. } = results;
+        let mut tensors = Vec::new();
+        for round in rounds {
+            read_round(&self.link.heap, round.span, |_, tensor| tensors.push(tensor))?;
+        }
+        let phase = self.link.status.phase();
+        if replayed {
+            self.link.status.set_phase(LoopPhase::Replaying);
+        }
+        let applied = self.state.get_mut().apply(&Update { step, epoch, replayed, tensors });
+        if replayed {
+            self.link.status.set_phase(phase);
+        }
+        Ok(applied)
     }
 }
 
@@ -149,18 +168,25 @@ impl<R: Replica> Process for RealProcess<R> {
     }
 
     fn apply(&mut self, results: StepResults<Pinned>) -> Result<(), Error> {
-        let StepResults { step, epoch, rounds, replayed, .. } = results;
-        let mut tensors = Vec::new();
-        for round in rounds {
-            read_round(&self.link.heap, round.span, |_, tensor| tensors.push(tensor))?;
-        }
-        let applied = self.state.get_mut().apply(&Update { step, epoch, replayed, tensors });
+        let StepResults { step, replayed, .. } = results;
+        let applied = self.call_apply(results)?;
         if applied.is_err() && replayed {
             // The user's own error matters more than a lost agent.
             self.send(ToAgent::ReplayFailed(step)).ok();
         }
         // After a failure the state may be half changed, so this worker can take no further part.
         applied.inspect_err(|_| self.link.close()).map_err(Error::User)
+    }
+
+    fn try_apply(&mut self, results: StepResults<Pinned>) -> Result<bool, Error> {
+        let step = results.step;
+        let Err(error) = self.call_apply(results)? else { return Ok(true) };
+        tell_user(&format!(
+            "warning: worker {} can't replay step {step}, which is beyond the end of its loop, and leaves it to a later \
+             loop: {error}",
+            self.name
+        ));
+        Ok(false)
     }
 
     fn hash_state(&mut self) -> Result<u64, Error> {

@@ -17,6 +17,7 @@ const PAGE_BYTES: u64 = 4096;
 const ELSEWHERE: u64 = 0;
 const COMPUTING: u64 = 1;
 const AFTER_STEP: u64 = 2;
+const REPLAYING: u64 = 3;
 
 /// The page of this process's latest `join`, and the process that made that call. A forked child leaves it alone.
 static LATEST: Mutex<Option<Arc<StatusPage>>> = Mutex::new(None);
@@ -27,10 +28,12 @@ static OWNER: AtomicU32 = AtomicU32::new(0);
 pub enum LoopPhase {
     /// It is outside the loop, is aside, or waits for its next step.
     Elsewhere,
-    /// It has been offered a step, and has not called `advance` or `commit`.
-    Computing,
+    /// It has been offered this step, and has not called `advance` or `commit`.
+    Computing(Step),
     /// It has called one of them for this step, and has not asked for the next.
     AfterStep(Step),
+    /// It is in `apply`, for a step that others computed.
+    Replaying,
 }
 
 #[repr(C)]
@@ -75,9 +78,11 @@ impl StatusPage {
     }
 
     pub fn phase(&self) -> LoopPhase {
+        let step = || Step(self.fields().step.load(SeqCst));
         match self.fields().phase.load(SeqCst) {
-            COMPUTING => LoopPhase::Computing,
-            AFTER_STEP => LoopPhase::AfterStep(Step(self.fields().step.load(SeqCst))),
+            COMPUTING => LoopPhase::Computing(step()),
+            AFTER_STEP => LoopPhase::AfterStep(step()),
+            REPLAYING => LoopPhase::Replaying,
             _ => LoopPhase::Elsewhere,
         }
     }
@@ -111,7 +116,9 @@ impl StatusPage {
         self.note_activity();
         match phase {
             LoopPhase::Elsewhere => fields.phase.store(ELSEWHERE, SeqCst),
-            LoopPhase::Computing => {
+            LoopPhase::Replaying => fields.phase.store(REPLAYING, SeqCst),
+            LoopPhase::Computing(step) => {
+                fields.step.store(step.0, SeqCst);
                 fields.has_changed_state.store(0, SeqCst);
                 fields.phase.store(COMPUTING, SeqCst);
             }

@@ -461,7 +461,8 @@ impl<B> Worker<B> {
                 let results = StepResults { attempt, step, epoch, rounds, replayed: true };
                 // The state at the end of the loop is the user's result, whatever steps the job has taken since.
                 let compares = hash_now || self.until == Some(step) || self.catch_up_to == Some(step);
-                if self.replica.replay(process, results, compares.then_some(saved))? {
+                let is_beyond_loop = self.until.is_some_and(|until| until < step);
+                if self.replica.replay(process, results, compares.then_some(saved), is_beyond_loop)? {
                     if reports {
                         let hash = process.hash_state()?;
                         process.send(ToAgent::Replayed { attempt, hash })?;

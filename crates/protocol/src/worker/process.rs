@@ -71,6 +71,12 @@ pub trait Process {
 
     fn apply(&mut self, results: StepResults<Self::Buffer>) -> Result<(), Self::Error>;
 
+    /// As `apply`, for a step beyond the end of the loop, which the program may be ready for only in its next loop.
+    /// Returns `false` if the user's code has failed. The state is then loaded again.
+    fn try_apply(&mut self, results: StepResults<Self::Buffer>) -> Result<bool, Self::Error> {
+        self.apply(results).map(|()| true)
+    }
+
     /// Hashes the whole state.
     fn hash_state(&mut self) -> Result<u64, Self::Error>;
 

@@ -115,6 +115,7 @@ impl Replica {
         process: &mut P,
         results: StepResults<P::Buffer>,
         saved: Option<SavedHash>,
+        is_beyond_loop: bool,
     ) -> Result<bool, P::Error> {
         let step = results.step;
         let is_sound = match saved {
@@ -126,7 +127,12 @@ impl Replica {
             self.distrust(process);
             return Ok(false);
         }
-        process.apply(results)?;
+        if !is_beyond_loop {
+            process.apply(results)?;
+        } else if !process.try_apply(results)? {
+            self.distrust(process);
+            return Ok(false);
+        }
         self.origin = Origin::Replayed;
         (self.applied, self.unflushed) = (step, self.unflushed.max(step));
         if let Some(SavedHash::After(hash)) = saved

@@ -27,7 +27,9 @@ impl Worker {
     fn must_catch_up(&self, cx: &Context) -> bool {
         let has_ended = self.rest == Some(Rest::Ended) && self.has_result && !self.released && !self.going;
         let is_job_idle = self.agreed_at_start >= Some(cx.record.agreed);
-        has_ended && is_job_idle && self.reached < cx.record.agreed && self.catch_up_to.is_none()
+        // The program may give `apply` other settings for its next loop, and only a saved hash would show that.
+        let is_checked = self.reached < cx.record.agreed && cx.record.hash_after(self.reached.next()).is_some();
+        has_ended && is_job_idle && is_checked && self.catch_up_to.is_none()
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
