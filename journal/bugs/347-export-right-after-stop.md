@@ -15,3 +15,8 @@ a warning, and the export warns as before of the steps that it lacks.
 the fix. Scenario 347 passes.
 
 **Cost.** `stop` takes as long as the snapshot, by default up to 600 s. The protocol has a new command, `FinalSnapshot`.
+
+**Review.** An independent review ran `stop` with `--dir` and with `--join` against jobs on one machine, with a store and without,
+16 times in all, and each succeeded at once. It found that a lone worker which ran `instep stop` from its loop waited for its own
+snapshot, for 600 s by default. A Python worker now sets `INSTEP_WORKER` for its children while it is in the job, and such a
+`stop` warns and does not wait. `tests/test_stop_from_a_worker.py` tests that.

@@ -20,6 +20,8 @@ from ._step import Step
 Outcome = Literal["finished", "stopped", "preempted"]
 
 _FOREVER_S = 100 * 365 * 86_400
+# Tells an `instep stop` which this process runs that it must not wait for a snapshot from this process.
+_WORKER_VARIABLE = "INSTEP_WORKER"
 
 
 class Job:
@@ -32,6 +34,7 @@ class Job:
         self._outcome: Outcome | None = None
         replica.applied = native.applied()
         atexit.register(self._at_exit)
+        os.environ[_WORKER_VARIABLE] = native.worker
 
     @property
     def worker(self) -> str:
@@ -136,6 +139,7 @@ class Job:
 
     def _close(self, *, leave: bool) -> None:
         atexit.unregister(self._at_exit)
+        os.environ.pop(_WORKER_VARIABLE, None)
         self._native.close(leave)
         if leave:
             if self._outcome in ("finished", None) and self.applied:

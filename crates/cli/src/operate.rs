@@ -18,6 +18,8 @@ use instep_storage::Disk;
 const DEFAULT_TIMEOUT_S: u64 = 60;
 /// A state of many gigabytes takes longer to save than any change takes to reach the ledger.
 const DEFAULT_SNAPSHOT_TIMEOUT_S: u64 = 600;
+/// A Python worker sets this for its children, from `join` until the job is closed.
+const WORKER_VARIABLE: &str = "INSTEP_WORKER";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Which job.
@@ -261,5 +263,9 @@ pub fn evict(args: Evict) -> anyhow::Result<ExitCode> {
 pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {
     let (client, began) = (Client::new(steering.target.security()?), Instant::now());
     steering.propose(&client, Command::Stop)?;
+    if std::env::var_os(WORKER_VARIABLE).is_some() {
+        eprintln!("warning: not waiting for the final snapshot, which may need the worker that runs this command");
+        return Ok(ExitCode::SUCCESS);
+    }
     steering.await_final_snapshot(&client, began)
 }
