@@ -14,3 +14,5 @@ ledger are locked (`crates/cli/src/local_job.rs`).
 fails without the fix. Scenarios 108 and 213 pass.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, and found no fault. It ran no further case.

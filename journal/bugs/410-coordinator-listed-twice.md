@@ -13,3 +13,5 @@ out while another link to the same process is up and not quiet (`crates/agent/sr
 without the fix. Scenario 410 passes.
 
 **Cost.** One more round trip for each connection, with the greeting that 607 added.
+
+**Review.** An independent review read the change, and found no fault. It ran no further case.

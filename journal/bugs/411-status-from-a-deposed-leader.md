@@ -14,3 +14,5 @@ term is below one that a standby knows of.
 fails without the fix. Scenario 411 passes.
 
 **Cost.** A silent address delays a command by 1.5 s.
+
+**Review.** An independent review read the change, and found no fault. It ran no further case.

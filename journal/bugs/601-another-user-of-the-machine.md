@@ -18,3 +18,5 @@ token to operate the job. The read-only page of `--http` stays open to every use
 
 **A first attempt** read /proc/net/tcp whenever the query found no socket, which took 75 ms on a busy machine. A test of hosts
 that wake from a pause then failed in four runs of seven, and in none of six once the table was read only where the query never works.
+
+**Review.** An independent review read the change, and found no fault. It ran no further case.

@@ -14,3 +14,5 @@ without the fix. Scenario 602 passes.
 
 **Cost.** While one of its addresses is down, a host with a wrong token keeps trying and logs the refusals, where it
 used to exit.
+
+**Review.** An independent review read the change, and found no fault. It ran no further case.

@@ -15,3 +15,5 @@ wrong address answers, nothing can tell that it is wrong, since a command names 
 
 **Cost.** One more round trip. A silent address delays a command, or a new host's first connection, by 1.5 s. The
 protocol has a new greeting, `Identify`.
+
+**Review.** An independent review read the change, and found no fault. It ran no further case.

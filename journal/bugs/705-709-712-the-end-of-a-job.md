@@ -24,3 +24,7 @@ are expected to fail, show the first and the last.
 
 **Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
 called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.
+
+**Review.** An independent review had three members `break` after different steps. With `--min-workers 1` all hosts exited with 0.
+With `--min-workers 3` the two that were left waited for a replacement until their `timeout`, as they do after any other
+departure.
