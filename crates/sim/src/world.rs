@@ -123,7 +123,7 @@ pub struct World {
     pub storage: Storage,
     /// A worker steps aside only at the end of a step, which may be long after the fault that told it to.
     pub aside_until: Time,
-    /// The furthest step after which a worker has left in the middle of its loop.
+    /// The furthest step after which a worker has left in the middle of its loop, without a notice.
     pub left_loop_after: Option<instep_protocol::Step>,
     /// When a put that a store had failed last became its newest record. The store's fault lasts until then.
     pub late_record_at: Time,

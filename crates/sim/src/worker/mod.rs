@@ -337,7 +337,9 @@ impl Worker {
         if let Some(Whim::Leave) = then {
             self.machine.leave(process)?;
             world.count("workers that left in the middle of a loop");
-            world.left_loop_after = world.left_loop_after.max(Some(self.applied()));
+            if !self.user.noticed {
+                world.left_loop_after = world.left_loop_after.max(Some(self.applied()));
+            }
             self.in_loop = Loop::Last;
             self.begin_rest(world);
         } else if let Some(Whim::Aside(time)) = then {
