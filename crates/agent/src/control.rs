@@ -204,7 +204,7 @@ impl Control {
     fn forget(&mut self, serial: Serial) {
         if let Some(local) = self.locals.remove(&serial) {
             if local.status.has_changed_state() && self.restart_policy.is_some() {
-                self.machine.handle_changed_state();
+                self.machine.handle_changed_state(serial);
             }
             self.unproven.remove(&serial);
             self.machine.handle_gone(serial);

@@ -355,6 +355,8 @@ pub struct Roster {
     pub finished_by: Option<AttemptId>,
     /// The same for a worker that then closed the job, and had had no notice.
     pub closed_by: Option<AttemptId>,
+    /// A member of this step has just dropped out, with an error for changing the state after it.
+    pub changed_state_after: Option<Step>,
 }
 
 /// How a host's part in a snapshot is getting on. Any report may be repeated.

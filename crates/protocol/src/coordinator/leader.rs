@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::admission::{self, Admission};
+use super::changed_state::ChangedState;
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
 use super::durability::{Durability, Protection, Snapshots, lone_disk};
@@ -56,6 +57,7 @@ pub struct Leader {
     blocked_since: Option<Time>,
     inquest: Inquest,
     result_hashes: ResultHashes,
+    changed_state: ChangedState,
     /// What [`crate::record::Record::must_replay`] said after the last entry.
     must_replay: bool,
     pub replays: Replays,
@@ -88,6 +90,7 @@ impl Leader {
             inquest: Inquest::default(),
             liveness: Liveness::new(began, cx.now),
             result_hashes: ResultHashes::default(),
+            changed_state: ChangedState::default(),
             must_replay: cx.record.must_replay(),
             replays: Replays::default(),
             troubles: Troubles::default(),
@@ -135,6 +138,9 @@ impl Leader {
             ToLeader::Roster(roster) => {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 self.replays.handle_roster(host, &roster);
+                if let Some(step) = roster.changed_state_after {
+                    self.changed_state.handle_report(host, step);
+                }
                 peer.take_roster(cx.now, *roster);
             }
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
@@ -351,6 +357,9 @@ impl Leader {
         if cx.record.next_epoch >= cx.committed.epoch_limit {
             return None;
         }
+        if let Some(proposal) = self.changed_state.decide(cx) {
+            return Some(Body::Propose(proposal));
+        }
         if let Some(body) = self.conclude_attempt(cx) {
             return Some(body);
         }
@@ -395,7 +404,10 @@ impl Leader {
                 return Some(Body::Retry { cause: Cause::Settlement, proposal: Some(heal(cx, workers)) });
             }
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
-            Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
+            Some(Finding::Changed(workers)) => {
+                workers.iter().for_each(|worker| self.changed_state.handle_report(worker.host, cx.record.agreed));
+                return Some(Body::Propose(refuse_changes(cx, workers)));
+            }
             Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
             _ if !negotiation.is_voted() || self.result_hashes.awaits_spare(cx) => return None,
             _ => {}

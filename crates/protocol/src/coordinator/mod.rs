@@ -8,6 +8,7 @@ mod action;
 mod admission;
 mod advancing;
 mod broken_links;
+mod changed_state;
 mod context;
 mod culprits;
 mod decisions;

@@ -85,6 +85,8 @@ pub struct Host {
     first_slot: Option<u32>,
     /// When a worker last dropped out with an error that says that its loop changed the state.
     changed_state_at: Option<Time>,
+    /// The newest step at that time, if the worker had taken part in it.
+    changed_state_after: Option<Step>,
     leaving: bool,
     supply: Supply,
     result_hashes: ResultHashes,
@@ -131,6 +133,7 @@ impl Host {
             starting: 0,
             first_slot: None,
             changed_state_at: None,
+            changed_state_after: None,
             leaving: false,
             supply: Supply::default(),
             result_hashes: ResultHashes::default(),
@@ -299,7 +302,7 @@ impl Host {
                 self.cx.tell(serial, ToWorker::Drifted);
             }
             ToHost::StateChanged(serials) => {
-                self.handle_changed_state();
+                self.changed_state_at = Some(self.cx.now);
                 self.for_workers(&serials, Worker::heal);
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged));
             }

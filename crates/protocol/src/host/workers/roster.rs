@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use super::{SILENT, Worker};
-use crate::Serial;
 use crate::clock::ms;
 use crate::host::{Host, supply};
 use crate::membership::Member;
 use crate::message::{Rest, Roster};
+use crate::{Serial, WorkerId};
 
 /// How long workers that have caught up wait for their host's others, so that they join in one epoch.
 const GATHERING: Duration = ms(2_000);
@@ -24,8 +24,13 @@ impl Host {
 
     /// A worker is dropping out with an error that says that its loop changed the state. A spare has not run that part
     /// of the loop, and would train on without the change, so none is offered for a while.
-    pub fn handle_changed_state(&mut self) {
+    pub fn handle_changed_state(&mut self, serial: Serial) {
+        let (record, worker) = (&self.cx.record, WorkerId { host: self.cx.id(), serial });
+        let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
         self.changed_state_at = Some(self.cx.now);
+        if is_veteran {
+            self.changed_state_after = Some(record.agreed);
+        }
     }
 
     pub(super) fn roster(&mut self) -> Roster {
@@ -87,6 +92,7 @@ impl Host {
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,
             closed_by: self.closed_by,
+            changed_state_after: self.changed_state_after.filter(|_| is_held),
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self
