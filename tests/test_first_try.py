@@ -8,14 +8,14 @@ import instep
 from harness import log
 
 
-def train(rate, fails_in=None):
+def train(rate, fails_in=None, until=3):
     state = {"rate": rate, "sum": 0}
 
     def apply(update):
         state["sum"] += state["rate"]
 
     with instep.join(state, apply, batch=1) as job:
-        for step in job.steps(until=3):
+        for step in job.steps(until):
             if step.number == fails_in:
                 os._exit(1)
             step.commit()
@@ -30,6 +30,14 @@ def test_a_run_after_failed_first_tries_begins_with_its_own_state(cluster, kept)
         assert cluster.host(train, 2, {"rate": rate, "fails_in": 1}, **options).wait() != 0
     cluster.finish(cluster.host(train, 2, {"rate": 1}, **options))
     assert [end.sum for end in cluster.events("ended")] == [3, 3]
+
+
+@pytest.mark.parametrize("kept", ["dir", "store"])
+def test_a_run_that_has_finished_without_a_step_is_no_failed_try(cluster, kept):
+    options = {"dir": cluster.dir / "job"} if kept == "dir" else {"store": cluster.store(), "takeover_wait": 1}
+    cluster.finish(cluster.host(train, 1, {"rate": 10, "until": 0}, **options))
+    cluster.finish(cluster.host(train, 1, {"rate": 1}, **options))
+    assert [end.sum for end in cluster.events("ended")] == [0, 30]
 
 
 def test_a_run_that_has_committed_a_step_is_resumed(cluster):

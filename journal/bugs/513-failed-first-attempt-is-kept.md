@@ -14,3 +14,9 @@ may be the only one that had the pretrained weights, so its state is never dropp
 **Test.** `tests/test_first_try.py::test_a_run_after_failed_first_tries_begins_with_its_own_state`, which fails without the fix. Scenario 513 passes.
 
 **Cost.** The initial state is saved again. The job begins a new generation, so its epochs are numbered from the next million.
+
+**Review.** An independent review ran a job with `until=0`, as one does to put pretrained weights into a store, and then trained
+on it. With `--store` and a new directory the second run dropped those weights, since only the lost ledger said that the job had
+finished. Such a job now saves the hash of its result in one more commit record, and a record that has one is never dropped.
+`test_a_run_that_has_finished_without_a_step_is_no_failed_try` tests that. By reading, a rolled-back store loses no committed step
+while the ledger or the disk has a later record.

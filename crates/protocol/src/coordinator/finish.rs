@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::Context;
-use crate::DiskId;
+use crate::commit::ResultHash;
 use crate::message::{Rest, Roster};
 use crate::record::Record;
+use crate::{DiskId, Step};
 
 /// A job is finished by its last sample, or by a member whose loop has reached its end. Members that leave before that,
 /// by a notice, a `break` or `sys.exit`, leave the job to whoever comes next.
@@ -30,6 +31,16 @@ pub fn is_closed_by_a_worker(cx: &Context) -> bool {
     let record = &cx.record;
     let mut rosters = cx.fleet.awake(cx.now).map(|(_, roster)| roster);
     record.finished && !record.closed && rosters.any(|roster| roster.closed_by == Some(record.last_agreed))
+}
+
+/// What a job on one machine that has finished without a step has yet to save in its store. A run that finds only the
+/// store would otherwise take the state for that of a failed first try, and drop it.
+pub fn unsaved_initial_result(cx: &Context) -> Option<ResultHash> {
+    let record = &cx.record;
+    let has_finished_at_once = cx.config.embedded && record.finished && record.agreed == Step(0);
+    let is_unsaved = cx.committed.store.is_some() && cx.committed.result_hash.is_none();
+    let snapshot = cx.committed.snapshot.as_ref().filter(|_| has_finished_at_once && is_unsaved)?;
+    Some(ResultHash { attempt: record.last_agreed, hash: snapshot.state_hash })
 }
 
 /// Whether the members, which all rest, leave their loops early by their own choice, and the ledger has yet to say so.

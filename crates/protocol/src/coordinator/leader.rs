@@ -324,6 +324,7 @@ impl Leader {
             is_committing || finish::is_finished_without_members(cx) || finish::is_closed_by_a_worker(cx);
         // On one machine the leader exits with the host.
         let is_committing = is_committing || self.durability.is_snapshot_named_once();
+        let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
@@ -345,6 +346,9 @@ impl Leader {
             return Some(Body::Retry { cause: Cause::Dispute, proposal: None });
         }
         if let Some(hash) = self.result_hashes.decide(cx, self.is_saving_newest(cx)) {
+            self.durability.save_result_hash(hash);
+        }
+        if let Some(hash) = finish::unsaved_initial_result(cx) {
             self.durability.save_result_hash(hash);
         }
         if let Some(body) = self.durability.decide(cx, &self.snapshots) {

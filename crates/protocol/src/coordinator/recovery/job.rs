@@ -187,7 +187,8 @@ impl Recovery {
             cx.record.job == Some(commit.job) && self.answers.values().all(|it| it.job == Some(commit.job));
         let has_no_step = commit.state() == Some(Step(0))
             && self.sightings.of(commit.job).all(|sighting| sighting.record.step == Step(0));
-        was_created_alone && is_new_run && (is_stored || is_on_disk) && has_no_step && !cx.record.finished
+        let has_result = cx.record.finished || commit.result_hash.is_some();
+        was_created_alone && is_new_run && (is_stored || is_on_disk) && has_no_step && !has_result
     }
 
     /// A coordinator goes on only with the job's own store.
