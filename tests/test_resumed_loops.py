@@ -46,6 +46,5 @@ def test_the_first_loop_does_no_harm_by_replaying_steps_of_the_second(cluster, d
     assert crash_and_resume(cluster, difference=difference, dies_after=dies_after) == [15]
 
 
-@pytest.mark.xfail(reason="no saved hash can check the last step; see journal/bugs/110-*.md")
 def test_nor_by_replaying_the_only_step_of_a_third(cluster):
     assert crash_and_resume(cluster, difference="rate", dies_after=11, phases=(1, 1, 2)) == [20]

@@ -23,5 +23,4 @@ state is loaded again, and the loop ends as it used to. And if the log had just 
 saved hash, the first loop replayed it with the wrong settings, and the job finished with a wrong state. A loop now goes beyond
 its end only if the first step there can be checked. So a loop that ends one step short of a crashed job keeps that state, and the
 export warns that it lacks the last step. Three of the four cases of the first test in `tests/test_resumed_loops.py` failed
-before. One case is left, and is expected to fail there: an `apply` that depends on something outside the state, which the API
-forbids, and which changes only at a later loop, after whose very first step the host is killed.
+before. The same holds at the start of a third loop, since the end of each loop saves a snapshot.

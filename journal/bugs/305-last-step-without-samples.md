@@ -20,6 +20,5 @@ members than `--min-workers`. The agent's message that opens an attempt has a ne
 in the short last step, and a second run with more samples. Every member had samples, none was consumed twice, and all
 ended with the same finite weights.
 
-**Review.** An independent review ran three hosts of two workers without a store, with one or two samples left for the last step,
-under `advance` and `commit`, and with a host killed as it was offered that step, if it was. Every surviving worker finished with
-each sample counted once.
+**Review.** Another review ran three hosts of two workers without a store, with one or two samples left for the last step, under
+`advance` and `commit`, and with a host killed in that step or not. Every surviving worker finished with each sample counted once.

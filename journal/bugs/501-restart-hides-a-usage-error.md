@@ -1,9 +1,8 @@
 # 501: A restart hid the error for a loop that changed the state
 
-**Status:** partly fixed. The host that has the error stops. A worker on another host that never ran that part of the loop, such
-as a spare, can still go on without the change, and so can a run that is started again by hand.
-`test_a_spare_on_another_host_does_not_go_on_without_the_change` shows that, and is expected to fail. Closing it takes an entry in
-the ledger that stops the whole job, which has not been tried.
+**Status:** partly fixed. Every worker that is in the job at the time gets the error, or leaves. One that joins afterwards can still
+go on without the change, since it can't be told from one with a mended program.
+`test_a_spare_on_another_host_does_not_go_on_without_the_change` shows that with a late joiner, and is expected to fail.
 
 **How it showed.** A loop lowered the learning rate after `advance`, and got its `UsageError`. The worker was restarted, trained
 on without the change, and the run exited with 0.
@@ -21,3 +20,12 @@ the process has failed. `instep run` exits with 3, which the systemd unit in doc
 
 **Cost.** After this one error a worker is not restarted, and its host leaves the job. The agent hands each worker a third file
 when it attaches.
+
+**Review.** An independent review tried a parent that spawns two workers, and found that the error was hidden unless the newer one
+had it. It now counts in any worker of a launch (`tests/test_launcher_endings.py`). It also closed the case of a spare on another
+host, for the adapter's guard and for the hashes: a host's roster says that a member of the newest step has dropped out with this
+error, and once no member of that step is left, the leader gives the error to the workers of every other host
+(`coordinator/changed_state.rs`). If one is left and takes the next step, the job goes on. The first test of
+`tests/test_changed_state_spares.py` failed before. The roster has a new field. A job whose only member has its memory damaged
+between two steps now ends with this error, where a spare on another host used to take over. Stopping the job in the ledger would
+also keep later hosts out, but a mended program could then not be run without restarting the coordinators.
