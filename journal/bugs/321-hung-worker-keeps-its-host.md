@@ -22,5 +22,5 @@ or before `join` without a notice, can't be told from work and is still waited f
 **Review.** An independent review tried other ends and other places to hang, and found three faults, all now fixed. A hung worker
 still outlived a job that ended by `break`, and so did one that hung in `apply` while it replayed a step. And a sound worker was
 killed if the first step of a second loop outlasted its `timeout`, since the job counts as finished until that step is agreed. A
-step beyond the last is now spared unless the job is stopped or has no samples left. The first three tests of
+step beyond the last is now spared unless the job is stopped or has no samples left. The first two tests of
 `tests/test_launcher_endings.py` failed before.
