@@ -287,8 +287,9 @@ impl Cluster {
         let newest_attempt = self.leader().map_or(0, |leader| world.knowledge[leader.pid].newest_attempt);
         let is_ledger_behind = ledger.commit.id != newest.id || ledger.attempt.index < newest_attempt;
         // A sign of later steps counts for as long as the ledger has it, whether or not its disk is still there.
+        // But a leader can't excuse its own wait with a sign that no disk has given.
         let signs = ledger.later_pieces.iter().filter(|(job, _)| job.is_none() || **job == world.job);
-        let later_piece = signs.map(|(_, step)| *step).max();
+        let later_piece = signs.map(|(_, step)| *step).max().min(world.storage.last_piece_without_record);
         if is_recovering && later_piece > Some(ledger.agreed.max(newest.step).next()) {
             return false;
         }

@@ -143,6 +143,8 @@ pub struct Agent {
 
 impl Agent {
     pub fn start(world: &mut World, pid: Pid, machine: usize) -> Self {
+        let last_piece = world.storage.disks[machine].contents.last_piece_without_record(world.job);
+        world.storage.last_piece_without_record = world.storage.last_piece_without_record.max(last_piece);
         let disk = &world.storage.disks[machine];
         let id = HostId { disk: disk.id, boot: pid as u32 };
         let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };

@@ -38,6 +38,8 @@ pub struct Storage {
     pub stores: Vec<Store>,
     /// Pieces whose last copy on a disk a fault has taken, so that the job is not to blame for their absence.
     pub destroyed: FxHashSet<PieceKey>,
+    /// The newest of the job's pieces that any agent has found on a disk without a commit record.
+    pub last_piece_without_record: Option<instep_protocol::Step>,
 }
 
 impl Storage {
@@ -51,7 +53,7 @@ impl Storage {
             store.contents.has_folders = true;
         }
         let disks = (1..=machines as u32).map(Disk::new).collect();
-        Self { disks, unmounted: Vec::new(), stores, destroyed: FxHashSet::default() }
+        Self { disks, unmounted: Vec::new(), stores, destroyed: FxHashSet::default(), last_piece_without_record: None }
     }
 
     pub fn add_store(&mut self) -> StoreId {
