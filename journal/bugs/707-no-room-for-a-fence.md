@@ -16,3 +16,6 @@ hosts up. If eight terms in a row begin without room to put a filler back, the j
 **Test.** `crates/sim/tests/scripts/full_store.rs`, whose scripts fail without the fix. Scenario 707 passes.
 
 **Cost.** A new folder in the store, with 512 KiB as a rule, and eight times the size of a commit record if that is more.
+
+**Review.** An independent review read the fix, and found that `instep recover` said only "Nothing is lost" where `--accept-data-loss` would delete what was kept for
+absent hosts. Both reports now say so (`a_dry_run_says_that_unfinished_objects_would_be_deleted`). It found no fault in the fillers.

@@ -84,7 +84,8 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 }
 
 fn nothing_is_lost(cx: &Context) -> String {
-    format!("Nothing is lost: the job is at step {}, and its members have the state.", cx.committed.step)
+    let (step, deleted) = (cx.committed.step, retention::describe_accepted_loss(cx));
+    format!("Nothing is lost: the job is at step {step}, and its members have the state.{deleted}")
 }
 
 impl Coordinator {

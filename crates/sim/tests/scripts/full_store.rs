@@ -54,6 +54,22 @@ fn status_says_that_the_store_is_full_while_the_fence_is_refused() {
 }
 
 #[test]
+fn a_dry_run_says_that_unfinished_objects_would_be_deleted() {
+    with_a_store().play(|job| {
+        fill_with_an_uncommitted_snapshot(job);
+        job.lose_disk(2);
+        job.start_coordinator(0);
+        (0..2).for_each(|host| job.start_host(host));
+        job.run_until_waiting_for("`instep recover --accept-data-loss`");
+        job.run_for(secs(5));
+        let (answer, bytes) = (job.decide(DecisionKind::Recover, false), job.store().bytes());
+        assert!(format!("{answer:?}").contains("deletes what earlier leaders left unfinished"), "{answer:?}");
+        job.expect_throughout(secs(10), "the snapshot is kept", |job| job.store().bytes() + (1 << 20) > bytes);
+        job.settle();
+    });
+}
+
+#[test]
 fn an_operator_can_give_up_a_host_for_whose_sake_nothing_is_deleted() {
     with_a_store().play(|job| {
         fill_with_an_uncommitted_snapshot(job);

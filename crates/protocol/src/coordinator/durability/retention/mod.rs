@@ -60,6 +60,17 @@ pub fn handle_loss_accepted(cx: &mut Context) {
     cx.room.are_witnesses_given_up |= shortage(cx).is_some();
 }
 
+/// What that command deletes although nothing is lost, as the end of its report.
+pub fn describe_accepted_loss(cx: &Context) -> &'static str {
+    match shortage(cx) {
+        Some(_) => {
+            "\nThe store is short of room, so --accept-data-loss deletes what earlier leaders left unfinished. That gives up \
+             any later steps that only absent hosts know of."
+        }
+        None => "",
+    }
+}
+
 /// What the job waits for, if room is short.
 pub fn holdup(cx: &Context) -> Option<String> {
     shortage(cx).map(|shortage| shortage.describe(Demand::of(cx)))
