@@ -21,3 +21,8 @@ beginning, the command is refused and says to copy the store by hand, after whic
 the fix, and a unit test of each limit in `store_calls.rs`. Scenario 210 passes.
 
 **Cost.** Leaving a store that gives errors or hangs takes 10 s longer, and so does its dry run.
+
+**Review.** An independent review tried a full store that is slow, a disk with older steps, and errors during a long copy, and found three ways in which the
+command still gave up a store that had every step. A full store whose reads took 2 s passed for unreadable. The refusal applied only if no step at all was
+left, so one returning host with an old snapshot cost ten steps. And one error of a copy that had run for more than 10 s counted as 10 s of errors. All
+three are fixed, and the refusal now says how to leave a store that itself lacks steps. The tests are in `crates/sim/tests/scripts/leaving_a_store.rs` and `store_calls.rs`.

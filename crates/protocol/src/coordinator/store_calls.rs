@@ -1,6 +1,7 @@
 //! The coordinator's requests to a store. Each is repeated until it has a definite answer, or the role changes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use super::action::{Action, StoreAnswer, StoreRequest};
@@ -19,6 +20,15 @@ const LONE_ERRORS: u32 = 2;
 /// A store that asks to slow down is working, so it gets this long before an operator may give it up.
 const LONGEST_SLOW_DOWN: Duration = ms(60_000);
 
+/// How long a request may fail in this way before an operator may give its store up.
+fn longest_failure(kind: FailureKind) -> Duration {
+    match kind {
+        FailureKind::NoStore => SLOW,
+        FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion | FailureKind::Full => STALL,
+        FailureKind::SlowDown => LONGEST_SLOW_DOWN,
+    }
+}
+
 #[derive(Clone, Debug)]
 struct Call {
     url: String,
@@ -34,6 +44,8 @@ struct Call {
     /// When it last failed, and how often it has failed although the store had answered another request since then.
     failed: Option<Time>,
     lone_errors: u32,
+    /// The first and the last of its latest errors. A try that went on for long before it failed begins them anew.
+    errors: Option<RangeInclusive<Time>>,
 }
 
 impl Call {
@@ -46,15 +58,27 @@ impl Call {
 
     /// Whether it has failed or been silent for so long that the store may be gone for good.
     fn is_hopeless(&self, now: Time) -> bool {
-        let age = now.saturating_sub(self.since);
-        match self.failure.as_ref().map(|(failure, _)| failure.kind) {
+        match &self.failure {
             None => now.saturating_sub(self.heard) > STALL,
-            Some(FailureKind::NoStore) => age > SLOW,
-            Some(FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion | FailureKind::Full) => {
-                age > STALL
-            }
-            Some(FailureKind::SlowDown) => age > LONGEST_SLOW_DOWN,
+            Some((failure, _)) => now.saturating_sub(self.since) > longest_failure(failure.kind),
         }
+    }
+
+    /// The same for a copy. Its age says nothing, since it may have moved bytes for minutes before one error, or after it.
+    fn is_hopeless_copy(&self, now: Time) -> bool {
+        let keeps_failing = self.failure.as_ref().zip(self.errors.as_ref()).is_some_and(|((failure, _), errors)| {
+            *errors.end() > *errors.start() + longest_failure(failure.kind) && now <= *errors.end() + STALL
+        });
+        keeps_failing || now.saturating_sub(self.heard) > STALL
+    }
+
+    fn note_error(&mut self, now: Time, kind: FailureKind) {
+        let earlier = self.errors.take().filter(|errors| kind == FailureKind::Stalled || now <= *errors.end() + STALL);
+        self.errors = Some(earlier.map_or(now, |errors| *errors.start())..=now);
+    }
+
+    fn failure_kind(&self) -> Option<FailureKind> {
+        self.failure.as_ref().map(|(failure, _)| failure.kind)
     }
 
     /// A large object may rightly take long to read.
@@ -135,6 +159,7 @@ impl StoreCalls {
                 slow_downs: 0,
                 failed: None,
                 lone_errors: 0,
+                errors: None,
             },
         );
         Action::Store { id: self.next_id, url: url.into(), request }
@@ -152,6 +177,9 @@ impl StoreCalls {
             self.handle_heard(now, &url);
         }
         let call = self.calls.get_mut(&id)?;
+        if let Some(kind) = failure {
+            call.note_error(now, kind);
+        }
         call.slow_downs += u32::from(failure == Some(FailureKind::SlowDown));
         if failure.is_some_and(|kind| kind != FailureKind::SlowDown) {
             call.lone_errors += u32::from(call.failed.replace(now).is_some_and(|last| call.heard > last));
@@ -238,15 +266,18 @@ impl StoreCalls {
     pub fn is_lost(&self, now: Time, url: &str) -> bool {
         let is_copy = |call: &&Call| matches!(&call.request, StoreRequest::CopyObject { from, .. } if from == url);
         self.calls.values().any(|call| call.url == url && call.is_hopeless(now))
-            && self.calls.values().filter(is_copy).all(|copy| copy.is_hopeless(now))
+            && self.calls.values().filter(is_copy).all(|copy| copy.is_hopeless_copy(now))
     }
 
     /// Whether the store is there and answers reads and listings, as one that is full or read-only does.
     pub fn do_only_writes_fail(&self, now: Time) -> bool {
+        // A read that is slow shows nothing, unless the store has fallen silent.
+        let is_unanswered = |call: &Call| matches!(call.failure_kind(), None | Some(FailureKind::Stalled));
+        let is_silent = self.calls.values().any(|call| is_unanswered(call) && call.is_hopeless(now));
         self.calls.values().all(|call| match &call.request {
-            _ if call.failure.as_ref().is_some_and(|(failure, _)| failure.kind == FailureKind::NoStore) => false,
+            _ if call.failure_kind() == Some(FailureKind::NoStore) => false,
             StoreRequest::ListObjects | StoreRequest::ListRecords | StoreRequest::GetRecord(_) => {
-                now.saturating_sub(call.since) <= SLOW
+                now.saturating_sub(call.since) <= SLOW || !(is_silent || call.is_failing(now))
             }
             _ => true,
         })
@@ -306,6 +337,25 @@ mod tests {
             calls.handle_heard(last_bytes, "s3://new");
             assert!(!calls.is_lost(last_bytes + STALL, "s3://bucket"));
             assert!(calls.is_lost(last_bytes + STALL + ms(1), "s3://bucket"));
+        }
+    }
+
+    #[test]
+    fn one_error_of_a_long_copy_does_not_lose_the_store_but_errors_that_last_do() {
+        for (kind, seconds) in [(FailureKind::Other, 10), (FailureKind::SlowDown, 60)] {
+            let (mut calls, second) = (StoreCalls::default(), ms(1_000));
+            // The copy fills the line, so this listing gets no answer.
+            begin(&mut calls, Time::ZERO);
+            let copy = StoreRequest::CopyObject { from: "s3://bucket".into(), object: Default::default() };
+            calls.start(Time::ZERO, "s3://new", copy, OnFailure::Retry);
+            let id = calls.last_id();
+            for at in 1..=300 + seconds + 1 {
+                calls.handle_heard(second * at, "s3://new");
+                if at % 100 == 0 || at > 300 {
+                    calls.handle(second * at, id, StoreAnswer::Failed(Failure::new(kind, "")));
+                }
+                assert_eq!(calls.is_lost(second * at, "s3://bucket"), at > 300 + seconds, "{kind:?} at {at} s");
+            }
         }
     }
 

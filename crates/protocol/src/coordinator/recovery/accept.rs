@@ -4,7 +4,7 @@
 //! | the command | the leader |
 //! | --- | --- |
 //! | would lose steps that an unreadable object or a hung disk may hold | fails it |
-//! | would start again from the beginning, although the store that it leaves can be read | fails it |
+//! | would lose steps, although the store that it leaves can be read | fails it |
 //! | is a dry run | puts its forecast in the ledger, and answers with it |
 //! | accepts a loss beyond the ledger's forecast, or beyond its own bound | fails it |
 //! | has no bound for this job | announces the loss, and waits for the command to come back with one |
@@ -69,9 +69,10 @@ impl Recovery {
             return self.end(cx, id, Answer::Refused(format!("nothing has been given up, since {why}")));
         }
         let leaves_store = cx.decisions.gives_up_store() && chosen.store != store.map(store_name);
-        if leaves_store && cx.decisions.was_store_readable && loss.kept.is_none() && loss.had > Some(Step(0)) {
+        if leaves_store && cx.decisions.was_store_readable && loss.kept < loss.had && loss.had > Some(Step(0)) {
             let why = "nothing has been given up, since the old store takes no writes and can still be read\nhint: copy all \
-                       of it to a new store, and run this command with that one's URL";
+                       of it to a new store, and run this command with that one's URL. If the old store lacks those \
+                       steps too, start the coordinators with the copy's URL first";
             return self.end(cx, id, Answer::Refused(why.into()));
         }
         let is_new_generation = !loss.is_nothing() || salvaged.record != *chosen;
