@@ -17,3 +17,6 @@ those that wait could not take part in the snapshot. The forecast counts a worke
 `crates/sim/tests/scripts/lost_store.rs`, which fails without the fix. Scenario 204 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried, in the simulator, two restarts of the leader before the new snapshot, with `advance`, `commit` and both, and
+the members kept their state. It then paused every member in that window, and found that [they dropped it](paused-members-drop-the-only-state.md).

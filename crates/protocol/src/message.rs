@@ -294,6 +294,8 @@ pub struct Heartbeat {
     pub misses_leader: bool,
     /// The host has the results of this step, and of all uncommitted ones before it.
     pub holds: Option<AttemptId>,
+    /// The newest step in the state of one of its workers.
+    pub applied: Option<Step>,
     /// The bytes that it has saved and fetched so far.
     pub moved: Moved,
     /// How far it has got with its writes to the store, or without one to its disk, if any is unfinished.

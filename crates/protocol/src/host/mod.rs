@@ -620,6 +620,7 @@ impl Host {
             reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),
             holds: self.supply.newest_held(self.cx.committed.step),
+            applied: self.workers.values().filter_map(Worker::applied).max(),
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,

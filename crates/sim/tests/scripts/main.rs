@@ -14,6 +14,7 @@ mod later_pieces;
 mod learners;
 mod limits;
 mod links;
+mod leaving_a_store;
 mod lone_disk;
 mod lost_data;
 mod lost_records;

@@ -345,6 +345,7 @@ impl Durability {
         self.stranded_since = stranded.map(|_| self.stranded_since.unwrap_or(cx.now));
         if let Some((step, since)) = stranded.zip(self.stranded_since)
             && has_others
+            && !may_be_last_copy(cx)
             && cx.since(since) >= STRANDED
             && cx.now >= REDIAL
         {
@@ -464,6 +465,15 @@ impl Durability {
         };
         Some(reason)
     }
+}
+
+/// Whether absent workers that have applied agreed steps may have the only copy of the committed ones. They would drop it if
+/// those steps were given up. Nothing is gained by that until a worker that is here has the committed state.
+fn may_be_last_copy(cx: &Context) -> bool {
+    let commit = &cx.record.commit;
+    (commit.releases_before().is_none() || !cx.store_health.damaged.is_empty())
+        && cx.record.pending.iter().any(|step| step.finishes.advance)
+        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(commit.step))
 }
 
 #[cfg(test)]

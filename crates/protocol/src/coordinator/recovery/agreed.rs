@@ -2,7 +2,8 @@
 //!
 //! These are the only waits of recovery that a timer ends, and they can cost only steps that were never committed.
 //! While no host at all has answered, no timer ends the wait. An operator's command does, and the term then begins with
-//! the agreed steps, in the state of a running leader that has lost all its hosts.
+//! the agreed steps, in the state of a running leader that has lost all its hosts. It also begins with them while absent
+//! workers may have the only copy of the committed state.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,13 @@ impl Recovery {
     /// The agreed steps after `commit` that the hosts can still save.
     pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
         let Some(known) = self.known_state(cx, commit) else { return Vec::new() };
+        if self.may_absent_workers_have_last_copy(cx, known, commit) {
+            let mut steps = resume::savable_steps(known, commit, |_| true);
+            resume::drop_unapplied(&mut steps);
+            if !steps.is_empty() {
+                return steps;
+            }
+        }
         if !self.is_asked_to_begin_alone(cx) {
             return resume::savable_steps(known, commit, |attempt| !self.holders(attempt).is_empty());
         }
@@ -63,6 +71,16 @@ impl Recovery {
         let mut steps = resume::savable_steps(known, commit, |_| true);
         steps.truncate(steps.iter().take_while(|step| !step.finishes.commit).count());
         steps
+    }
+
+    /// Until a change of the store or a loss is followed by a snapshot, only workers may have the state. Those that have
+    /// applied agreed steps would drop it if the term began without those steps.
+    fn may_absent_workers_have_last_copy(&self, cx: &Context, known: &Record, commit: &CommitRecord) -> bool {
+        let members = known.membership.crews.iter().map(|crew| crew.host.id.disk);
+        let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
+        commit.releases_before().is_none()
+            && self.answers.values().all(|answer| answer.applied < Some(commit.step))
+            && !members.chain(other_holders(&cx.record, Some(known), commit)).all(is_back)
     }
 
     /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but

@@ -1,0 +1,249 @@
+//! Leaving a store, with one more thing going wrong: a slow line, a restart, or a pause.
+
+use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, Command, DecisionKind};
+use instep_sim::script::{Hold, Node, Ongoing, Request, Route, Script, Setup, StoreContents, ms, secs};
+
+fn with_a_store() -> Setup {
+    Setup { store: true, ..Setup::default() }
+}
+
+/// The store is emptied while steps are agreed and not committed. Only the members have the state afterwards.
+fn lose_everything_saved(job: &mut Script, hosts: usize) {
+    job.run_steps(3);
+    let records =
+        job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+    job.run_until("a step is agreed and not committed", |job| {
+        job.is_holding(records) && !job.ledger().pending.is_empty()
+    });
+    job.run_for(secs(1));
+    (0..hosts).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+    job.damage_store(|store| *store = StoreContents::default());
+    job.release(records);
+    job.run_until_waiting_for("instep store");
+}
+
+fn hold_puts(job: &mut Script) -> Hold {
+    job.hold(|request| matches!(request, Request::Put { .. }))
+}
+
+#[test]
+fn members_keep_their_state_when_the_leader_restarts_before_the_new_store_has_a_snapshot() {
+    for (finish, mixes_finishes) in [(Finish::Advance, false), (Finish::Commit, false), (Finish::Advance, true)] {
+        for coordinators in [1, 2] {
+            Setup { hosts: 4, coordinators, finish, mixes_finishes, ..with_a_store() }.play(|job| {
+                lose_everything_saved(job, 4);
+                let (committed, url) = (job.ledger().commit.step, job.store_id().url());
+                let puts = hold_puts(job);
+                assert!(matches!(job.decide(DecisionKind::Store(Some(url)), true), Answer::Done(_)));
+                for _ in 0..2 {
+                    job.run_for(secs(2));
+                    let leader = job.leader().unwrap();
+                    job.kill_coordinator(leader);
+                    job.start_coordinator(leader);
+                    job.run_for(secs(2));
+                }
+                job.release(puts);
+                job.run_until_committed(committed.0 + 20);
+                job.settle();
+            });
+        }
+    }
+}
+
+#[test]
+fn members_that_have_the_only_state_keep_it_through_a_pause() {
+    for is_leader_restarted in [false, true] {
+        two_members_and_a_newcomer().play(|job| {
+            lose_everything_saved(job, 2);
+            let (committed, url) = (job.ledger().commit.step, job.store_id().url());
+            let puts = hold_puts(job);
+            assert!(matches!(job.decide(DecisionKind::Store(Some(url)), true), Answer::Done(_)));
+            let pauses = [0, 1].map(|host| job.pause_host(host));
+            job.discard(puts);
+            job.start_host(2);
+            if is_leader_restarted {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(30));
+            pauses.into_iter().for_each(|pause| job.end(pause));
+            job.run_until_committed(committed.0 + 20);
+            job.settle();
+        });
+    }
+}
+
+/// The store loses its objects while steps are agreed and not committed, and the members' hosts then fall silent.
+fn lose_objects_and_pause_members(job: &mut Script, are_caches_lost: bool) -> [Ongoing; 2] {
+    job.run_steps(3);
+    let puts = hold_puts(job);
+    job.run_until("steps are only agreed", |job| job.ledger().pending.len() >= 4);
+    for host in (0..2).filter(|_| are_caches_lost) {
+        job.damage_disk(host, |disk| disk.pieces.clear());
+    }
+    job.damage_store(|store| store.objects.clear());
+    job.run_until("the loss is noticed", |job| !job.status().stored);
+    let pauses = [0, 1].map(|host| job.pause_host(host));
+    job.discard(puts);
+    pauses
+}
+
+fn two_members_and_a_newcomer() -> Setup {
+    Setup { hosts: 2, late_hosts: 1, finish: Finish::Advance, ..with_a_store() }
+}
+
+#[test]
+fn so_they_do_when_the_store_has_only_lost_its_objects() {
+    two_members_and_a_newcomer().play(|job| {
+        let pauses = lose_objects_and_pause_members(job, true);
+        job.start_host(2);
+        job.run_for(secs(30));
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.run_steps(20);
+        job.settle();
+    });
+}
+
+/// An open bug: a starting leader doesn't know that the store has lost objects, so it gives the agreed steps up.
+#[test]
+#[should_panic(expected = "If it is gone, run `instep recover`")]
+fn so_they_do_when_the_leader_restarts_as_well() {
+    two_members_and_a_newcomer().play(|job| {
+        let pauses = lose_objects_and_pause_members(job, true);
+        job.start_host(2);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(30));
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.run_steps(20);
+    });
+}
+
+#[test]
+fn agreed_steps_are_given_up_once_another_worker_has_the_committed_state() {
+    Setup { hosts: 2, finish: Finish::Advance, ..with_a_store() }.play(|job| {
+        lose_objects_and_pause_members(job, false);
+        let committed = job.ledger().commit.step;
+        (0..2).for_each(|host| job.kill_host(host));
+        job.start_all();
+        job.run_until("the job goes on", |job| job.ledger().commit.step.0 > committed.0 + 20);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_store_that_can_still_be_read_is_not_given_up_for_older_steps_on_a_disk() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        job.kill_host(2);
+        job.run_steps(10);
+        (0..2).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(3));
+        let (committed, empty) = (job.committed(), job.new_store());
+        job.limit_store(0, false);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.start_host(2);
+        job.run_for(secs(20));
+        let answer = job.decide(DecisionKind::Store(Some(empty.url())), true);
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("can still be read")), "{answer:?}");
+        let copy = job.clone_store();
+        let answer = job.decide(DecisionKind::Store(Some(copy.url())), true);
+        assert!(matches!(answer, Answer::Done(_)) && job.ledger().commit.step.0 >= committed, "{answer:?}");
+        job.settle();
+    });
+}
+
+#[test]
+fn a_full_store_that_is_slow_to_answer_is_not_given_up_for_an_empty_one() {
+    for is_leader_starting in [false, true] {
+        Setup { timings: 8, ..with_a_store() }.play(|job| {
+            job.run_steps(5);
+            (0..3).for_each(|host| job.lose_disk(host));
+            job.run_for(secs(3));
+            let empty = job.new_store();
+            job.limit_store(0, false);
+            job.make_line_thin(Route::Store, 1 << 30, secs(2));
+            if is_leader_starting {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(30));
+            let answer = job.decide(DecisionKind::Store(Some(empty.url())), true);
+            assert!(job.ledger().commit.step.0 >= 5, "{answer:?}");
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_a_damaged_store_is_taken_once_the_coordinator_is_started_with_it() {
+    with_a_store().play(|job| {
+        job.run_steps(5);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.damage_store(|store| store.objects.clear());
+        job.limit_store(0, false);
+        job.start_coordinator(0);
+        job.run_for(secs(20));
+        let copy = job.clone_store();
+        let answer = job.decide(DecisionKind::Store(Some(copy.url())), true);
+        assert!(matches!(&answer, Answer::Refused(why) if why.contains("with the copy's URL first")), "{answer:?}");
+        job.kill_coordinator(0);
+        job.set_store_flag(Some(copy));
+        job.start_coordinator(0);
+        let answer = job.decide(DecisionKind::Store(Some(copy.url())), true);
+        assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
+        job.settle();
+    });
+}
+
+#[test]
+fn a_stop_without_hosts_outlasts_a_handover_and_their_return() {
+    Setup { coordinators: 2, finish: Finish::Advance, ..with_a_store() }.play(|job| {
+        job.run_steps(3);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_until("steps are only agreed", |job| job.ledger().pending.len() >= 4);
+        let first = job.leader().unwrap();
+        job.kill_coordinator(first);
+        let cut =
+            job.cut(&[Node::Coordinator(0), Node::Coordinator(1)], &[Node::Host(0), Node::Host(1), Node::Host(2)]);
+        job.release(puts);
+        job.run_until_waiting_for("is agreed and may yet be saved");
+        job.start_coordinator(first);
+        let agreed = job.ledger().agreed;
+        for _ in 0..50 {
+            if !job.ledger().stopped && job.leader().is_some() {
+                job.command(Command::Stop);
+                job.run_for(ms(200));
+            }
+        }
+        job.expect_throughout(secs(40), "the job is stopped", |job| job.ledger().stopped);
+        job.end(cut);
+        job.expect_throughout(secs(10), "no step is taken", |job| job.ledger().agreed <= agreed);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_fence_that_has_never_been_read_is_replaced() {
+    with_a_store().play(|job| {
+        job.run_steps(3);
+        job.black_out();
+        let term = job.ledger().term;
+        job.start_coordinator(0);
+        job.run_until("a term has begun", |job| job.ledger().commit.id.term > term);
+        let (term, fence) = (job.ledger().term, job.ledger().commit.lineage.current().sequence);
+        let is_fence = move |request: Request| {
+            matches!(request, Request::StoreAnswer { answer: StoreAnswer::Record(it), .. } if it.id.sequence == fence)
+        };
+        for _ in 0..10 {
+            let read = job.hold(is_fence);
+            job.run_at_most(secs(3), |job| job.is_holding(read));
+            job.fail_answers(read);
+        }
+        assert!(job.ledger().term > term, "{:?} {fence}", job.ledger().commit.id);
+        job.settle();
+    });
+}
