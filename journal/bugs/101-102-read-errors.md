@@ -16,3 +16,5 @@ error there brought the previous record back.
 **Test.** The four tests of `crates/storage/tests/storage/read_errors.rs`, which fail without the fix. Scenarios 101 and 102 pass.
 
 **Cost.** A file with a lasting bad sector stays until an operator deletes it, and is read again for at most a twentieth of the time.
+
+**Review.** An independent review read the scan, the index and the slots, and found no way to free a file that has not been read in full.

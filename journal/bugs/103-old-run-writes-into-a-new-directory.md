@@ -13,3 +13,5 @@ directory was renamed goes on there. One whose directory was deleted has a faile
 **Test.** The first two tests of `crates/storage/tests/storage/ownership.rs`, which fail without the fix. Scenario 103 passes.
 
 **Cost.** A host whose directory is deleted and created again must be restarted before it saves anything.
+
+**Review.** An independent review read `LockedDir` and its uses in a host's disk, and found nothing there that is still written by path.

@@ -18,3 +18,5 @@ recorded one, which learners and exports may hold, are left to the trim.
 `crates/storage`, which fail without the fix. Unit tests cover what must be kept. Scenarios 104, 105, 311 and 708 pass.
 
 **Cost.** A field in the heartbeat, and a new message. A snapshot begins a new file, which is usually one that was let go.
+
+**Review.** An independent review read the fix, looking for a snapshot that is deleted although a record in flight, a reserve, a learner or a later leader needs it, and found none.

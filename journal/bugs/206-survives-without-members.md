@@ -20,3 +20,5 @@ counts now.
 in `crates/sim/tests/scripts/lost_store.rs`, which fail without the fix. Scenario 206 passes.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix, and checked that a listing which fails changes what `status` says and holds no commit back.

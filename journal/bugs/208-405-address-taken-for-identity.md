@@ -16,3 +16,5 @@ not seen that take effect, it waits 3 s more, so that a standby which has seen i
 Scenarios 208 and 405 pass.
 
 **Cost.** On etcd, a restarted coordinator takes office about 0.6 s later, and 3.6 s later if it resumes a stopped job.
+
+**Review.** An independent review read the fix, with a claim that fails and a ledger that is restored in mind, and found no fault.

@@ -15,3 +15,6 @@ them and nobody reloads. Only a step that a member ended with `commit`, and thos
 **Test.** `crates/sim/tests/scripts/without_hosts.rs`, whose scripts fail without the fix. Scenario 214 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried, in the simulator, `stop` without hosts beside a standby, 40 s in which the office could change hands, and the hosts' return.
+The job stayed stopped, and took no step.

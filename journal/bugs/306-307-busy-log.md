@@ -18,3 +18,7 @@ begins a new file after each trim, since its open file kept up to 16 old steps.
 
 **Cost.** A job whose disks are always busy takes its steps at half the speed while a snapshot is saved, and learners' reads compete with its log. On
 a tight disk snapshots come more often, and steps wait for them. A field in the heartbeat.
+
+**Review.** An independent review made the simulator's leader believe that the disks never have room for a further step, and the seeds of `seeds.rs` still
+passed, so it found no deadlock between steps and snapshots. The scripts showed one more cost: on a tight disk, steps also wait while the snapshot waits for
+a spare that can't copy it. `status` then names that spare or the lack of room.

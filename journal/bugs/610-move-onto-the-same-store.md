@@ -15,3 +15,5 @@ is an earlier closing record.
 fails without the fix. Scenario 610 passes.
 
 **Cost.** A copy of the present store that was made by hand is refused as a target too, since its records are the same.
+
+**Review.** An independent review read the rule against another name for the store right after a loss, and against a store that was given up, and found no fault.

@@ -19,3 +19,5 @@ appends the sign to the ledger (`Record::later_pieces`), where it stays until a 
 **Cost.** A new entry and a new field in the ledger, and new names on the disks. Stopping the host no longer ends the wait. A blackout that destroys
 both copies of the commit record on k disks, or on the only one, now waits as if those disks were empty. `instep recover --accept-data-loss`
 ends either wait, and gives up no step if the ledger was sound.
+
+**Review.** An independent review read the fix and found no fault in it. It [tightened the simulator's oracle](../second-readings-storage.md), which believed any sign in the ledger.

@@ -16,3 +16,5 @@ begin.
 fails without the fix. Scenario 713 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried, in the simulator, a fence that gives errors from the start of its term, with no host running. It was replaced too.

@@ -16,3 +16,6 @@ A directory is refused before anything in it is opened. An embedded ledger of a 
 was tried by hand.
 
 **Cost.** A job that 17b4704 saved can't be resumed by this version. It must be finished or exported with the old one. The file `job-ID` is gone.
+
+**Review.** An independent review read the refusal, and the decoding of saved commit records, ledger items and states, which now refuses bytes that are left over. Each is
+given its exact bytes, so the padding of a slot does no harm.
