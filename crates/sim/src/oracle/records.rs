@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use instep_protocol::commit::{CommitRecord, Quorums, RecordId, Witnesses};
 use instep_protocol::lineage::Ballot;
-use instep_protocol::record::Record;
+use instep_protocol::record::{Dispute, Record};
 use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -122,7 +122,10 @@ impl Records {
             if !has_hash && state.membership.workers().all(|worker| state.newcomers.contains(&worker)) {
                 self.unknown_results.insert(state.last_agreed);
             }
-            if state.must_replay() {
+            // Not `Record::must_replay`, or a mistake in that would be its own excuse.
+            let veterans = state.membership.workers().filter(|worker| !state.newcomers.contains(worker)).count();
+            let has_nobody_to_ask = matches!((state.dispute, veterans), (Dispute::Open, 0 | 1) | (Dispute::Settled, 0));
+            if !has_hash && has_nobody_to_ask {
                 self.undecided_results.insert(state.last_agreed);
             }
         }

@@ -111,7 +111,7 @@ pub struct User {
     epochs: Option<RangeInclusive<Epoch>>,
     /// The attempts that it has set out to give up since it last took part in a step.
     given_up: u32,
-    /// It has been told to load the state again since it last took part in a step.
+    /// It has been told to load the state again since it last loaded one or took part in a step.
     is_called_drifted: bool,
     pub noticed: bool,
     /// If it leaves its loop, it does so with other weights in one block of its state.
@@ -319,7 +319,7 @@ impl Worker {
         let polled = if is_last { self.machine.poll_last_flush(process)? } else { self.machine.poll_flush(process)? };
         let Poll::Ready(is_whole) = polled else {
             // Nothing can prove the only copy of the state, so `close` ends with its `timeout`.
-            if failed_snapshots >= 5 {
+            if is_last && failed_snapshots >= 5 {
                 world.count("workers that timed out with a state that nothing could prove");
                 self.exit = Some(true);
             }

@@ -186,7 +186,7 @@ impl Process for Simulated<'_> {
         if std::mem::take(&mut user.misreplayed) {
             world.count("wrong replays loaded anew");
         }
-        user.state = State::parse(&snapshot.image);
+        (user.state, user.is_called_drifted) = (State::parse(&snapshot.image), false);
         let judged = world.oracle.worker_loads(world.now, *id, snapshot.step, &user.state, was_sound, &world.storage);
         world.check(judged);
         user.note_load(world);

@@ -333,19 +333,41 @@ fn a_borrowed_state_is_not_taken_on_trust_because_a_host_with_copies_has_left_fi
     });
 }
 
+/// Notes the id of every snapshot that is ordered from now on.
+fn watch_orders(job: &mut Script) -> Rc<RefCell<BTreeSet<u64>>> {
+    let ordered = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = ordered.clone();
+    job.hold(move |request| {
+        if let Request::ToHost { message: ToHost::Order(order), .. } = request {
+            seen.borrow_mut().insert(order.snapshot);
+        }
+        false
+    });
+    ordered
+}
+
 #[test]
 fn a_large_state_is_copied_once_at_a_break_and_proved() {
     Setup { state_bytes: LARGE, ..Setup::default() }.play(|job| {
-        let ordered = Rc::new(RefCell::new(BTreeSet::new()));
-        let seen = ordered.clone();
-        job.hold(move |request| {
-            if let Request::ToHost { message: ToHost::Order(order), .. } = request {
-                seen.borrow_mut().insert(order.snapshot);
-            }
-            false
-        });
+        let ordered = watch_orders(job);
         let last = leave_together(job, 3, Script::make_leave);
         assert_eq!((job.snapshot(), ordered.borrow().len()), (Some(last), 1));
+    });
+}
+
+#[test]
+fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
+    Setup { hosts: 4, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.run_for(ms(10));
+        let (ordered, agreed) = (watch_orders(job), job.ledger().agreed);
+        // The others are lost with their hashes of the result, so only half of it has one.
+        job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
+        job.make_leave(0, 0);
+        job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
+        (1..4).for_each(|host| job.kill_host(host));
+        job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
+        assert_eq!((job.snapshot(), ordered.borrow().len()), (Some(0), 1));
     });
 }
 
