@@ -298,8 +298,8 @@ impl Oracle {
         self.records.has_unknown_result(attempt) && self.history(worker).unknown_results.insert(attempt)
     }
 
-    /// Whether a state that the worker has computed itself was disputed, and some `apply` had indeed gone wrong by then.
-    /// The load replaces that state by a replayed one, so this excuses only one.
+    /// Whether this result was disputed, and some `apply` had indeed gone wrong by then. That excuses one load of a worker
+    /// that has computed the step, and one of a spare if no such worker is a member any more.
     fn is_disputed(&self, had: Position) -> bool {
         self.records.has_undecided_result(had.attempt) && self.wrongly_applied.iter().any(|step| *step <= had.step)
     }
@@ -328,7 +328,7 @@ impl Oracle {
             let has_cause = is_unchecked
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
-                || (took_part && self.is_disputed(had));
+                || (self.is_disputed(had) && (took_part || self.take_unknown_result(worker, had.attempt)));
             demand!(
                 has_cause,
                 Progress as NeedlessReload,
