@@ -13,3 +13,5 @@ that member had, until a step has consumed them. A new leader does not know of t
 fix. Scenario 308 passes.
 
 **Cost.** If the next holder of those samples hangs in that very step, the others wait four times as long for it.
+
+**Review.** An independent review read the rule and ran its script, and found nothing.

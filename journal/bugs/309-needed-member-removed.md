@@ -13,3 +13,7 @@ step was taken until the workers' `timeout`.
 Scenario 309 passes.
 
 **Cost.** None.
+
+**Review.** An independent review hung a needed member in the simulator. A new host replaced it, also after the snapshot was lost. But after `instep stop` it stayed
+for ever, and the last snapshot waited for its hash, since only a running step finds a member late. Now a member that is still in its loop is removed once the others
+have waited for it for 10 s, or three typical steps or `--patience` if that is longer (`a_hung_member_that_the_job_needed_does_not_keep_a_stop_from_its_last_snapshot`).

@@ -18,3 +18,5 @@ from when it was last seen waiting.
 Scenario 312 passes.
 
 **Cost.** A worker that is always slow costs the others one more slow step at each return.
+
+**Review.** An independent review tried a state of 15.8 GB in the simulator, and found that a newcomer was [removed for the time that it hashes](newcomer-late-for-its-hashes.md).

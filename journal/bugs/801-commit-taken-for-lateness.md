@@ -12,3 +12,5 @@
 without the fix. Scenario 801 passes.
 
 **Cost.** None.
+
+**Review.** An independent review read the rule and ran its script, and found nothing.

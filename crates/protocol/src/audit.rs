@@ -49,15 +49,13 @@ impl Duty {
         let members = veterans(record).count() as u32;
         let mut shares = (0..members).map(move |member| Self::Share { member, members });
         record.membership.workers().map(move |worker| {
-            if record.cause == Some(Cause::Audit)
-                || record.dispute == Dispute::Open
-                || record.newcomers.contains(&worker)
-            {
-                Self::Whole
-            } else {
-                shares.next().unwrap_or(Self::Whole)
-            }
+            if Self::is_whole(record, worker) { Self::Whole } else { shares.next().unwrap_or(Self::Whole) }
         })
+    }
+
+    /// Whether this member is to hash the whole state in the open attempt, in place of a share.
+    pub fn is_whole(record: &Record, worker: WorkerId) -> bool {
+        record.cause == Some(Cause::Audit) || record.dispute == Dispute::Open || record.newcomers.contains(&worker)
     }
 
     /// Members that have the same share are far apart in rank, and so usually on different hosts.

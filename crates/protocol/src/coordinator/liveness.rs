@@ -8,6 +8,7 @@ use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
 use super::fleet::Peer;
 use super::laggards::{LEAST_LAG, Laggards, Runner};
 use super::patience::{PATIENCE, Patience};
+use crate::audit::Duty;
 use crate::clock::ms;
 use crate::cursor::Samples;
 use crate::membership::{Crew, Proposal};
@@ -32,6 +33,10 @@ const DOUBLINGS_FOR_SAMPLES: u32 = 2;
 const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
+/// How fast a member on a busy machine is taken to hash its state. It is about a quarter of what one core can.
+const HASHED_BYTES_PER_MS: u64 = 2 << 20;
+/// After a stop, the least time that members whose loops have ended wait for the others.
+const LEAST_WAIT_AFTER_STOP: Duration = ms(10_000);
 /// How long removals are held against anyone.
 const MEMORY: Duration = ms(30_000);
 
@@ -118,6 +123,8 @@ pub struct Liveness {
     held_by_flush: BTreeMap<WorkerId, Time>,
     /// When members were last seen waiting, once most have waited long in the open attempt.
     last_waiting: BTreeMap<WorkerId, Time>,
+    /// Since when members have waited for others to end their loops, in a job that is stopped.
+    ended_since: Option<Time>,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
     gathering: Option<(Time, Time, usize)>,
     last_loss: Option<Time>,
@@ -219,6 +226,12 @@ impl Liveness {
         (ms(cx.record.typical_ms.into()) * LATE.0).max(LATE.1)
     }
 
+    /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
+    fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
+        let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        if Duty::is_whole(&cx.record, worker) { 2 * ms(state_bytes / HASHED_BYTES_PER_MS) } else { Duration::ZERO }
+    }
+
     /// Whether the last veteran is loading the state again after a dispute. Whoever took its place would be believed
     /// without it, so it is given far longer than a step.
     fn awaits_replay(&self, cx: &Context) -> bool {
@@ -253,6 +266,7 @@ impl Liveness {
         let silent = blamed.len();
         self.add_late(cx, census, &mut proposal, &mut blamed);
         self.add_stuck(cx, &mut proposal, &mut blamed);
+        self.add_stuck_after_stop(cx, census, &mut proposal);
         add_resting(cx, census, &mut proposal);
 
         let count = proposal.leave.len();
@@ -410,7 +424,9 @@ impl Liveness {
         for crew in cx.record.membership.crews.iter().filter(|_| waited >= LEAST_LAG) {
             let said = cx.fleet.get(crew.host.id).map_or(self.opened, |peer| peer.beaten).saturating_sub(self.opened);
             let at_work = busy(cx, crew).filter(|worker| !self.held_by_flush.contains_key(worker));
-            at_work.for_each(|worker| self.laggards.handle_at_work(worker, said));
+            for worker in at_work {
+                self.laggards.handle_at_work(worker, said.saturating_sub(Self::hashing_time(cx, worker)));
+            }
         }
         let limit = Self::lateness(cx);
         // A member that has waited for a late one may have more to compute afterwards, and is not to blame for that wait.
@@ -432,7 +448,8 @@ impl Liveness {
             let reputation = self.reputations.get(&worker).filter(|_| cx.record.newcomers.contains(&worker));
             let doublings = reputation.map_or(0, Reputation::first_step_doublings);
             let doublings = doublings.max(self.doublings_for_samples(cx, worker));
-            if waited >= limit * (1 << doublings) && !proposal.leave.contains(&worker) {
+            let allowed = limit * (1 << doublings) + Self::hashing_time(cx, worker);
+            if waited >= allowed && !proposal.leave.contains(&worker) {
                 late.push((worker, waited));
             }
         }
@@ -471,6 +488,7 @@ impl Liveness {
             let strikes = self.reputations.get(&straggler.worker).map_or(0, |reputation| reputation.strikes);
             let doublings = strikes.min(8).max(self.doublings_for_samples(cx, straggler.worker));
             let grace = straggler.grace.max(Self::lateness(cx)) * (1 << doublings);
+            let grace = grace + Self::hashing_time(cx, straggler.worker);
             let is_first_step = !pace_is_known || record.newcomers.contains(&straggler.worker);
             (is_first_step || is_overdue) && straggler.excess >= grace && !proposal.leave.contains(&straggler.worker)
         });
@@ -484,6 +502,28 @@ impl Liveness {
             proposal.because(format!("{whereabouts} was still in {step} {excess} ms after the others"));
             proposal.leave.insert(straggler.worker);
             blamed.push(straggler.worker);
+        }
+    }
+
+    /// Members that don't end their loops after a stop. No step is running that would find them late, and the last
+    /// snapshot waits for every member.
+    fn add_stuck_after_stop(&mut self, cx: &Context, census: Census, proposal: &mut Proposal) {
+        let record = &cx.record;
+        // A loop ends only once its steps are committed.
+        let do_others_wait = record.stopped && census.resting > 0 && cx.committed.step >= record.agreed;
+        self.ended_since = do_others_wait.then(|| self.ended_since.unwrap_or(cx.now));
+        let Some(waited) = self.ended_since.map(|since| cx.since(since)) else { return };
+        if waited < Self::lateness(cx).max(LEAST_WAIT_AFTER_STOP) || self.awaits_replay(cx) {
+            return;
+        }
+        for crew in &record.membership.crews {
+            for worker in crew.workers().filter(|worker| resting(cx, crew).all(|(other, _)| other != *worker)) {
+                if proposal.leave.insert(worker) {
+                    let whereabouts = record.membership.whereabouts(worker);
+                    proposal
+                        .because(format!("{whereabouts} was still in its loop {} s after the stop", waited.as_secs()));
+                }
+            }
         }
     }
 

@@ -1,7 +1,10 @@
 //! A member is removed for lateness only if that helps, and the same remedy is not tried again unchanged.
 
+use std::time::Duration;
+
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::local::Finish;
+use instep_protocol::message::Command;
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 const REMOVED_AS_LATE: &str = "kept the rest waiting";
@@ -17,6 +20,67 @@ fn a_late_member_stays_if_the_job_cannot_go_on_without_it() {
         job.make_slow_once(2, 0, secs(3));
         job.run_steps(5);
         assert!(!job.has_logged(REMOVED_AS_LATE));
+    });
+}
+
+#[test]
+fn a_hung_member_that_the_job_needed_does_not_keep_a_stop_from_its_last_snapshot() {
+    for store in [false, true] {
+        Setup { min_workers: 3, store, ..Setup::default() }.play(|job| {
+            job.run_steps(5);
+            job.hang_worker(1, 0);
+            job.run_for(secs(3));
+            job.command(Command::Stop);
+            job.expect_within(secs(25), "the last step is saved", |job| job.snapshot() == Some(job.ledger().agreed.0));
+        });
+    }
+}
+
+/// What two hashes of the whole state take in [`with_a_large_state`], at 8 GB/s.
+const HASHING: Duration = secs(4);
+
+fn with_a_large_state(workers_per_host: u32) -> Setup {
+    let fleet = Setup { hosts: 4, workers_per_host, store: true, steady: true, timings: 2, ..Setup::default() };
+    Setup { compute: ms(400), state_bytes: 15_800_000_000, ..fleet }
+}
+
+/// Has a member that is out hash its state in its first step, and expects it to stay.
+fn expect_to_stay_after_hashing(job: &mut Script, all: usize) {
+    job.run_until("it is out", |job| members(job) < all);
+    job.make_slow_to_finish_once(2, 0, HASHING);
+    job.run_until("it is admitted", |job| members(job) == all);
+    let epoch = job.ledger().epoch();
+    job.run_steps(4);
+    assert_eq!(job.ledger().epoch(), epoch);
+}
+
+#[test]
+fn a_newcomer_is_not_late_for_hashing_a_large_state() {
+    with_a_large_state(1).play(|job| {
+        job.run_steps(5);
+        job.make_step_aside(2, 0, secs(2));
+        expect_to_stay_after_hashing(job, 4);
+    });
+}
+
+#[test]
+fn nor_is_it_a_straggler_for_that_if_it_has_been_late_before() {
+    with_a_large_state(4).play(|job| {
+        job.run_steps(5);
+        job.make_slow_to_finish_once(2, 0, secs(4));
+        expect_to_stay_after_hashing(job, 16);
+    });
+}
+
+#[test]
+fn a_newcomer_with_a_large_state_is_still_removed_if_it_hangs() {
+    with_a_large_state(1).play(|job| {
+        job.run_steps(5);
+        job.make_step_aside(2, 0, secs(2));
+        job.run_until_members(3);
+        job.make_slow_once(2, 0, secs(100));
+        job.run_until("it is admitted", |job| members(job) == 4);
+        job.expect_within(secs(20), "it is removed", |job| members(job) == 3);
     });
 }
 
