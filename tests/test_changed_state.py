@@ -1,5 +1,7 @@
 """A change that the loop makes to the state gets into no step, since a replay would miss it."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -62,3 +64,59 @@ def test_a_change_that_every_loop_makes_is_an_error_before_the_next_step_is_agre
 def test_a_change_that_one_loop_of_two_makes_is_undone(cluster):
     cluster.finish(start(cluster, 2, change="number", changer=1))
     assert [each.w for each in cluster.events("ended")] == [8, 8]
+
+
+def change_after_a_dispute():
+    """One of two members gets step 3 wrong, and dies. Whoever has replayed it changes the state within step 4."""
+    state = {"rate": 1.0, "w": np.zeros(1)}
+    has_replayed = False
+
+    def apply(update):
+        nonlocal has_replayed
+        has_replayed |= update.replayed
+        state["w"] += state["rate"] + (update.step == 3 and local_rank() == 1 and not update.replayed)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until=8):
+            if step.number == 4 and has_replayed:
+                state["rate"] = 0.5
+            if step.commit():
+                log("receipt", step=step.number)
+                if step.number == 3 and local_rank() == 1:
+                    os._exit(1)
+
+
+def test_a_change_in_the_step_after_a_dispute_is_an_error_too(cluster):
+    host = cluster.host(change_after_a_dispute, 2, dir=cluster.dir / "job", min_workers=2, restarts=3, patience=60)
+    assert host.wait() == 3
+    assert max(receipt.step for receipt in cluster.events("receipt")) == 3
+
+
+def change_what_only_the_dead_have_hashed():
+    """Of six members, the two that are to hash the state's last third die in `apply`. The others then change it."""
+    state = {"frozen": np.zeros(4 << 20, np.uint8)}
+    is_doomed = False
+
+    def apply(update):
+        if is_doomed and not update.replayed:
+            os._exit(0)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            # Shares and the window move with the step's number.
+            membership = step.membership
+            is_due = len(membership.members) == 6 and step.number % 3 == 0 and step.number % 17 < 12
+            is_doomed = is_due and membership.rank in (1, 4)
+            if not step.commit():
+                continue
+            if state["frozen"][4_000_000]:
+                log("committed with the change")
+                break
+            if is_due:
+                state["frozen"][4_000_000] = 1
+
+
+@pytest.mark.xfail(reason="nobody has a hash of that block: see journal/bugs/303-503-loop-changes-the-state.md")
+def test_a_change_is_found_although_both_hashers_of_its_block_have_died_in_apply(cluster):
+    cluster.host(change_what_only_the_dead_have_hashed, 6, dir=cluster.dir / "job", restarts=0, patience=60).wait()
+    assert not cluster.events("committed with the change")

@@ -26,3 +26,11 @@ without the fix. Scenarios 702 and 42 pass.
 
 **Cost.** A hash of the whole state by every member for each dispute, and one restore if it leaves a lone member. Under `--max-workers 1` the job goes no faster than
 its quickest spare that keeps up, which hashes the whole state twice a step. The ledger's record has a new field, and a retry two new causes.
+
+**Review.** An independent review tried about 1,700 disputes in the simulator: among one to four members, with a store or none, in the last step or between two
+loops, and followed by a takeover, kills, pauses, notices, `aside`, `flush`, `break` or a blackout. It found two bugs, both after a dispute that a spare had raised.
+
+If the member went before it had replayed the step, the spare took its place and was believed, although it was the one that had drifted. Now spares that have reported
+that result load the state again too once no veteran is left. If the saved data is lost just then, the job waits for it. And a member that left by `break` after it was
+told to load the state again stayed until its `timeout`, for a snapshot that it could not give, and kept the spare out. Now it leaves at once. The tests are
+`a_spare_that_has_disputed_a_result_is_not_believed_because_the_member_goes` and `a_member_that_leaves_in_place_of_replaying_a_disputed_step_stays_for_no_snapshot`.

@@ -21,3 +21,6 @@ This also ends the other case of that rule, in which a job without a store gave 
 **Cost.** That of the hashes. If the saved data is lost and every loop has left with a changed state, the job now waits for the data or its operator. So it does if every loop has left and the
 members that hashed some block were lost before they had reported, since nothing then tells a sound state from a changed one. A loop that is only in a `flush`
 [gets `False`](802-flush-waits-for-its-own-snapshot.md), and the snapshot is proved when it asks for a step.
+
+**Review.** An independent review read the proof of a snapshot, and had a member leave by `break` while the others were lost with their hashes. No snapshot was saved, and
+the state was copied only once.

@@ -14,9 +14,13 @@ It also returns `False`, and keeps its state, if the commit waits for a snapshot
 snapshot is then taken right after the next `apply`. If no worker at all has the result's hash during a flush, they are not called drifted the first time, since
 theirs may be the only copies and the loops may put them right.
 
-`close` still waits for its commit until `timeout`, since its loop will not come back.
+`close` still waits for its commit until `timeout`, since its loop will not come back. If it has the only copy and nothing can prove that, it waits in
+vain: see the script `known_issue_close_waits_in_vain_with_an_only_copy_that_nothing_can_prove`.
 
 **Test.** `members_that_must_load_the_state_again_do_not_stay_in_a_flush_that_waits_for_their_snapshot` in `crates/sim/tests/scripts/result_hashes.rs`, which fails
 without the fix. The script after it, and two in `crates/protocol/src/worker/tests/advance.rs`, have the other cases. Scenario 802 passes.
 
 **Cost.** `flush` can return `False` although no step was given up. There is one new message.
+
+**Review.** An independent review lost the snapshot in the simulator while one to four members were in `flush`, in `aside`, at the end of a loop or stopped, with and
+without a drift, and with and without the loss of the other members' hashes. The store was repaired each time.

@@ -115,7 +115,8 @@ pub struct AttemptStart {
     /// The cursor if the attempt commits.
     pub after: Cursor,
     pub duty: Duty,
-    /// Some members took part in the last step, and have hashed its result.
+    /// Some members took part in the last step, and have hashed its result. One that has replayed it
+    /// after a dispute doesn't count.
     pub has_veterans: bool,
     /// If nothing changes, each later step deals this many samples before the worker's, to it, and after.
     pub seat: [u64; 3],

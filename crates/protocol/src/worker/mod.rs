@@ -396,6 +396,10 @@ impl<B> Worker<B> {
     /// drifted, [`Self::ended`] is `None` again, and the loop must go on to load the job's state. The same holds if the job
     /// stands at a later step, which the loop must replay.
     pub fn poll_released<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<Poll<()>, P::Error> {
+        // It leaves in place of loading the state again, and so has none to give.
+        if self.has_drifted {
+            return Ok(Poll::Ready(()));
+        }
         let applied = self.applied();
         let is_due = |message: &ToWorker<B>| match message {
             ToWorker::Verify { step, .. } => *step <= applied,

@@ -130,6 +130,43 @@ fn the_only_member_stays_one_while_it_replays_a_step_that_a_spare_disputes() {
     });
 }
 
+/// A spare gets a step wrong, and disputes the only member's result. Returns before the member has ended its next step.
+fn play_after_a_spares_dispute(spares: usize, script: impl Fn(&mut Script)) {
+    let disputes = Cell::new(0);
+    Setup { spares, compute: ms(500), timings: 6, ..with_long_steps(1) }.play(|job| {
+        let follows = |job: &Script| (1..=spares).all(|host| job.applied_on(host) == [job.ledger().agreed]);
+        job.run_until("the spares follow", |job| job.committed() >= 3 && follows(job));
+        drift_once(job, 1);
+        // There is no dispute if a spare that is right has reported first.
+        if job.run_at_most(ms(100), |job| job.has_logged("workers disagree")) {
+            disputes.set(disputes.get() + 1);
+            script(job);
+        }
+    });
+    assert!(disputes.get() > 0);
+}
+
+#[test]
+fn a_spare_that_has_disputed_a_result_is_not_believed_because_the_member_goes() {
+    for spares in [1, 2] {
+        play_after_a_spares_dispute(spares, |job| {
+            job.make_step_aside(0, 0, secs(2));
+            job.run_steps(1);
+            assert_eq!(job.count("drifts healed"), 1);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_member_that_leaves_in_place_of_replaying_a_disputed_step_stays_for_no_snapshot() {
+    play_after_a_spares_dispute(1, |job| {
+        let goal = job.committed() + 3;
+        job.make_leave(0, 0);
+        job.expect_within(secs(8), "the spare goes on", |job| job.committed() >= goal);
+    });
+}
+
 #[test]
 fn a_spare_that_hangs_holds_the_only_member_up_for_a_few_steps_at_most() {
     with_a_spare_that_follows(|job| {
@@ -156,6 +193,25 @@ fn members_that_must_load_the_state_again_do_not_stay_in_a_flush_that_waits_for_
         let puts = hold_the_log(job);
         job.make_drift(1, 0);
         expect_repair_during_a_flush(job, puts);
+    });
+}
+
+/// See journal/bugs/802-flush-waits-for-its-own-snapshot.md. Nothing tells this sound state from one that its loop has changed.
+#[test]
+#[should_panic(expected = "until the only copy is saved")]
+fn known_issue_close_waits_in_vain_with_an_only_copy_that_nothing_can_prove() {
+    advancing(4).play(|job| {
+        let puts = hold_the_log(job);
+        job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
+        job.make_leave(0, 0);
+        let agreed = job.ledger().agreed;
+        job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
+        (1..4).for_each(|host| job.kill_host(host));
+        job.run_for(ms(200));
+        lose_the_snapshot(job);
+        job.release(puts);
+        job.run_until("its snapshot fails", |job| job.has_logged("gave up the snapshot"));
+        job.expect_within(secs(10), "the only copy is saved", |job| job.snapshot() > Some(0));
     });
 }
 

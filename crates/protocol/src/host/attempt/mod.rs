@@ -152,7 +152,7 @@ impl Attempt {
             total_samples: record.deal.total(),
             after: record.deal.after.clone(),
             duty: *duty,
-            has_veterans: record.veteran_count() > 0,
+            has_veterans: record.veteran_count() > 0 && !record.must_replay(),
             seat: full,
             short_seat: around(record.pace.quotas(&batches, left_at_last)),
         }

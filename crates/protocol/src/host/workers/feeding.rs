@@ -10,6 +10,7 @@ use crate::host::{Action, Context, Host};
 use crate::local::{Crews, Ending, ToWorker};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
+use crate::record::Record;
 use crate::saved::AgreedStep;
 use crate::{Serial, Step, WorkerId};
 
@@ -42,6 +43,14 @@ impl Worker {
         false
     }
 
+    /// Whether its state is one side of a dispute that only a new replay can decide. A spare's is judged by the member's
+    /// replay, unless that member has gone.
+    fn must_replay(&self, record: &Record) -> bool {
+        let disputed = Some(record.last_agreed);
+        record.must_replay()
+            && (self.computed == disputed || (self.reported == disputed && record.veteran_count() == 0))
+    }
+
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
         let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
@@ -57,7 +66,7 @@ impl Worker {
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds });
-        self.computed = took_part.then_some(attempt);
+        (self.computed, self.reported) = (took_part.then_some(attempt), reports.then_some(attempt));
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
         if took_part {
             self.reached = step;
@@ -87,7 +96,7 @@ impl Host {
                 worker.end(cx, serial, Ending::Preempted);
             }
         }
-        if worker.computed == Some(cx.record.last_agreed) && worker.opened.is_none() && cx.record.must_replay() {
+        if worker.opened.is_none() && worker.must_replay(&cx.record) {
             // It stays a member, or a spare with another program could take its place and be believed.
             worker.handle_tie(cx.record.agreed, result_hashes.whole_hash_of(cx, serial));
             cx.tell(serial, ToWorker::Drifted);

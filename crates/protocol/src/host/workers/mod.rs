@@ -43,6 +43,8 @@ pub struct Worker {
     healing: bool,
     /// Its state is the result of this attempt, in which it took part.
     computed: Option<AttemptId>,
+    /// Its state is the result of this attempt, which it has replayed as a spare and reported the hash of.
+    reported: Option<AttemptId>,
     checks: StateChecks,
     catch_up: CatchUp,
     aborts: Aborts,
@@ -131,7 +133,7 @@ impl Worker {
 
     pub fn forget_state(&mut self) {
         self.has_lost_initial_state |= self.sent.is_some();
-        (self.sent, self.candidate, self.computed) = (None, false, None);
+        (self.sent, self.candidate, self.computed, self.reported) = (None, false, None, None);
     }
 
     /// Whether its state is that after `step`, or will be. Only the founder may offer a state of its own.
