@@ -1,32 +1,19 @@
 # Open findings
 
-Everything that is known to be wrong or missing, and is not fixed yet. The simulator's failing seeds are listed in
-[sweeps.md](sweeps.md) and [simulator.md](simulator.md#open). A finding leaves this page only with a test that fails without its fix.
+The bugs that are open are ranked under [Known issues](../README.md#known-issues) in the README, and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
+This page has the smaller findings of the reviews up to `17b4704`, by area. Those that have been fixed since are removed, but the rest have not all been checked again.
+The simulator's failing seeds are listed in [sweeps.md](sweeps.md) and [simulator.md](simulator.md#open).
 
 ## Snapshots
 - Seed 103053 on `195b9e5` hangs. After an accepted loss the only members have lost their states and the store lacks the snapshot, so
   a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
 - With a store, a snapshot in progress is given up and taken again if all three holders of one slice are lost before it is put.
   That costs time, and [no committed data](copies.md#a-slice-that-loses-its-holders).
-- A state that is borrowed at a `flush` or a `break` can still be saved if it is the job's only copy, its result was not hashed before the loop got it,
-  and the change escapes a sample. It is listed as a limit, and the leader warns. Nothing compares that snapshot with the state that the loop puts back later.
-- In the plain API, a `break` right after a step saves no last snapshot if a member's share is over 8 MiB, unless it has joined with `borrows_state=True`.
-  Only the leader's log says so.
 - A worker shows no progress while it copies. The leader waits 10 s and two steps for it, and twice as long after each failure.
 - While a snapshot's puts fail, `status` says so only once it has been given up, which takes 10 s.
 - With few hosts, each keeps nearly the whole state in memory a second time until the store has all of the snapshot.
 
-## The hash of the state
-If all other members go before the next step ends, the last one is believed. Should it be the one that has drifted, **its wrong state is saved,** and right replays are refused.
-It [replays the step](state-hash.md#a-dispute-that-outlives-one-side) if the leader has seen its hash contradicted. These cases are left, and were found by reading:
-- With four members or more, each hashes only a share, and a dispute among shares is forgotten.
-- A dispute is kept only in the leader's memory, so a new leader doesn't know of it.
-- A hash that arrives after its member's removal disputes nothing.
-- A snapshot or a step that finds any worker to have drifted clears the dispute, whichever worker that is.
-
 ## Copies
-- A spare that is cut off from the members stops counting for steps after 2 s, and for snapshots after 30 s. It then deletes its older copies.
-  Waiting for it would let one firewall stop the job ([copies.md](copies.md#a-snapshot-and-a-host-that-is-out-of-reach)).
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
 - The [sweeps aimed at copies](copies.md#the-simulator) had four failures of other kinds, on a build from before `a5cc7d2`. These two were read only briefly:
   - A worker that missed the end of a job stops during `instep recover`, after an excused fork, although its loop has steps left.
@@ -35,8 +22,6 @@ It [replays the step](state-hash.md#a-dispute-that-outlives-one-side) if the lea
 - A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
   `survives` says so, and a snapshot follows when it returns.
 - A late witness is left out for 30 s if the others survive as many lost disks. "Fewer than half of the hosts" then means half of the others.
-- A spare that answers probes, and yet can never fetch the log, holds commits up. `status` names it and its error.
-- A commit record that only gives errors is not replaced. If it is the fence, new hosts fail their check of the store until the next term.
 - The leader looks for a segment's objects by name only. A truncated one is left to the scrub's reading.
 - With a store, `commit` waits for one more round trip than before, for that lookup ([copies.md](copies.md)).
 
@@ -44,52 +29,35 @@ It [replays the step](state-hash.md#a-dispute-that-outlives-one-side) if the lea
 - What an expired lease has held is released only by the next snapshot: within a minute in a running job, and never in an idle one. It is
   within the bound, and a full store drops it at once.
 - Another job's commit record can still be deleted if the store is emptied and given to that job [while the deletion is on its way](shared-store.md#deleting-another-jobs-records).
-- Nothing looks for a snapshot that no record names. If the store, the ledger and every host lose all the records that name the snapshots which are left, the job
-  waits for an operator, who can only give every step up. A job that has finished may have just one such record in its store.
 - A damaged commit record is never deleted, since it may be another job's.
 - No room is reserved on hosts' disks, nor in a bucket, whose quota can't be read. If what is needed fills them, the job waits for an operator.
   `Room` in `retention/room.rs` takes a free size from any source, so a budget can feed it.
-- On hosts' disks, the slices of a snapshot that was given up stay until a later snapshot is committed, since disks are trimmed by step.
-  So a machine that dies in the middle of every snapshot still fills its disk.
 - A full disk drops only its own held pieces, and the leader goes on holding on the others.
 - An earlier term's unfinished snapshot stays in a full store while any witness of the new fence is away, since it can't be told from one that
   a lost record names.
-- **A leader can go on from a snapshot that a full store has deleted.** The store loses a record with a new snapshot, which only the first ledger has. A leader on a copy of that
-  ledger finds the store full, and deletes the snapshot once its step is committed. The first leader returns, and `with_newest_snapshot` puts that snapshot in place of the sound one.
-  The job mends this from its hosts. In a script that also lost every host's disk it waited, and `instep recover` offered to go on with two committed steps fewer.
 - **A full store can wait where it went on before `91351af`.** An earlier term's objects of the inherited steps, even a whole snapshot, now stay until those steps are written again,
   which takes room. With 600 to 800 bytes free of 15,000, a script stood still for its 60 s, where it had gone on for over 600 steps. With 1,500 free it goes on.
   The wait is safe and names its cause, but the promises don't mention these objects.
-- A coordinator with an empty ledger makes no room for its fence in a full store.
 - An export with read-only credentials and no `--join` holds nothing. It says so if it then fails.
 - `export --join` without a store holds the log as well, since disks are trimmed by step. So it fails if the job logs more than the bound (six
   times the state) while it reads. `--dir` has no such limit, but a stopped `export --dir` keeps its snapshots' files until it is killed.
 - Commit records are deleted only after a listing, so their number is the rate of commits times the time of a listing. Those of the term before
   last stay, if the last term was too short to delete them.
-- While a slow learner holds the log, the snapshots that pass are kept too, although only one is read. They count against the bound.
 - Snapshots are no longer put off while a learner reads from the hosts' disks. What that costs a join of a large state has not been measured.
 
 ## The review of the saved data
 The first was reproduced in the simulator, and the rest were found by reading ([review-saved-data.md](review-saved-data.md)).
-- A store that is filled to its last byte by an unfinished snapshot has no room for a new leader's fence, and that leader deletes nothing of
-  the snapshot. The job waits for "the store, to take the fence".
 - With a store, snapshots that replace damaged ones of the same step are all kept until a later step has one.
 - While a job takes steps, one learner that can't download still causes a snapshot every 2 s.
 - A put that is given up, or given to another host, runs to its end on the first host. A step of one part has no others to be compared with,
   so it waits for a slow host whose bytes keep moving.
 - A store that deletes more slowly than the job writes grows, and nothing says so.
 - An outage of the store of more than 10 s costs the snapshot in progress, and one of more than 15 s may cost an export its hold.
-- With small steps, a learner that needs more than six snapshot intervals (6 minutes) for its download begins again for ever.
 
 The [second review](review-saved-data.md#a-second-review) left these:
-- A spare that is cut off in the last 30 s of a job delays its end, or a member's leaving after a notice, by up to 30 s. If no step was committed
-  without that spare, the workers wait for their whole `timeout`, or until it is stopped.
 - If all hosts restart, a spare is then cut off, and the members leave within 30 s, their agreed steps wait for that spare until the workers' `timeout`.
   This was found by reading.
-- A `break` whose state can't be proved still writes that state once, and the slices stay on the disks until a later snapshot.
 - A job on one machine may exit before the store has deleted what its last snapshot replaced: 339 MiB were left for a state of 200 MiB.
-- A new leader makes room for its fence in a full store only if some host's disk names the newest snapshot. A fleet with empty disks can't sync one
-  before that fence, so it waits for room. This was found by reading.
 
 ## Transfers
 - Through an HTTP proxy (`HTTPS_PROXY`, `aws_proxy_url`), or with certificate checks off, an upload's progress can't be seen.
@@ -103,44 +71,25 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - Uploads over TLS were tried once by hand, against a local server. No test covers them, and nothing was run against Amazon's S3.
 
 ## The user's loop
-- A `break` ends only that worker's part. If all members stop early that way, a spare goes on, or waits for `--min-workers` until its `timeout`, and a worker that was
-  away waits for a state that has left with the others. There is no call by which a program ends the job.
-- A worker with notice that has used `advance` waits for the commit of its steps until its `timeout`, since its host may be needed to save them.
-- If every member reaches the end of a first loop and is then lost before it takes a step of the second, `status` calls the job finished until a worker returns.
-- A worker that was away learns of the job's end only from a leader. One that is restarted after the last hosts have left, without a store, waits for their quorum, and names `instep recover`.
 - A sample that makes every worker give its step up is dealt again after each removal. A large job then limps on without it, and no worker may ever give up ten times in a row.
 - On a line that breaks a write at least every 30 s, no write counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.
 - An `apply` that raises on a logged step counts only once two workers of one host have failed there. So with one worker and fewer than two `--restarts`, `instep recover` may still offer that step.
-- Without a store, a dry run of `instep recover` on a finished job whose hosts have left waits for a host.
 
 ## PyTorch
 - Python attributes that are in no `state_dict`, such as `training` or a dropout rate, are not replicated. A loop that sets one only once, or keeps an
   average of the weights outside `extra_state`, has another on a joiner, and nothing says so.
 - Thawing after `advance`, as some GANs do, is refused although it would be right if it happened in every step ([why](review-users-loop.md#a-second-review-of-the-adapter)).
 - A GAN that doesn't freeze and trains its halves in alternate steps is found out only in the second kind of step. If the generator goes first, one wrong step
-  is committed. It is not found out if the flags differ between those steps, or if both losses reach both optimizers and nothing is cleared.
+  is committed. It is found in its fourth step if the flags differ between those steps, and not at all if both losses reach both optimizers and nothing is cleared.
 - Clipping in the loop is an error only from the first step in which it changes something, which may be late in a job. No wrong step is agreed.
 - Dividing gradients in the loop by a number other than that of the step's backward passes or samples, such as its tokens, needs `local_edits=True`. So does a mask.
 - An encoder that only some batches reach needs `shared_losses=True` if it has its own optimizer, since it looks like a GAN's generator. The error may come late in a job.
 - Statistics that a forward pass has moved between two steps are lost if the job restarts just there. With spectral normalisation that changes later weights slightly.
-- An error about something that the loop did only once, after `advance`, ends that worker. A restart goes on from the next step, without that change.
-- A wrapper's own `state_dict` is not used, so an object in it that is neither made of plain values nor has a `state_dict`, such as NumPy's random generator, is not saved.
-  Only the hashes show that, so a lone worker that resumes from a final snapshot does not notice.
-- A `torch.Generator` is saved only if it is itself an attribute when the job is joined. One in a list, or one that the first step creates, is left out, and only the hashes show that.
 - An optimizer that keeps a generator from which the loop also draws, other than `torch.default_generator`, gets `UsageError`.
-- An optimizer's attribute that differs between workers, such as a time, or that begins as `None` and later holds such an object, gives a joiner `StateMismatch`.
 - An optimizer that insists on a closure although its `step` has a default for it fails in `apply`, after the step is agreed.
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
-- Without a store, committed steps can be computed again if hosts commit them alone, a blackout damages the commit record on each of those hosts, and the ledger is restored
-  to just where the others left it. Their pieces now show that, unless the steps go no further than one past that ledger's agreed step ([quorum-rule.md](quorum-rule.md#a-witness-that-has-lost-its-record)).
-- **Committed steps are lost if the host with the later pieces leaves while the leader waits.** The leader drops the answers of hosts that have left, and nothing else remembers those pieces.
-  To reproduce it, kill the fourth host once the leader waits in `later_pieces_stop_the_job_although_every_named_witness_answers_with_an_old_record`. The job goes on after step 9 of about 50,
-  without `instep recover`, and the oracle objects. The same happens if that host answers and leaves before the others arrive. Had it never answered, this would be a listed limit.
-- **A stranger's directory can stop a sound job after a blackout.** One host that the record doesn't name has pieces of a far later step, and neither a commit record nor a `job-ID` file.
-  In a script, the job waited although its ledger and all its disks were intact, and went on once that host was stopped. The message names the host, but asks for more hosts or for `instep recover`.
-  The oracle allows the wait, and the table of failures doesn't.
 - **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
   pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
   It is a [listed wait](../docs/promises.md#where-the-job-waits), but the table of failures says that the job goes on even if that disk is lost altogether. A host could delete the pieces that a fence has given up.
@@ -165,14 +114,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - `damage_store` in `verification/rollbacks.py` can reach a listed wait, and then fails: a blackout just after a commit record is put, with that record damaged (seed 28670 on `7505487`).
   Its replacement should accept that one reason, only after a blackout, and demand that `instep recover` then costs no step. That needs a second reading.
 - The attack `flush_while_borrowed` passes on `d5c2965` too, so it has not been shown able to fail.
-- If members `break` one after another, the hash of the last result may not be saved although the state is small, and the job then ends without a snapshot of that step.
-  Our guess is that those who begin the next step report other shares once the membership has changed, in place of their first ones.
-- Without a store, a borrowed state is still taken on trust if the hosts with the log have left first and a step's commit waits for the snapshot, or if they left 10 s before the last member's `break`.
-  It also takes a result that has no saved hash.
-- The other side of that rule: if every copy of some piece is on hosts that are being preempted, and the last member leaves its loop just then without such a hash, its snapshot is given up.
-  Those committed steps then depend on the preempted disks. This was found by reading.
-- Without a store, spares that each take one step and `break` with a borrowed state may still leave faster than [their snapshots](snapshot-proof.md#spares-that-break-in-turn) are saved.
-  The last one's step then waits until its `timeout`, or until the hosts with the log are started again. This has not been seen since the fix.
 - A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
 - While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and
   the log says that the ledger has another leader. Status lists no hosts meanwhile, although they are connected. The turns double, up to four minutes.
@@ -203,7 +144,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 These come from reading, and no failure is known to follow from them.
 - The rule for a witness without a record is three conditions in `recovery/checks.rs`, outside the table in `quorum.rs`, and `crates/model` doesn't cover it. It belongs in both.
   Two of them, `has_later_pieces` and `check_pieces_are_known`, compare the same piece with two bounds. One value that `Recovery` remembers should serve both.
-- A share of at most 8 MiB is hashed twice in every step: by `Replica::audit_result_if_free` before `advance` returns, and again for the next step. The first is on the step's path.
 - `ResultHashes::disputed` looks for the veterans before it asks whether a hash is wanted, and the leader calls it whenever it decides.
 - `Worker::poll_released` and the wait for a commit each spell out which `Verify` is due, and `coordinator/leader.rs` (607 lines) also holds the end of a job and the healing of drifts.
 - `copies.rs` and `snapshots/recopying.rs` each define for themselves whether a host stays, in four ways. `Protection` should answer that, also for `are_on_heard_disks`.
@@ -212,7 +152,6 @@ These come from reading, and no failure is known to follow from them.
 ## Size and speed
 - The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 13,200, their tests included.
 - Looking the log up in the store doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)).
-- A worker whose share of the state is at most 8 MiB now hashes it before `advance` returns. The runs that should show its cost were too noisy to ([performance.md](../docs/performance.md)).
 - None of the rules of saved data has run at 15.8 GB. The figures for that size in this journal are arithmetic, or the simulator's.
 
 ## Tests
@@ -250,7 +189,5 @@ These come from reading, and no failure is known to follow from them.
 - A leader that woke before any host had arrived wrote 70 records with no step in 0.1 s (181024938).
 - **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it
   went through 1,000 epochs. Seed 118547765 had neither, and is fixed: each term that left no record now skips 1,000 epochs.
-- **A leader can fence a store that another job has taken over,** if every record in its last listing is damaged. It takes an emptied store, a stray run and that damage
-  (seed 120818298). That leader could not have known, but the oracle doesn't excuse it. A leader also forgets another job's record when it begins its scan of the store anew.
 - [sweeps.md](sweeps.md#what-the-last-round-left-open) lists the other seeds that still fail. In two of them the job waits without naming a command after two ledgers were in use.
 - A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.

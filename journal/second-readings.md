@@ -234,7 +234,7 @@ The review wrote the first three, and the author of `e91f676` read them. It read
 | --- | --- | --- |
 | `dda5e71`, `8f361c6` | A witness without a record doesn't count beside a ledger that is known to be behind | The excuse is only narrower. Every script, the first 19,200 seeds and the two tests on real processes pass unchanged, but for the script below |
 | `54c9bd3` | A script expects a wait again | It is the ending that the script had before `e91f676`. Its ledger is known to be behind, so going on was right there only by luck |
-| `3f7ebdd` | The last member of a disputed step replays it | Right, and no oracle or old test changed. Its two scripts cover both sides of the dispute. [Four cases](open-findings.md#the-hash-of-the-state) are left |
+| `3f7ebdd` | The last member of a disputed step replays it | Right, and no oracle or old test changed. Its two scripts cover both sides of the dispute. [Four cases](bugs/702-lone-member-is-believed.md) are left |
 | `27bb05b` | No borrowed state is taken on trust because hosts have said goodbye | It only adds a script. But it widens a limit to hosts that have left, which is **partly a choice:** the leader has heard them leave, and their disks may be whole. Both sides of that choice are [open findings](open-findings.md#the-check-from-outside) |
 | `bcc3d66` | An attack creates the folder of its flag | Right: the attack had crashed before its fault. No limit or demand changed |
 
