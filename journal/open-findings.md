@@ -61,10 +61,10 @@ The [second review](review-saved-data.md#a-second-review) left these:
 
 ## Transfers
 - Through an HTTP proxy (`HTTPS_PROXY`, `aws_proxy_url`), or with certificate checks off, an upload's progress can't be seen.
-  It gets 10 s, doubling to 160 s, and the leader may give it to a second host meanwhile.
+  It gets 10 s, and twice as long after each stall, and the leader may give it to a second host meanwhile.
 - A put that fits in the socket's buffers, about half a megabyte, shows no progress either. On a thin line it is sent twice
   until the usual delay has been learnt. So is a small write to a slow directory.
-- A host's read of its own disk shows no progress until it ends. A large piece gets 10 s, doubling to 160 s.
+- A host's read of its own disk shows no progress until it ends. A large piece gets 10 s, and twice as long after each stall.
 - A download keeps its slices only while its process lives, and a piece that fails is read again from its start.
 - The simulator's thin lines carry puts and the downloads of saved pieces, but not the copying between hosts or the all-reduce.
   It models neither hedging on a host nor the limit on requests in flight, and no test has a real disk that is slow.
@@ -111,8 +111,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 
 ## The check from outside
 - Four jobs of `safeguards` never started on `6213776`, since the test machine's disk was full (seeds 36961, 36963, 36965 and 36967). The campaigns don't check for free space before they begin.
-- `damage_store` in `verification/rollbacks.py` can reach a listed wait, and then fails: a blackout just after a commit record is put, with that record damaged (seed 28670 on `7505487`).
-  Its replacement should accept that one reason, only after a blackout, and demand that `instep recover` then costs no step. That needs a second reading.
 - The attack `flush_while_borrowed` passes on `d5c2965` too, so it has not been shown able to fail.
 - A worker that has left by `break` with a borrowed state prints "loading it anew", although it loads nothing and exits.
 - While a leader waits for a quorum of hosts, its standbys take over from it in turn, every 4 to 9 s. Nothing is lost, but terms are used up, and
@@ -184,8 +182,6 @@ These come from reading, and no failure is known to follow from them.
 - With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
 
 ## The full sweep
-- **Three seeds of the last two runs are reported as grave, and are open:** 181157318, 181024938 and 191261068. By reading they are an error of the oracle and two cases of a listed limit,
-  but no script or second reader has confirmed that. About one seed in 115,000 fails in all ([sweeps.md](sweeps.md#the-runs-whose-ranges-were-fixed-beforehand)).
 - A leader that woke before any host had arrived wrote 70 records with no step in 0.1 s (181024938).
 - **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it
   went through 1,000 epochs. Seed 118547765 had neither, and is fixed: each term that left no record now skips 1,000 epochs.

@@ -1,0 +1,140 @@
+# Bugs
+
+One file for each bug that has been found since `17b4704`: how it showed, its cause, the fix, its test and its cost. A number is that of a scenario in
+[tests/attacks](../../tests/attacks). K and a number is a finding of the earlier reviews, and L and a number is one of [the limits](../../docs/promises.md#the-limits).
+The README ranks [what is still open](../../README.md#known-issues).
+
+## Open, or partly fixed
+- [104, 105, 311, 708: Snapshots that nobody needed filled the disk for good](104-105-311-708-snapshots-fill-the-disk.md) (partly fixed)
+- [302: Of two entries that once shared memory, the first by name kept it](302-untied-entries.md) (partly fixed)
+- [303, 503: A change that every loop made got receipts, and could never be replayed](303-503-loop-changes-the-state.md) (partly fixed)
+- [501: A restart hid the error for a loop that changed the state](501-restart-hides-a-usage-error.md) (partly fixed)
+- [508: A hand-written optimizer was saved only in part](508-optimizer-saved-in-part.md) (partly fixed)
+- [511: Two sound loops got a `UsageError`](511-sound-loops-refused.md) (partly fixed)
+- [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md) (partly fixed)
+- [902: `drill` and `check` gave wrong exit codes](902-exit-codes-of-a-drill.md) (partly fixed)
+- [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
+- [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md) (open)
+- [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md) (partly fixed)
+- [K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted](k21-unreplayable-step-without-restarts.md) (open)
+- [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md) (partly fixed)
+- [K28: A leader fenced another job's store whose records were all damaged](k28-store-without-a-readable-record.md) (partly fixed)
+- [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md) (open)
+- [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md) (open)
+- [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md) (open)
+- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md) (open)
+- [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md) (open)
+- [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
+- [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
+- [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
+- [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md) (partly fixed)
+- [`instep timeline` fails after a takeover](timeline-after-a-takeover.md) (open)
+
+## Fixed
+- [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
+- [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)
+- [106: A second machine emptied the files of a directory on NFS](106-one-directory-on-nfs.md)
+- [107: A finished job whose only snapshot was damaged exited with 0, untrained](107-lost-result-exits-with-0.md)
+- [108, 213: A command with `--dir` reached another directory's job](108-213-command-for-another-directory.md)
+- [109: The copies on a dead disk still counted](109-copies-on-a-dead-disk.md)
+- [110: A loop finished with a state that the job had left behind](110-finished-short-of-the-committed-steps.md)
+- [201: One SlowDown failed the lookup of a whole snapshot](201-slow-down-starves-a-snapshot.md)
+- [202, 203: Each copied object opened the old store anew](202-203-each-copy-opens-the-store.md)
+- [204: Giving a store up destroyed the members' state](204-giving-up-a-store.md)
+- [205: `resize`, `evict` and `stop` failed at once during a takeover](205-commands-during-a-takeover.md)
+- [206: Without members, `status` vouched for a store that was gone](206-survives-without-members.md)
+- [207: A leader whose clock was ahead deleted objects while they were written](207-clock-ahead-of-the-share.md)
+- [208, 405: A coordinator took its address in the ledger for its own claim](208-405-address-taken-for-identity.md)
+- [209: `export` and the coordinator never exited while a share hung](209-processes-that-a-hung-share-keeps-alive.md)
+- [210: A store that was silent for a second was given up](210-short-outage-gives-a-store-up.md)
+- [211: An evicted worker that was paused joined again](211-evicted-host-that-was-paused.md)
+- [214: With all hosts gone, `export`, `stop` and `store` failed](214-commands-without-hosts.md)
+- [301: An array in Fortran order came back in C order](301-strides-are-restored.md)
+- [304: A second submission of one name got the first one's sum](304-second-submission-gets-the-first-sum.md)
+- [305: A worker was offered the last step without samples](305-last-step-without-samples.md)
+- [306, 307: A busy log starved snapshots and learners, and filled the disk](306-307-busy-log.md)
+- [308: One slow sample removed every worker that was dealt it](308-one-slow-sample.md)
+- [309: A late member was removed although the job could not go on without it](309-needed-member-removed.md)
+- [310: A transpose of a result stayed in the state, and changed under it](310-strided-view-of-a-result.md)
+- [312: A worker that was late once never got back](312-once-late-never-back.md)
+- [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
+- [322: `flush` returned `True` for a state that was never loaded](322-flush-vouches-for-an-untrained-state.md)
+- [323: A shell script was taken for the worker that it starts](323-worker-inside-a-script.md)
+- [324: Workers that never joined made a successful run](324-workers-that-never-join.md)
+- [325: A dead worker's children kept its shared memory](325-children-keep-shared-memory.md)
+- [326: A full log pipe stopped the leader and the launcher](326-full-log-pipe.md)
+- [327: One failed `exec` ended the host and its healthy workers](327-restart-that-cannot-be-executed.md)
+- [328: With `ulimit -f`, `instep run` died of SIGXFSZ in silence](328-limit-on-the-size-of-files.md)
+- [329: A command panicked after its change if its output was closed](329-command-whose-output-is-closed.md)
+- [341: The array of a `step.buffer` pointed into the next try's memory](341-buffer-outlives-its-step.md)
+- [342: An integer sum wrapped](342-integer-sum-wraps.md)
+- [343: A masked array's mask was dropped](343-masked-arrays.md)
+- [344: The mean of finite numbers was infinite](344-mean-of-large-floats.md)
+- [345: A namedtuple or a Counter that `apply` had made came back as a tuple or a dict](345-classes-of-containers.md)
+- [346: complex64 and float8 were exported as uint8, and the key `__metadata__` spoiled the file](346-export-of-unusual-arrays.md)
+- [347: An export right after `instep stop` was of an old step](347-export-right-after-stop.md)
+- [348: `batch=2**31` and `upcoming(2**31)` aborted the process](348-counts-that-abort.md)
+- [349: The password in an `--etcd` URL was logged](349-password-in-an-etcd-url.md)
+- [350: `advance` on a refused step ended every worker with a buffer that it had not submitted](350-unfilled-buffer-of-a-refused-step.md)
+- [351: Two names with one 64-bit hash were summed](351-two-names-with-one-hash.md)
+- [401: A host that can't be dialled was admitted and removed several times a second](401-host-that-cannot-be-dialled.md)
+- [402: A sender kept a dead connection, and hosts were removed for it](402-connections-that-stay-dead.md)
+- [403: A leader that was cut off from the store took 11 s to hand over](403-slow-handover.md)
+- [404: A host never joined if a lookup was slow or a name's first address was dead](404-slow-lookup-or-dead-address.md)
+- [406, 714: A host that could fetch nothing stopped every commit](406-714-spare-that-cannot-fetch.md)
+- [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
+- [408: Neither `status` nor the worker's error said that a host can't be reached](408-no-reason-for-a-closed-port.md)
+- [409: A leader that heard one host of four kept its office](409-leader-that-hears-too-few.md)
+- [410: A host that listed one coordinator twice broke every attempt](410-coordinator-listed-twice.md)
+- [411: `status` and `export` believed a deposed leader](411-status-from-a-deposed-leader.md)
+- [502: A new job overwrote the checkpoint that `LOCAL_RANK` 0 had read](502-first-state-from-local-rank-zero.md)
+- [504: One parameter got another's moments](504-moments-by-position.md)
+- [505: A scheduler that `join` was not given began again after a restart](505-scheduler-not-saved.md)
+- [506: The adapter raised an error in a committed step](506-step-that-cannot-be-applied.md)
+- [507: The first evaluation with `torch_ema` was an error](507-torch-ema-refused.md)
+- [509: A GAN that froze only its generator was never refused](509-gan-that-freezes-its-generator.md)
+- [510: A skipped step dropped a mask that the loop had set in it](510-buffer-in-a-skipped-step.md)
+- [512: `wire_dtype` dropped the imaginary part of a gradient](512-complex-gradients.md)
+- [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md)
+- [514: The 127th `join` of a process found no addresses](514-many-jobs-in-one-process.md)
+- [601: Another user of the machine could operate a job that had no token](601-another-user-of-the-machine.md)
+- [602: A refusal at one address ended every new host and every command](602-refusal-at-a-standbys-address.md)
+- [603: A stranger's TLS handshakes slowed the job](603-handshakes-from-a-stranger.md)
+- [604: An earlier build's `instep timeline` stopped the job](604-command-of-an-earlier-version.md)
+- [605: Every user could read a job's temporary directory](605-temporary-directory.md)
+- [606: Another user could fill the log through the workers' socket](606-log-filled-through-the-workers-socket.md)
+- [607: A command or a host with two jobs' addresses acted on both](607-another-job-at-a-standbys-address.md)
+- [608: `instep export` replaced a link or a pipe by a file](608-export-replaces-what-is-no-file.md)
+- [609: `run#1` and `run#2` were one store](609-urls-that-name-one-place.md)
+- [610: A move to the same store under another name was reported as done](610-move-onto-the-same-store.md)
+- [611, second case: An empty or unknown `INSTEP_LOG` turned even errors off](611-empty-log-level.md)
+- [611, case 1: An etcd URL after a space was never used](611-space-between-etcd-urls.md)
+- [611, case 3: A token from a pipe was read twice](611-token-from-a-pipe.md)
+- [701, 715: A sign of later steps was forgotten, and a stranger's pieces passed for one](701-715-later-pieces.md)
+- [702: A lone member that had drifted was believed](702-lone-member-is-believed.md)
+- [703, 711: After a `break`, a snapshot was saved on trust or not at all](703-711-snapshot-after-a-break.md)
+- [704, 716: A host that was left alone committed with one copy](704-716-one-copy.md)
+- [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md)
+- [707: A full store had no room for the next fence](707-no-room-for-a-fence.md)
+- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
+- [713: A fence that gave only errors kept every new host from writing](713-fence-that-gives-errors.md)
+- [801: A member that waited in `commit` was removed as late](801-commit-taken-for-lateness.md)
+- [802: A flush waited for a snapshot that waited for the flush](802-flush-waits-for-its-own-snapshot.md)
+- [901: A wrong clock stopped a job whose store was a bucket](901-wrong-clock-and-a-bucket.md)
+- [903: A drill replaced the user's files, or deleted another drill's disks](903-drill-deletes-what-is-not-its-own.md)
+- [A store that a job adopted was not tested for conditional puts](adopted-store-is-not-tested.md)
+- [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)
+- [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
+- [K16: A member that could never get the last step kept the job from repairing its log](k16-member-that-is-one-step-behind.md)
+- [K25: A snapshot that had been deleted took the place of a sound one](k25-deleted-snapshot-is-adopted.md)
+- [K27: The oracle reported a wrong answer when two leaders carried out one `instep recover`](k27-one-command-two-leaders.md)
+- [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
+- [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
+- [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
+- [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
+- [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
+- [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
+- [Data of an earlier version could have been misread](saved-format-3.md)
+- [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
+- [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
+- [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
