@@ -20,3 +20,6 @@ recorded one, which learners and exports may hold, are left to the trim.
 **Cost.** A field in the heartbeat, and a new message. A snapshot begins a new file, which is usually one that was let go.
 
 **Review.** An independent review read the fix, looking for a snapshot that is deleted although a record in flight, a reserve, a learner or a later leader needs it, and found none.
+It did find that `test_a_disk_of_another_job_is_turned_away_and_left_as_it_is` now failed at times. A short job leaves an empty file of slices behind, and a
+host renamed empty files as soon as it opened a directory, also another job's. It now does so at its first write
+(`ownership::files_that_were_let_go_keep_their_names_until_the_host_writes`, which fails without that).

@@ -60,6 +60,9 @@ pub struct Disk {
     next_rescan: Mutex<Instant>,
     /// `None` when opened for reading only.
     writers: Option<[Writer; 2]>,
+    /// The segments that held nothing when the directory was opened. They are renamed for reuse only at the first write, since
+    /// a host that is turned away must leave another job's directory as it is.
+    found_empty: Mutex<Vec<Name>>,
     pins: Pins,
     /// A full disk can put that off until the first write.
     is_id_saved: Mutex<bool>,
@@ -82,7 +85,7 @@ impl Disk {
         if let Err(error) = disk.writable().and_then(|_| disk.prepare_slots()) {
             tracing::warn!("{error}");
         }
-        disk.recycle(&empty);
+        disk.found_empty = Mutex::new(empty);
         Ok(disk)
     }
 
@@ -143,6 +146,7 @@ impl Disk {
             index: Mutex::new(index),
             next_rescan: Mutex::new(Instant::now()),
             writers: None,
+            found_empty: Mutex::default(),
             pins,
             is_id_saved: Mutex::default(),
             promise: Mutex::new(promise),
@@ -351,6 +355,9 @@ impl Disk {
 
     /// The disk is not full while spare segments take up room on it.
     fn with_all_space(&self, write: impl Fn() -> Result<()>) -> Result<()> {
+        let mut found_empty = lock(&self.found_empty);
+        self.recycle(&std::mem::take(&mut *found_empty));
+        drop(found_empty);
         write().or_else(|error| {
             let released =
                 error.is_disk_full() && self.writers.iter().flatten().map(Writer::release_spares).sum::<usize>() > 0;

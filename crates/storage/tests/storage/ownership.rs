@@ -16,6 +16,22 @@ fn contents(dir: &Path) -> Vec<(Vec<u8>, PathBuf)> {
 }
 
 #[test]
+fn files_that_were_let_go_keep_their_names_until_the_host_writes() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path()).unwrap();
+    write(&disk, 1, LEN).unwrap();
+    drop(disk);
+    Disk::open(dir.path()).unwrap().trim(Step(2));
+
+    // It may be another job's directory, from which the host is about to be turned away.
+    let before = contents(dir.path());
+    let disk = Disk::open(dir.path()).unwrap();
+    assert!(contents(dir.path()) == before);
+    write(&disk, 2, LEN).unwrap();
+    assert_eq!(files(dir.path(), "log-").len(), 1, "the empty file is used again");
+}
+
+#[test]
 fn a_host_whose_directory_was_deleted_leaves_a_new_one_of_that_name_alone() {
     let parent = tempfile::tempdir().unwrap();
     let dir = parent.path().join("pieces");
