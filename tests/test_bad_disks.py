@@ -232,6 +232,8 @@ def test_with_every_copy_bad_data_lost_says_what_is_missing_until_a_disk_is_back
     rescued = cluster.host(train, 1, ARGS, dir=cluster.dir / "rescued")
     if damage in ("empty", "corrupt") and coordinator == "killed":
         give_up_hosts(cluster, needed=1, last=2)
+        # The operator has given the other disk up, so this one must be enough.
+        step_on(cluster)
     # A commit needs a second disk. This one has none of the data.
     empty = cluster.host(train, 1, ARGS)
     step_on(cluster, members=2)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use instep_model::{Faults, Flaw, Rule, Scenario, Sight};
+use instep_model::{Checked, Faults, Flaw, Rule, Scenario, Sight};
 use instep_protocol::cursor::Pace;
 
 const THREADS: usize = 4;
@@ -37,11 +37,19 @@ fn holds(scenario: Scenario, sights: &[Sight]) -> BTreeSet<Sight> {
 }
 
 /// For faults that leave one of the two hosts alone. With `--copies 1` it must finish the job. With two copies it may
-/// wait for a second host for ever, and must break no rule.
-fn holds_with_one_host_left(scenario: Scenario, sights: &[Sight]) {
+/// wait for a second host for ever, and must break no rule. Returns what was found with two copies.
+fn holds_with_one_host_left(scenario: Scenario, sights: &[Sight]) -> Checked {
     holds(Scenario { copies: Some(1), ..scenario }, sights);
     let checked = scenario.check(THREADS);
     assert!(checked.broken.is_empty(), "{checked:?}");
+    checked
+}
+
+/// For a host that is removed and lives. It comes back, so the job must finish with two copies too, and keep it as a witness.
+fn holds_with_a_host_that_returns(scenario: Scenario, sights: &[Sight]) {
+    let Checked { stuck, seen, .. } = holds_with_one_host_left(scenario, sights);
+    assert!(stuck.is_none(), "{stuck:?}");
+    assert!(sights.iter().all(|sight| seen.contains(sight) == (*sight != Sight::WitnessDropped)), "{seen:?}");
 }
 
 fn breaks(flaw: Flaw, scenario: Scenario, rule: Rule) {
@@ -72,7 +80,7 @@ fn a_host_is_lost_under_a_global_batch() {
 
 #[test]
 fn a_live_host_is_removed_for_its_silence() {
-    holds_with_one_host_left(steps(2, SILENCE), &[Sight::GradientsCarried, Sight::SamplesOwed]);
+    holds_with_a_host_that_returns(steps(2, SILENCE), &[Sight::GradientsCarried, Sight::SamplesOwed]);
 }
 
 #[test]
@@ -98,7 +106,9 @@ fn a_slow_disk_stays_a_witness_if_there_would_be_fewer_than_copies() {
 
 #[test]
 fn a_host_is_lost_and_a_timer_overtakes_saving() {
-    holds_with_one_host_left(steps(1, Faults { stalls: 1, ..CRASH }), &[Sight::WitnessDropped, Sight::SamplesOwed]);
+    let scenario = steps(1, Faults { stalls: 1, ..CRASH });
+    let with_two_copies = holds_with_one_host_left(scenario, &[Sight::WitnessDropped, Sight::SamplesOwed]);
+    assert!(!with_two_copies.seen.contains(&Sight::WitnessDropped));
 }
 
 #[test]
@@ -130,7 +140,7 @@ fn all_lose_power_and_the_ledger_comes_back_at_any_length() {
 
 #[test]
 fn all_lose_power_after_a_removal() {
-    holds_with_one_host_left(
+    holds_with_a_host_that_returns(
         steps(1, Faults { blackouts: 1, ..SILENCE }),
         &[Sight::StepRecovered, Sight::WitnessDropped],
     );

@@ -296,7 +296,9 @@ fn a_full_disk_lets_go_of_what_is_only_held() {
         let snapshot = job.snapshot();
         assert!(oldest(job) < snapshot.map(|step| step - 100));
         job.fill_disk(0);
-        job.expect_within(secs(1), "the disk is trimmed", |job| oldest(job).is_none_or(|step| Some(step) >= snapshot));
+        // It may be empty only once a later snapshot has replaced all that it had.
+        let is_trimmed = |job: &Script| oldest(job).map_or(job.snapshot() > snapshot, |step| Some(step) >= snapshot);
+        job.expect_within(secs(1), "the disk is trimmed", is_trimmed);
         job.settle();
     });
 }

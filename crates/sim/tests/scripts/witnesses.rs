@@ -21,7 +21,11 @@ fn drop_hosts(job: &mut Script, hosts: &[usize]) {
 fn commit_without(job: &mut Script, dropped: &[usize]) -> LedgerBackup {
     job.run_steps(3);
     let backup = job.back_up_ledger();
-    drop_hosts(job, dropped);
+    if job.status().hosts.len() - dropped.len() > 1 {
+        dropped.iter().for_each(|host| job.kill_host(*host));
+    } else {
+        drop_hosts(job, dropped);
+    }
     job.run_steps(10);
     job.black_out();
     backup
