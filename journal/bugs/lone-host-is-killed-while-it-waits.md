@@ -16,3 +16,6 @@ never synced, the snapshot is of the step before.
 
 **Cost.** One more kind of ledger entry, and one more field in the job's state. Going on takes `instep recover`, and a ledger that was not lost. Under `advance` the reserve may have steps that were agreed
 and then given up. They are applied once, and get no receipts.
+
+**Review.** An independent review varied the wave in the simulator, and found [four cases](no-reserve-in-four-cases.md) in which no reserve was saved. It also tried a dry run before
+`instep recover`, a new leader or a standby during the wait, two workers on a host, `--min-workers`, a loop that borrows the state, and a second host that dies at once. Those lost no step.

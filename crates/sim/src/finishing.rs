@@ -62,6 +62,11 @@ impl Finishing {
         Self { advancing: Advancing::SomeWorkers, ..self }
     }
 
+    /// The same, but each worker ends one step in so many with `commit`, and the others with `advance`.
+    pub fn committing_one_in(self, steps: u32) -> Self {
+        Self { advancing: Advancing::SomeSteps(steps), ..self }
+    }
+
     /// How this worker ends its next step.
     pub fn next_finish(&mut self, worker: Pid) -> Finish {
         let advances = match self.advancing {

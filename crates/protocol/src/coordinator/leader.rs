@@ -241,7 +241,9 @@ impl Leader {
             self.last_chores = cx.now;
             // Repairs usually wait for a commit, so that workers copy while they compute. A finished job needs none,
             // unless members have begun another loop.
-            let no_commit_soon = !cx.record.can_step() || cx.since(self.last_commit) > 2 * Liveness::lateness(cx);
+            let no_commit_soon = !cx.record.can_step()
+                || cx.since(self.last_commit) > 2 * Liveness::lateness(cx)
+                || lone_disk::Wait::of(cx).is_some();
             if !cx.record.membership.is_empty()
                 && (!cx.record.finished || finish::has_member_in_a_loop(cx))
                 && no_commit_soon

@@ -45,6 +45,8 @@ pub struct Setup {
     pub finish: Finish,
     /// In place of that, every fourth worker calls `commit` and the others `advance`.
     pub mixes_finishes: bool,
+    /// In place of that, each worker calls `commit` in one step of so many, at random, and otherwise `advance`.
+    pub commits_one_in: Option<u32>,
     /// The job's last step, if it has one.
     pub last_step: Option<u64>,
     /// The `samples` of `join`.
@@ -87,6 +89,7 @@ impl Default for Setup {
             copies: 3,
             finish: Finish::Commit,
             mixes_finishes: false,
+            commits_one_in: None,
             last_step: None,
             samples: None,
             first_loop: None,
@@ -125,6 +128,7 @@ impl Setup {
         let verbosity = if is_verbose { Verbosity::Messages } else { Verbosity::Story };
         let finishing = Finishing::fixed(self.finish, self.store_delay, self.disk_delay, seed);
         let finishing = if self.mixes_finishes { finishing.mixed() } else { finishing };
+        let finishing = self.commits_one_in.into_iter().fold(finishing, Finishing::committing_one_in);
         let mut world = World::with(self.scenario(), finishing, Rng::with_seed(seed), verbosity);
         world.is_steady = self.steady;
         world.after(ms(100), Event::Inspect);

@@ -28,6 +28,7 @@ mod other_jobs;
 mod recover;
 mod refusals;
 mod repairs;
+mod reserve;
 mod result_hashes;
 mod retention;
 mod shared_store;

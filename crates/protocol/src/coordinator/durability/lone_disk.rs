@@ -42,33 +42,52 @@ pub struct LoneDisk {
     incomplete: Option<(DiskId, Time)>,
     /// The term began with `instep recover`, and has not committed its first record.
     pub is_accepted: bool,
+    /// The step of the last snapshot that was given up.
+    pub failed_snapshot: Option<Step>,
 }
 
-pub fn handle_tick(cx: &mut Context) {
-    let lacks_a_piece = |disk: &DiskId| {
-        needed_replicas(&cx.record.commit).any(|replicas| replicas.iter().all(|host| host.disk != *disk))
-    };
+/// `has_saved` says that a snapshot is saved and proved, and waits for a commit record.
+pub fn handle_tick(cx: &mut Context, has_saved: bool) {
+    // A spare that is left alone stays a newcomer, since it can't complete a step. Its snapshot shows that it has the state.
+    let has_state = || Leader::has_state(cx) || (has_saved && has_live_member(cx));
     let disk = only_replica_host(cx).map(|peer| peer.info().id.disk);
-    let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(disk) && Leader::has_state(cx));
+    let disk = disk.filter(|disk| cx.config.store.is_none() && lacks_a_piece(cx, *disk) && has_state());
     let earlier = cx.lone_disk.incomplete.filter(|(earlier, _)| Some(*earlier) == disk);
     cx.lone_disk.incomplete = earlier.or(disk.map(|disk| (disk, cx.now)));
     let commit = &cx.record.commit;
     cx.fleet.retain_departed(|disk| commit.quorums.all().chain(cx.committed.quorums.all()).any(|it| it.contains(disk)));
 }
 
+fn lacks_a_piece(cx: &Context, disk: DiskId) -> bool {
+    needed_replicas(&cx.record.commit).any(|replicas| replicas.iter().all(|host| host.disk != disk))
+}
+
+fn has_live_member(cx: &Context) -> bool {
+    cx.fleet.awake(cx.now).any(|(peer, roster)| {
+        let mut members = cx.record.membership.crew(peer.info().id).into_iter().flat_map(|crew| crew.workers());
+        members.any(|worker| roster.alive.contains(&worker.serial))
+    })
+}
+
 /// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it.
+/// The workers that it was copied from may be gone by now.
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);
-    let is_due = !is_named && cx.lone_disk.incomplete.is_some() && Wait::of(cx).is_some();
+    let is_due = !is_named && Wait::of(cx).is_some_and(|wait| lacks_a_piece(cx, wait.lone.info().id.disk));
     is_due.then(|| Body::Reserve(Reserve::new(&cx.record, saved.clone())))
 }
 
-/// The last committed step, if the members have not applied the next because its record waits for a second host.
+/// The step before the newest, if members have not applied the newest because its record waits for a second host.
+///
+/// If only some called `commit`, it isn't known whether any of those is left. The two steps are then tried in turn.
 pub fn step_of_waiting_members(cx: &Context) -> Option<Step> {
-    let is_unapplied = cx.record.step(cx.record.agreed).is_some_and(|step| !step.finishes.advance);
-    let is_next = cx.committed.state().is_some_and(|step| step.next() == cx.record.agreed);
-    (is_unapplied && is_next && Wait::of(cx).is_some()).then_some(cx.committed.step)
+    let finishes = cx.record.step(cx.record.agreed)?.finishes;
+    let before = Step(cx.record.agreed.0.checked_sub(1)?);
+    let is_uncommitted = cx.committed.state().is_some_and(|step| step <= before);
+    let is_unsaved = cx.record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step <= before);
+    let may_wait = !finishes.advance || (finishes.commit && cx.lone_disk.failed_snapshot != Some(before));
+    (may_wait && is_uncommitted && is_unsaved && Wait::of(cx).is_some()).then_some(before)
 }
 
 /// A record that was on its way when the other hosts went stays so, and a welcome carries only that one.

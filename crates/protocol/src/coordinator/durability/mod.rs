@@ -297,7 +297,7 @@ impl Durability {
         let (of_log, of_snapshot) = (self.segments.awaited(), self.snapshot_copies.awaited());
         failed_copies::handle_tick(cx, PieceKind::Shard, elapsed, |host| of_log.contains(&host));
         failed_copies::handle_tick(cx, PieceKind::Slice, elapsed, |host| of_snapshot.contains(&host));
-        lone_disk::handle_tick(cx);
+        lone_disk::handle_tick(cx, snapshots.saved().is_some());
         let change = self.store_change.take().or_else(|| PendingChange::begin(cx));
         self.store_change = change.and_then(|it| it.advance(cx));
         store_checks::start_due(cx, self.scrub.fence().id);

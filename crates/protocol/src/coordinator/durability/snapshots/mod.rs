@@ -321,6 +321,7 @@ impl Snapshots {
     pub fn give_up(&mut self, cx: &mut Context, why: String) {
         if let Some(step) = self.step() {
             cx.note(format!("gave up the snapshot of step {step}: {why}"));
+            cx.lone_disk.failed_snapshot = Some(step);
             (self.ended, self.failures, self.last_failure) = (cx.now, self.failures + 1, Some(why));
         }
         self.cancel(cx);
