@@ -23,3 +23,6 @@ recorded one, which learners and exports may hold, are left to the trim.
 It did find that `test_a_disk_of_another_job_is_turned_away_and_left_as_it_is` now failed at times. A short job leaves an empty file of slices behind, and a
 host renamed empty files as soon as it opened a directory, also another job's. It now does so at its first write
 (`ownership::files_that_were_let_go_keep_their_names_until_the_host_writes`, which fails without that).
+
+A second review read the rule against takeovers, holds and the reserve. In the simulator it cut a snapshot short by a blackout at twelve moments, restored an older ledger,
+and then lost the ledger in a second blackout, with one to three copies. It found nothing.

@@ -14,3 +14,5 @@ are synced and not yet committed. If no disk works they do count, since a full d
 `crates/sim/tests/scripts/copies.rs`, which fail without the fix. Scenario 109 passes.
 
 **Cost.** One snapshot when a disk fills or hangs. With `--copies 1`, commits wait for it.
+
+**Review.** An independent review filled the disks of all members of one, two or three hosts beside a spare, in the simulator, with one copy and with two. The job always went on.

@@ -22,3 +22,6 @@ a tight disk snapshots come more often, and steps wait for them. A field in the 
 **Review.** An independent review made the simulator's leader believe that the disks never have room for a further step, and the seeds of `seeds.rs` still
 passed, so it found no deadlock between steps and snapshots. The scripts showed one more cost: on a tight disk, steps also wait while the snapshot waits for
 a spare that can't copy it. `status` then names that spare or the lack of room.
+
+A second review ran the job of `tests/test_tight_disk.py` on one to three hosts, with `commit` and with `advance`. Equal disks never filled. Small disks beside a large one
+did, also two of three, so that only the large one took copies meanwhile. Every job finished.

@@ -23,3 +23,7 @@ Scenarios 704 and 716 pass, and so do 21, 40, 42 and 43.
 through a pause of either. `advance` hides up to 10 s, and `--copies 1` turns the rule off. While the wait lasts, `instep store` can't finish.
 If the lone disk lacks a piece, the job goes on with one copy after 300 s, and the loss of that disk then loses it, as before.
 The protocol has one more message, `LastCommitted`.
+
+**Review.** An independent review tried jobs of two hosts in the simulator, with `commit`, `advance` and both: notices to either or both, a notice and then a kill, a notice during a pause
+or a takeover, a power loss, and the last step. None lost a step. It found one more cost: while a step is agreed and waits for the second host, `instep stop` waits too. `status` says
+why, and `instep recover` ends both waits without a loss.

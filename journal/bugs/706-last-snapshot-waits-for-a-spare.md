@@ -13,3 +13,5 @@ know that the job has finished, so it writes the older step with its usual warni
 **Test.** `a_job_ends_without_a_last_snapshot_that_its_spare_cannot_copy` in `crates/sim/tests/scripts/failed_copies.rs`, which fails without the fix. Scenario 706 passes.
 
 **Cost.** One more message from the leader to the hosts, `SkipSnapshot`. Such a job must be run again before its last step can be exported.
+
+**Review.** An independent review ran such a job again in the simulator, with one or two members, and with `commit`, `advance` and both. The last snapshot was always saved then.

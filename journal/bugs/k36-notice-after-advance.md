@@ -13,3 +13,6 @@ with code 0 and no receipt for those steps, as in `commit`. A worker in `flush` 
 **Test.** `a_worker_that_has_used_advance_obeys_its_notice_while_nothing_can_be_saved` in `crates/sim/tests/scripts/notice.rs`, which fails without the fix.
 
 **Cost.** One more message from a host to its workers, `StopWaiting`.
+
+**Review.** An independent review gave the last host of a wave its notice up to 15 s after the others were lost, in the simulator. It always left. With steps of a second it left
+[before its state was saved](no-reserve-in-four-cases.md) if it had called `commit`, which is fixed.

@@ -14,3 +14,5 @@ from the newest agreed step. If the committed step was that of the present snaps
 `crates/protocol/src/coordinator/durability/snapshots/taking.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review read every place that chooses a snapshot's step, and found no other way to a wrong cursor.
