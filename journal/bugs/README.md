@@ -136,5 +136,6 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
 - [Data of an earlier version could have been misread](saved-format-3.md)
 - [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
+- [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
