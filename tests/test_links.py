@@ -1,6 +1,7 @@
 """Links between hosts that are dead, slow or closed, while every host hears the leader."""
 
 import contextlib
+import math
 import socket
 import threading
 import time
@@ -8,7 +9,7 @@ import time
 import numpy as np
 
 import instep
-from harness import flagged, log
+from harness import log
 
 
 class Gateway:
@@ -58,7 +59,7 @@ def _split(address: str) -> tuple[str, int]:
     return host, int(port)
 
 
-def train(timeout=600):
+def train(timeout=600, large_from=math.inf):
     state = {"count": np.zeros(1, np.int64)}
 
     def apply(update):
@@ -68,7 +69,7 @@ def train(timeout=600):
         with instep.join(state, apply, batch=1, timeout=timeout) as job:
             for step in job.steps():
                 time.sleep(0.05)
-                step.submit("gradient", np.ones(1 << 17 if flagged("large") else 16, np.float32))
+                step.submit("gradient", np.ones(1 << 17 if step.number >= large_from else 16, np.float32))
                 step.commit()
     except instep.Unreachable as error:
         log("unreachable", text=str(error))
@@ -107,12 +108,9 @@ def test_a_connection_that_has_died_in_silence_is_replaced_and_nobody_is_removed
 def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
     cluster.coordinator(patience=600, store=cluster.store(), min_workers=2)
     with contextlib.ExitStack() as stack:
-        gateway, _ = [host_behind_gateway(cluster, stack) for _ in range(2)]
-        goes_on(cluster, 2)
-        gateway.bytes_per_second = 100_000
-        cluster.flag("large")
-        step = cluster.status()["committed"] + 2
-        status = cluster.wait_status(lambda it: it["committed"] >= step or removals(it), "two slow steps", timeout=150)
+        host_behind_gateway(cluster, stack, large_from=8).bytes_per_second = 100_000
+        host_behind_gateway(cluster, stack, large_from=8)
+        status = cluster.wait_status(lambda it: it["committed"] >= 9 or removals(it), "two slow steps")
         assert not removals(status)
 
 
