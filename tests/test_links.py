@@ -7,6 +7,7 @@ import threading
 import time
 
 import numpy as np
+import pytest
 
 import instep
 from harness import log
@@ -18,6 +19,7 @@ class Gateway:
     def __init__(self, listen: str, to: str):
         self.bytes_per_second: int | None = None
         self.refuses_connections = False
+        self.passed_bytes = 0
         self._generation = 0
         self._to = _split(to)
         self._listener = socket.create_server(_split(listen))
@@ -48,6 +50,7 @@ class Gateway:
             while data := source.recv(1 << 11):
                 if generation == self._generation:
                     sink.sendall(data)
+                    self.passed_bytes += len(data)
                 if rate := self.bytes_per_second:
                     time.sleep(len(data) / rate)
         with contextlib.suppress(OSError):
@@ -112,6 +115,21 @@ def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
         host_behind_gateway(cluster, stack, large_from=8)
         status = cluster.wait_status(lambda it: it["committed"] >= 9 or removals(it), "two slow steps")
         assert not removals(status)
+
+
+@pytest.mark.parametrize(
+    "hosts", [2, pytest.param(3, marks=pytest.mark.xfail(reason="copies still come by way of the third host"))]
+)
+def test_a_link_that_has_become_slow_carries_no_chunk_twice(cluster, hosts):
+    cluster.coordinator(patience=600, store=cluster.store(), min_workers=hosts)
+    with contextlib.ExitStack() as stack:
+        gateway = host_behind_gateway(cluster, stack, large_from=8)
+        gateway.bytes_per_second = 100_000
+        for _ in range(hosts - 1):
+            host_behind_gateway(cluster, stack, large_from=8)
+        most_in_a_step = (hosts - 1) * (4 << 17)
+        cluster.wait_status(lambda _: gateway.passed_bytes > 3 * most_in_a_step, "the bytes of three large steps")
+        assert cluster.status()["agreed"] >= 9
 
 
 def test_a_host_that_cannot_be_dialled_is_tried_ever_more_rarely_and_is_told_why(cluster):

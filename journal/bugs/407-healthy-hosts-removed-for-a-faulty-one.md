@@ -24,3 +24,11 @@ All fail without the fix. Scenario 407 passes.
 
 **Cost.** A host on a thin line stays a member, and the job runs at its speed until an operator evicts it: over 7 s a step for 8 MB at
 10 Mbit/s.
+
+**Review.** An independent review throttled the way to one host to 60 kB/s a connection, with two, three and four hosts.
+Nobody was removed, but the slow host asked for chunks that were only queued, and the copies held up the next steps.
+With two hosts, steps whose bytes take 4 s took 18 s and then over 30 s. A sender no longer repeats a chunk on the
+connection that already carries it, and those steps now take under 5 s.
+`test_a_link_that_has_become_slow_carries_no_chunk_twice` fails without that. With three hosts or more, copies still
+come by way of a third host, and one such step took 39 s. That test's case with three hosts is expected to fail. By the
+code, the copies end once the host has learnt the new wait, after three slow steps.

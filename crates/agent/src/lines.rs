@@ -28,6 +28,8 @@ struct Sent {
     head: ChunkHead,
     /// Each with the age that the chunk must reach before it is sent to them once more.
     to: Vec<(HostId, Duration)>,
+    /// The numbers of the lines on which it has gone straight to one of them.
+    carried_by: Vec<u64>,
     payload: Bytes,
     at: Instant,
 }
@@ -135,17 +137,20 @@ impl Lines {
 
     pub fn send_chunk(&mut self, to: &[&HostInfo], head: ChunkHead, payload: Bytes) {
         let frame = Frame::new(&ToPeer::Chunk(head), payload.clone());
+        let mut carried_by = Vec::new();
         for peer in to {
             match self.detours.get(&peer.id).and_then(|via| self.lines.get(via)) {
                 Some(via) => via.outbox.push(forward(peer.id, Errand::Chunk(head), payload.clone())),
                 None => {
                     self.used.insert(peer.id);
-                    self.push(peer, frame.clone());
+                    let line = self.line(peer);
+                    line.outbox.push(frame.clone());
+                    carried_by.push(line.number);
                 }
             }
         }
         let to = to.iter().map(|peer| (peer.id, Duration::ZERO)).collect();
-        self.sent.push(Sent { head, to, payload, at: Instant::now() });
+        self.sent.push(Sent { head, to, carried_by, payload, at: Instant::now() });
     }
 
     /// Lets go of the chunks that have surely arrived. A shard's result proves that its partials did, and that every
@@ -161,7 +166,10 @@ impl Lines {
 
     /// Sends again, the way that the request came, those of `heads` that left longer than `age` ago.
     pub fn resend(&mut self, to: &HostInfo, via: Option<&HostInfo>, heads: &[ChunkHead], age: Duration) {
-        let owed = self.sent.iter_mut().filter(|sent| heads.contains(&sent.head));
+        // On the same connection a copy could only arrive after the original, and would hold up the next step's chunks.
+        let straight = self.lines.get(&to.id).filter(|_| via.is_none()).map(|line| line.number);
+        let is_on_its_way = |sent: &Sent| straight.is_some_and(|number| sent.carried_by.contains(&number));
+        let owed = self.sent.iter_mut().filter(|sent| heads.contains(&sent.head) && !is_on_its_way(sent));
         let due = owed.filter_map(|sent| sent.take_turn(to.id, age).then_some(&*sent));
         let frame = |Sent { head, payload, .. }: &Sent| match via {
             Some(_) => forward(to.id, Errand::Chunk(*head), payload.clone()),
@@ -193,7 +201,7 @@ mod tests {
         let [one, other, stranger] = [1, 2, 3].map(|disk| HostId { disk, boot: 0 });
         let head = ChunkHead { attempt: AttemptId::default(), round: 0, shard: 0, level: 0, kind: ChunkKind::Result };
         let to = vec![(one, Duration::ZERO), (other, Duration::ZERO)];
-        let mut sent = Sent { head, to, payload: Bytes::new(), at: Instant::now() };
+        let mut sent = Sent { head, to, carried_by: Vec::new(), payload: Bytes::new(), at: Instant::now() };
         let mut ask = |peer, seconds| {
             sent.at = Instant::now() - Duration::from_secs(seconds);
             sent.take_turn(peer, Duration::from_millis(1_500))
