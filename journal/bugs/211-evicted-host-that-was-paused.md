@@ -13,3 +13,7 @@ the record. The command succeeds only once they are in it.
 without the fix. Scenario 211 passes.
 
 **Cost.** `Proposal` and `Record` each have a new field, in the ledger and on the wire. Evicting a learner or a spare now takes an epoch too.
+
+**Review.** An independent review evicted a paused spare and then restarted the coordinator, evicted one of a paused
+host's two workers, and evicted a worker before the first step and after `instep stop`. No evicted worker came back, and
+the host could be started again and join.

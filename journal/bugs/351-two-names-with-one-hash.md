@@ -19,3 +19,6 @@ old keys.
 
 **Cost.** One block of SHA-256 for each submission, in the worker and in its agent. Keys in messages have 16 bytes in
 place of 8. The ledger has a new kind of mismatch.
+
+**Review.** An independent review read the new keys and the rule for different results, and found nothing. It ran
+neither.

@@ -19,3 +19,8 @@ the fix. Scenario 401 passes, and so does the check's job `host_loses_large_pack
 **Cost.** After its third removal in a row, a host may be back only 64 s after its link is mended. A job that needs it for
 `--min-workers` waits that long. Each further try costs the job a step or a few seconds. A new leader begins again at 1 s.
 Hosts have a new first message, `Purpose::Probe`, and a probe takes one more round trip.
+
+**Review.** An independent review put one of two, three and four hosts behind a proxy that stalled each connection at
+its first large packet, and mended it after 30 s. With three and four, only that host was removed, three times. With two
+hosts and no store the other one was removed, and the job waited for a second copy and said so. All were members again
+within 48 s of the repair.

@@ -20,3 +20,7 @@ the fix. Scenario 402 passes.
 
 **Cost.** One handshake with each peer after a broken link. A host that can keep its connections but can make no new ones is then
 removed. The ledger has a new variant of `Cause`.
+
+**Review.** An independent review made all connections among two and three hosts die in silence three times, ten steps
+apart. The job went on each time with the right sums. Hosts were removed for a while, as they are meant to be when a
+link fails twice within 10 s.

@@ -15,3 +15,6 @@ in the wait for workers. While the job runs, the leader tells such a host, whose
 `test_a_joiner_that_cannot_dial_the_members_says_so_when_it_gives_up`, which fail without the fix. Scenario 408 passes.
 
 **Cost.** Each host in `instep status --json` has a new field, `cannot_reach`.
+
+**Review.** An independent review read `status --json` while one host of two, three and four lost large packets. Each
+time `cannot_reach` was set for the host that was out, and it was empty after the repair.
