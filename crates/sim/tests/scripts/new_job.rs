@@ -1,6 +1,6 @@
 //! A job without a store between `instep init` and its first host, and a ledger that has gone back to that time.
 
-use instep_protocol::message::DecisionKind;
+use instep_protocol::message::{Answer, DecisionKind};
 use instep_sim::script::{Script, Setup, secs};
 
 const WAIT: &str = "the ledger knows of none";
@@ -34,7 +34,8 @@ fn a_new_job_whose_only_coordinator_has_restarted_begins_at_its_operators_word()
         job.kill_coordinator(0);
         job.start_all();
         job.run_until_waiting_for(WAIT);
-        job.decide(DecisionKind::Recover, true);
+        let Answer::Done(report) = job.decide(DecisionKind::Recover, true) else { panic!("it was refused") };
+        assert!(report.ends_with("before they committed steps. Any such steps are given up."), "{report}");
         job.settle();
     });
 }
@@ -46,6 +47,31 @@ fn a_standby_takes_a_new_job_over_by_itself() {
         job.start_coordinator(1);
         job.run_for(secs(1));
         job.kill_coordinator(0);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_coordinators_of_a_new_job_can_be_restarted_one_at_a_time() {
+    Setup { coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        for next in [1, 0, 1, 0] {
+            job.start_coordinator(next);
+            job.run_for(secs(1));
+            job.kill_coordinator(1 - next);
+            job.run_for(secs(2));
+        }
+        job.settle();
+    });
+}
+
+#[test]
+fn a_new_job_begins_by_itself_after_its_only_coordinator_was_paused() {
+    Setup { cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        let pause = job.pause_coordinator(0);
+        job.run_for(secs(30));
+        job.end(pause);
         job.settle();
     });
 }

@@ -11,7 +11,7 @@
 //! | accepts a loss within both | goes on |
 
 use super::Recovery;
-use super::plan::{IF_GONE, wait};
+use super::plan::{IF_GONE, IF_NEW, wait};
 use super::salvage::{alternatives, newest_in_memory, reach};
 use super::search::Search;
 use crate::Step;
@@ -222,7 +222,7 @@ fn describe(loss: &Loss, is_unreplayable: bool, overruled: &Overruled, is_accept
         report.push_str(" With the program, settings and kind of machine that took them, nothing may need to be lost.");
     }
     for (_, reason) in overruled {
-        let reason = reason.trim_end_matches(IF_GONE).trim_end();
+        let reason = reason.trim_end_matches(IF_GONE).trim_end_matches(IF_NEW).trim_end();
         report.push_str(&format!("\nIt was waiting for {reason} Any such steps {given_up}."));
     }
     report

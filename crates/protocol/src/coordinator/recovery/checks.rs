@@ -2,7 +2,7 @@
 
 use super::Recovery;
 use super::agreed::ALIVE;
-use super::plan::{IF_GONE, wait};
+use super::plan::{IF_GONE, IF_NEW, wait};
 use super::quorum::{self, Heard};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
@@ -180,8 +180,8 @@ pub fn check_job_is_new(cx: &Context, commit: &CommitRecord) -> Result<(), Holdu
     if commit.store.is_some() || has_had_hosts || is_being_created || cx.has_seen_job_led || cx.config.embedded {
         return Ok(());
     }
-    wait(
-        "hosts that have taken part in the job: the ledger knows of none, but it may be a backup from before they came. \
-         If the job has had none, run `instep recover`",
-    )
+    wait(format!(
+        "hosts that have taken part in the job: the ledger knows of none, but it may be a backup from before they \
+         committed steps. {IF_NEW}"
+    ))
 }

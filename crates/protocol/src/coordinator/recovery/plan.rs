@@ -24,6 +24,7 @@ use crate::record::Record;
 
 /// How a reason for waiting ends, if an operator may overrule it.
 pub const IF_GONE: &str = "If they are gone for good, run `instep recover`";
+pub const IF_NEW: &str = "If the job has had none, run `instep recover`";
 
 pub enum Plan {
     Begin(Box<Start>),
