@@ -12,3 +12,5 @@ Another member has the state, but every snapshot was given up, so no new worker 
 **Test.** `a_member_that_can_never_get_the_last_step_does_not_keep_the_others_from_saving_the_state` in `crates/sim/tests/scripts/repairs.rs`, which fails without the fix.
 
 **Cost.** One more epoch.
+
+**Review.** An independent review read the change and ran its script, and found no fault. It tried no variation.

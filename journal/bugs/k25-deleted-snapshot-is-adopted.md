@@ -14,3 +14,5 @@ newer (`recovery/snapshot_choice.rs`).
 The script deletes the slices itself, in place of the other leader.
 
 **Cost.** One listing of the store, only in a takeover after the store has lost a record with a snapshot.
+
+**Review.** An independent review read the change and ran its script, and found no fault. A takeover lists the objects only if the two snapshots differ.

@@ -12,3 +12,5 @@
 The script after it shows that the command costs no step.
 
 **Cost.** If every record in a job's own store is damaged when a leader starts, the job waits for `instep recover --accept-data-loss`. Before, it went on from the ledger and the hosts.
+
+**Review.** An independent review read the change and ran its scripts, and found no way to this wait without a damaged record. An empty store doesn't cause it.

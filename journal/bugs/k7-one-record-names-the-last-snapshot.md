@@ -13,3 +13,6 @@ A manifest beside the slices would survive the loss of every record. It was not 
 **Test.** `the_result_of_a_finished_job_survives_the_loss_of_any_one_record` in `crates/sim/tests/scripts/lost_records.rs`, which fails without the fix.
 
 **Cost.** One more small put for each snapshot that is committed before the next step is.
+
+**Review.** An independent review tried six jobs on one machine with a directory as their store, with `advance` and with `commit`, and found no delay in their exit.
+With `--dir` and the newest record deleted, each exported its last step. By reading, a host's wait for the second record is bounded by `LINGER`, so a store that stalls just then still leaves only one.

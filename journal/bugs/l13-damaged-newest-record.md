@@ -14,3 +14,5 @@ A minority of the hosts can have given receipts.
 
 **Cost.** If a leader dies between putting a record and telling the ledger, and that very record is damaged, the job waits for `instep recover --accept-data-loss`.
 The command then costs no step.
+
+**Review.** An independent review read the change and ran its script, and found no way to this wait without a damaged record.

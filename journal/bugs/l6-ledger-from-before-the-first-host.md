@@ -17,3 +17,8 @@ That was not built: any stall of etcd or of the machine before the first host wo
 
 **Cost.** A job without a store whose coordinators all restart between `instep init` and its first host waits for `instep recover --accept-data-loss`, which costs nothing.
 Starting the hosts before `init` avoids that.
+
+**Review.** An independent review tried real processes: a fleet started as the README says, a coordinator killed after a host had connected but before its workers joined,
+and `instep run` on one machine killed 2 to 300 ms after its start and run again. None needed an operator, nor did scripts of a rolling restart and of a long pause.
+It found that the cost is met by one ordinary restart of the only coordinator after `init`. The fix was kept, since that wait names its command and loses nothing, while the old bug committed steps twice.
+The report of `instep recover` for that wait was garbled, and is mended.

@@ -11,3 +11,5 @@
 **Test.** `creating_a_record_is_seen_to_move` in `crates/storage/src/store/directory.rs`, which fails without the fix. The same job, run by hand, now commits a step about every 45 s.
 
 **Cost.** On a share that hangs, the limit for creating a record grows as that for a put does.
+
+**Review.** An independent review read the change, and found no fault. It ran no slow store.
