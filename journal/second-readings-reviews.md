@@ -1,0 +1,14 @@
+# Second readings: what the reviews themselves changed
+
+The reviews of the fixes changed some tests and some of the simulator's oracle. A further independent review, which wrote none of those changes, judged them from
+their diffs. The rule is that of [second-readings.md](second-readings.md): the old test must have been wrong, and the new one must be as strict.
+
+| commit ("Replace test: ...") | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| a worker that leaves with a notice excuses no early stop | Yes, too lenient. Only members without a notice desert a job. | Stricter. It only adds a condition to an excuse. |
+| the oracle's excuses for disputes and early flushes are narrower | Yes, too lenient. It asked the rule under test, and let any flush time out. | Stricter for flushes, and a lost script is back. But the excuse for a dispute became **wider in one case:** the rule counts a snapshot of the step as a saved hash, and the oracle's own form did not. **Tightened** to count it. |
+| the oracle allows one reload of a spare whose result is disputed | Yes. It forbade the load without which [a drifted spare is believed](bugs/702-lone-member-is-believed.md). | It is wider, as it must be. It needs a dispute in the ledger, a moment with no veteran and no saved hash, and an `apply` that really went wrong. A worker has one such load for each result, shared with the older excuse for an unchecked replay. It is **a little wider than the rule,** since it doesn't ask that the worker is a spare that reported the result. That could hide one needless load, but no wrong state. |
+| the oracle excuses a wait only by a sign that a disk has really given | Yes, too lenient. A false sign excused itself. | Stricter. The sign is capped by what an agent has found, and counts for nothing if none has found any. |
+| tighten what was loosened for the wait for a second host | Yes, too lenient in four places. | Stricter. It adds assertions, narrows one condition, and kills a host without warning again where two are left. |
+
+The one tightening here only adds a condition to an excuse. It passes every script and the seeds of `seeds.rs`, and has had no second reader.
