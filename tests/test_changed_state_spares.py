@@ -1,10 +1,13 @@
-"""A spare on another host doesn't go on without a change that the members' loops have made to the state."""
+"""A spare doesn't go on without a change that the members' loops have made to the state."""
+
+import threading
+import time
 
 import numpy as np
 import pytest
 
 import instep
-from harness import await_flag, host_name, log
+from harness import await_flag, host_name, log, wait_until
 
 
 def after_step(step, change):
@@ -23,7 +26,7 @@ def with_arrays(changer=None):
                 after_step(step, changer in (None, host_name()) and (lambda: state["rate"].fill(0.5)))
 
 
-def with_torch(changer=None):
+def with_torch(changer=None, stepping_aside=None):
     import torch
 
     import instep.torch
@@ -35,6 +38,10 @@ def with_torch(changer=None):
             model(torch.ones(1)).sum().backward()
             if step.commit():
                 after_step(step, changer in (None, host_name()) and (lambda: optimizer.param_groups[0].update(lr=0.01)))
+                if step.number == 4 and host_name() == stepping_aside:
+                    await_flag("step aside")
+                    with job.aside():
+                        time.sleep(1)
 
 
 def start(cluster, program, **args):
@@ -57,6 +64,35 @@ def test_the_spare_gets_the_error_too_and_a_mended_program_can_go_on(cluster, pr
     assert max(event.step for event in cluster.events("receipt")) == 4
     cluster.finish(cluster.host(program, 1, {"changer": "nobody"}))
     assert cluster.events("receipt")[-1].step == 8
+
+
+def linger_after_the_error():
+    """As a program does that uploads its logs before it exits."""
+    try:
+        with_arrays()
+    except instep.UsageError:
+        log("error")
+        threading.Event().wait()
+
+
+def test_a_spare_on_the_same_host_gets_the_error_although_the_member_is_slow_to_exit(cluster):
+    cluster.coordinator(max_workers=1, patience=600, store=cluster.store())
+    cluster.host(linger_after_the_error, 2)
+    cluster.wait_events("receipt", step=2)
+    cluster.wait_status(lambda status: status["learners"], "a spare")
+    cluster.flag("go")
+    wait_until(lambda: len(cluster.events("error")) == 2 or cluster.events("receipt", step=5), "the spare's fate", 60)
+    assert not cluster.events("receipt", step=5)
+
+
+@pytest.mark.xfail(
+    reason="a sound member that is away counts as gone: see journal/bugs/501-restart-hides-a-usage-error.md"
+)
+def test_a_change_that_only_one_member_has_made_does_not_stop_another_that_steps_aside(cluster):
+    hosts = start(cluster, with_torch, changer="host-0", stepping_aside="host-1")
+    hosts[0].wait(100)
+    cluster.flag("step aside")
+    assert [host.wait(100) for host in hosts] == [3, 0, 0]
 
 
 def test_a_change_that_only_one_member_has_made_does_not_stop_the_others(cluster):

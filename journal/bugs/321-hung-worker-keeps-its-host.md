@@ -24,3 +24,6 @@ still outlived a job that ended by `break`, and so did one that hung in `apply` 
 killed if the first step of a second loop outlasted its `timeout`, since the job counts as finished until that step is agreed. A
 step beyond the last is now spared unless the job is stopped or has no samples left. The first two tests of
 `tests/test_launcher_endings.py` failed before.
+
+A second review ran 14 s of work after four kinds of `break`, and a spare that replays slowly at the job's end, all with a `timeout` of
+10 s, and no sound worker was killed.

@@ -23,3 +23,5 @@ the job is closed is still judged by the script's exit status.
 other's failure was hidden behind `wait`. Every worker of a launch now counts, until another attaches in its place.
 `tests/test_launcher_endings.py::test_a_script_hides_the_failure_of_none_of_its_workers` failed before. A script that restarts its
 worker by itself still succeeds.
+
+A second review read how a launch with several workers is judged and killed, and found no fault, but ran only the existing tests.

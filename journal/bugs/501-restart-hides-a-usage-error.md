@@ -29,3 +29,12 @@ error, and once no member of that step is left, the leader gives the error to th
 `tests/test_changed_state_spares.py` failed before. The roster has a new field. A job whose only member has its memory damaged
 between two steps now ends with this error, where a spare on another host used to take over. Stopping the job in the ledger would
 also keep later hosts out, but a mended program could then not be run without restarting the coordinators.
+
+A second review found on real processes that a spare on the member's own host still went on without the change if the member took
+more than 10 s to exit, or caught the error and exited with 0, so the leader now tells that host too
+(`test_a_spare_on_the_same_host_gets_the_error_although_the_member_is_slow_to_exit`, which failed before).
+
+**Also open.** If only one member has made the change, and every sound one leaves the membership before the next step is agreed,
+all workers get the error, although the job could have gone on. No committed step is lost. The leader can't tell this from a change
+that all have made, since the others never took the hash that would show it.
+`test_a_change_that_only_one_member_has_made_does_not_stop_another_that_steps_aside` is expected to fail.

@@ -34,3 +34,6 @@ If the member went before it had replayed the step, the spare took its place and
 that result load the state again too once no veteran is left. If the saved data is lost just then, the job waits for it. And a member that left by `break` after it was
 told to load the state again stayed until its `timeout`, for a snapshot that it could not give, and kept the spare out. Now it leaves at once. The tests are
 `a_spare_that_has_disputed_a_result_is_not_believed_because_the_member_goes` and `a_member_that_leaves_in_place_of_replaying_a_disputed_step_stays_for_no_snapshot`.
+
+A second review killed the member's host on real processes after a drifted spare's dispute, once with a store and once without, and the job ended with the right state
+both times; it did not try losing the saved data at that moment.

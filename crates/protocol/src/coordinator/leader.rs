@@ -139,7 +139,7 @@ impl Leader {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 self.replays.handle_roster(host, &roster);
                 if let Some(step) = roster.changed_state_after {
-                    self.changed_state.handle_report(host, step);
+                    self.changed_state.handle_report(step);
                 }
                 peer.take_roster(cx.now, *roster);
             }
@@ -411,7 +411,7 @@ impl Leader {
             }
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
             Some(Finding::Changed(workers)) => {
-                workers.iter().for_each(|worker| self.changed_state.handle_report(worker.host, cx.record.agreed));
+                self.changed_state.handle_report(cx.record.agreed);
                 return Some(Body::Propose(refuse_changes(cx, workers)));
             }
             Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
