@@ -25,5 +25,6 @@ If the lone disk lacks a piece, the job goes on with one copy after 300 s, and t
 The protocol has one more message, `LastCommitted`.
 
 **Review.** An independent review tried jobs of two hosts in the simulator, with `commit`, `advance` and both: notices to either or both, a notice and then a kill, a notice during a pause
-or a takeover, a power loss, and the last step. None lost a step. It found one more cost: while a step is agreed and waits for the second host, `instep stop` waits too. `status` says
+or a takeover, a power loss, and the last step. It also evicted a spare that was cut off, made disks fill or stall in turn, and left one host alone just after a new leader's fence.
+None of this lost a step. It found one more cost: while a step is agreed and waits for the second host, `instep stop` waits too. `status` says
 why, and `instep recover` ends both waits without a loss.

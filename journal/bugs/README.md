@@ -137,5 +137,6 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [Data of an earlier version could have been misread](saved-format-3.md)
 - [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
 - [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
+- [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)

@@ -55,6 +55,49 @@ fn a_member_does_not_go_on_alone_because_its_only_spare_completes_no_copy() {
 }
 
 #[test]
+fn a_spare_that_is_paused_after_its_loop_does_not_hold_up_every_try_at_the_last_snapshot() {
+    for store in [false, true] {
+        Setup { hosts: 2, spares: 1, store, last_step: Some(30), timings: 2, ..Setup::default() }.play(|job| {
+            job.make_all_wait_for_release();
+            job.run_until_committed(30);
+            let writes = job.hold(|request| matches!(request, Request::WritePieces { .. } | Request::Put { .. }));
+            job.run_for(secs(1));
+            assert!(job.snapshot() < Some(30));
+            job.pause_worker(2, 0);
+            // The next leader orders the snapshot again, and by then the spare waits for it too.
+            job.kill_coordinator(0);
+            job.release(writes);
+            job.start_coordinator(0);
+            job.expect_within(secs(20), "the last snapshot is saved", |job| job.snapshot() == Some(30));
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_paused_worker_of_a_job_that_is_run_again_only_to_save_it() {
+    Setup { hosts: 3, last_step: Some(30), timings: 1, ..Setup::default() }.play(|job| {
+        let is_write = |request: Request| matches!(request, Request::WritePieces { .. });
+        job.make_all_wait_for_release();
+        job.run_until_committed(30);
+        let writes = job.hold(is_write);
+        job.run_for(secs(1));
+        job.black_out();
+        job.discard(writes);
+        let writes = job.hold(is_write);
+        job.start_all();
+        job.run_until("the snapshot is ordered again", |job| job.status().snapshotting);
+        job.run_for(secs(1));
+        assert!(job.snapshot() < Some(30));
+        job.pause_worker(2, 0);
+        job.kill_coordinator(0);
+        job.release(writes);
+        job.start_coordinator(0);
+        job.expect_within(secs(100), "the last snapshot is saved", |job| job.snapshot() == Some(30));
+    });
+}
+
+#[test]
 fn a_job_ends_without_a_last_snapshot_that_its_spare_cannot_copy() {
     for (hosts, is_cut_off) in [(1, true), (1, false), (2, true), (2, false)] {
         Setup { hosts, spares: 1, last_step: Some(30), timings: 2, ..Setup::default() }.play(|job| {

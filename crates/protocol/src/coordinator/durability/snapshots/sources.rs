@@ -107,7 +107,12 @@ fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerI
         return members.zip(Duty::of_all(&cx.record)).collect();
     }
     let mut hashers = BTreeMap::from_iter(members.map(|worker| (worker, Duty::Whole)));
-    for (peer, serials) in waiting_at(cx, step) {
+    let has_members = !hashers.is_empty();
+    for (peer, mut serials) in waiting_at(cx, step) {
+        // Nothing removes a spare that is paused, so every try would wait for its hash. The members' hashes are enough.
+        let is_paused =
+            |serial: &Serial| peer.beat.silent.iter().any(|(it, time)| it == serial && *time >= MEMBER_SILENT);
+        serials.retain(|serial| !(has_members && is_paused(serial)));
         hashers.extend(serials.into_iter().map(|serial| (WorkerId { host: peer.info().id, serial }, Duty::Whole)));
     }
     hashers
