@@ -16,7 +16,8 @@ That was not built: any stall of etcd or of the machine before the first host wo
 `a_leader_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_again` in `limits.rs` shows the open case, and is expected to fail.
 
 **Cost.** A job without a store whose coordinators all restart between `instep init` and its first host waits for `instep recover --accept-data-loss`, which costs nothing.
-Starting the hosts before `init` avoids that.
+Starting the hosts before `init` avoids that. It breaks the promise that coordinators may be restarted freely, so the script that tested this,
+`a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives` in `open_waits.rs`, is kept unchanged as an expected failure.
 
 **Review.** An independent review tried real processes: a fleet started as the README says, a coordinator killed after a host had connected but before its workers joined,
 and `instep run` on one machine killed 2 to 300 ms after its start and run again. None needed an operator, nor did scripts of a rolling restart and of a long pause.

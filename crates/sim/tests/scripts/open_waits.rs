@@ -2,7 +2,7 @@
 
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, Command, ToLeader};
+use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
 
@@ -103,5 +103,18 @@ fn a_new_leader_has_the_timeline_of_the_last_steps() {
         job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
         job.run_for(secs(1));
         assert!(has_timeline(job), "the new leader has no timeline");
+    });
+}
+
+/// An open bug, which the fix of a worse one has caused: journal/bugs/l6-ledger-from-before-the-first-host.md.
+#[test]
+#[should_panic(expected = "in vain until")]
+fn a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives() {
+    Setup { cold: true, ..Setup::default() }.play(|job| {
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_steps(3);
     });
 }
