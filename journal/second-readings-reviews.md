@@ -10,5 +10,6 @@ their diffs. The rule is that of [second-readings.md](second-readings.md): the o
 | the oracle allows one reload of a spare whose result is disputed | Yes. It forbade the load without which [a drifted spare is believed](bugs/702-lone-member-is-believed.md). | It is wider, as it must be. It needs a dispute in the ledger, a moment with no veteran and no saved hash, and an `apply` that really went wrong. A worker has one such load for each result, shared with the older excuse for an unchecked replay. It is **a little wider than the rule,** since it doesn't ask that the worker is a spare that reported the result. That could hide one needless load, but no wrong state. |
 | the oracle excuses a wait only by a sign that a disk has really given | Yes, too lenient. A false sign excused itself. | Stricter. The sign is capped by what an agent has found, and counts for nothing if none has found any. |
 | tighten what was loosened for the wait for a second host | Yes, too lenient in four places. | Stricter. It adds assertions, narrows one condition, and kills a host without warning again where two are left. |
+| a slow link's two steps have 60 s again, and begin in a fixed step | Yes. Two workers could see the flag in different steps, and submit different sizes. | Stricter. Both steps are now certain to be large, and the 60 s include the start. The rate and the demand are the same. The link is now slow from the start, and only the size changes in mid-run. |
 
 The one tightening here only adds a condition to an excuse. It passes every script and the seeds of `seeds.rs`, and has had no second reader.
