@@ -27,6 +27,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
+- [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md) (open)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md) (partly fixed)
 - [`instep timeline` fails after a takeover](timeline-after-a-takeover.md) (open)
 

@@ -36,6 +36,27 @@ fn the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out() {
     }
 }
 
+/// An open bug: journal/bugs/mended-links-count-against-healthy-hosts.md.
+#[test]
+#[should_panic(expected = "in vain until the healthy hosts are the members")]
+fn links_that_were_just_mended_do_not_keep_the_healthy_hosts_out() {
+    for first in 0..4 {
+        Setup { hosts: 4, store: true, ..Setup::default() }.play(|job| {
+            for faulty in (first..4).chain(0..first) {
+                let healthy: Vec<_> = (0..4).filter(|host| *host != faulty).collect();
+                let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
+                job.run_for(secs(5));
+                job.expect_within(secs(60), "the healthy hosts are the members", |job| {
+                    member_hosts(job) == names(&healthy)
+                });
+                job.end(cut);
+                job.run_until_members(4);
+            }
+            job.settle();
+        });
+    }
+}
+
 #[test]
 fn a_sole_host_that_no_newcomer_reaches_makes_way_for_them() {
     Setup { hosts: 1, late_hosts: 3, store: true, ..Setup::default() }.play(|job| {
