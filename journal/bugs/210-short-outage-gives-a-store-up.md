@@ -26,3 +26,6 @@ the fix, and a unit test of each limit in `store_calls.rs`. Scenario 210 passes.
 command still gave up a store that had every step. A full store whose reads took 2 s passed for unreadable. The refusal applied only if no step at all was
 left, so one returning host with an old snapshot cost ten steps. And one error of a copy that had run for more than 10 s counted as 10 s of errors. All
 three are fixed, and the refusal now says how to leave a store that itself lacks steps. The tests are in `crates/sim/tests/scripts/leaving_a_store.rs` and `store_calls.rs`.
+
+A second independent review tried a full store that is also flaky, throttled, 6 s slow or briefly down, and found that
+[the last of these is still given up](full-store-and-a-short-outage.md).

@@ -29,6 +29,10 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
 - [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md) (open)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md) (partly fixed)
+- [A full store that is down for a few seconds is given up](full-store-and-a-short-outage.md) (open)
+- [The last host saves no reserve after a restart of the leader, or if it is a spare with a notice](no-reserve-after-a-restart-or-a-notice.md) (open)
+- [A paused spare holds up the last snapshot once the members have died](paused-spare-and-no-members.md) (open)
+- [Paused members drop the only state if the store comes back from an outage without its objects](store-returns-empty-during-a-pause.md) (open)
 - [`instep timeline` fails after a takeover](timeline-after-a-takeover.md) (open)
 
 ## Fixed

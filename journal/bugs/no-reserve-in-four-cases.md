@@ -15,3 +15,6 @@ last one was then killed or left. In these cases `instep recover` gave up every 
 **Test.** The five scripts in `crates/sim/tests/scripts/reserve.rs`, each of which fails without its fix.
 
 **Cost.** None.
+
+**Review.** A second independent review tried two workers on each host, a last spare under `advance` and under mixed calls, a notice, and a restart of the leader, and found
+[two more cases](no-reserve-after-a-restart-or-a-notice.md) without a reserve.

@@ -18,3 +18,6 @@ applied steps only once a worker that it hears has the committed state. In the s
 
 **Cost.** A field in the heartbeat. If the holders are really gone, the steps are given up after the first worker has loaded the state, and not while it
 loads. That takes about a second and one term more.
+
+**Review.** A second independent review tried a partition, mixed calls, members that wake one by one or never, and a loss that is noticed only during the pause, and found
+[one more way](store-returns-empty-during-a-pause.md) to lose the state, which needs an outage of the store and no restart.

@@ -13,3 +13,6 @@ An attempt to reach that case, by running a job again only to save its last snap
 **Test.** `a_spare_that_is_paused_after_its_loop_does_not_hold_up_every_try_at_the_last_snapshot` in `crates/sim/tests/scripts/failed_copies.rs`, which fails without the fix.
 
 **Cost.** The state of such a spare is not compared with the members'.
+
+**Review.** A second independent review tried pausing the spare's whole host, which held nothing up, and killing the members' workers, and found that this
+[reaches the case with no member](paused-spare-and-no-members.md).

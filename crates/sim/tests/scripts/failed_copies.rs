@@ -122,3 +122,21 @@ fn a_job_ends_without_a_last_snapshot_that_its_spare_cannot_copy() {
         });
     }
 }
+
+/// An open bug: with no member left, the paused spare is asked for its hash in every try.
+#[test]
+#[should_panic(expected = "in vain until the last snapshot is saved")]
+fn a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died() {
+    Setup { hosts: 2, spares: 1, last_step: Some(30), timings: 2, ..Setup::default() }.play(|job| {
+        job.make_all_wait_for_release();
+        job.run_until_committed(30);
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
+        job.run_for(secs(1));
+        job.pause_worker(2, 0);
+        (0..2).for_each(|host| job.kill_worker(host, 0));
+        job.kill_coordinator(0);
+        job.release(writes);
+        job.start_coordinator(0);
+        job.expect_within(secs(100), "the last snapshot is saved", |job| job.snapshot() == Some(30));
+    });
+}

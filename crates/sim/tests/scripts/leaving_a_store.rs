@@ -247,3 +247,46 @@ fn a_fence_that_has_never_been_read_is_replaced() {
         job.settle();
     });
 }
+
+/// An open bug: the refused writes count as the long failure, and two seconds without reads as a store that can't be read.
+#[test]
+#[should_panic(expected = "committed steps are given up")]
+fn a_full_store_that_is_away_for_some_seconds_is_not_given_up_for_an_empty_one() {
+    with_a_store().play(|job| {
+        job.run_steps(5);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(3));
+        let empty = job.new_store();
+        job.limit_store(0, false);
+        job.run_for(secs(30));
+        let outage = job.stop_store();
+        job.run_for(secs(2));
+        job.begin_decision(DecisionKind::Store(Some(empty.url())), true);
+        job.run_for(secs(2));
+        job.end(outage);
+        let answer = job.await_decision();
+        assert!(job.ledger().commit.step.0 >= 5, "{answer:?}");
+    });
+}
+
+/// An open bug: the leader gives the agreed steps up during the outage, before it can know what the store has lost.
+#[test]
+#[should_panic(expected = "If it is gone, run `instep recover`")]
+fn paused_members_keep_the_only_state_when_the_store_comes_back_without_its_objects() {
+    Setup { timings: 2, ..two_members_and_a_newcomer() }.play(|job| {
+        job.run_steps(3);
+        let puts = hold_puts(job);
+        job.run_until("steps are only agreed", |job| job.ledger().pending.len() >= 4);
+        let pauses = [0, 1].map(|host| job.pause_host(host));
+        let outage = job.stop_store();
+        (0..2).for_each(|host| job.damage_disk(host, |disk| disk.pieces.clear()));
+        job.damage_store(|store| store.objects.clear());
+        job.discard(puts);
+        job.start_host(2);
+        job.run_for(secs(10));
+        job.end(outage);
+        job.run_for(secs(20));
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.run_steps(20);
+    });
+}

@@ -103,3 +103,30 @@ fn workers_that_mix_commit_and_advance_leave_a_reserve_although_a_record_waits()
         });
     }
 }
+
+/// An open bug: a leader that is still recovering orders no snapshot.
+#[test]
+#[should_panic(expected = "are given up")]
+fn the_last_host_saves_a_reserve_although_the_leader_restarts_with_the_wave() {
+    six_hosts(Finish::Commit).play(|job| {
+        job.run_for(secs(5));
+        (1..6).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(25));
+        expect_recovery(job, 0);
+    });
+}
+
+/// An open bug: the worker of a spare obeys its notice at once, although it has the only whole state.
+#[test]
+#[should_panic(expected = "are given up")]
+fn a_spare_that_is_left_alone_saves_a_reserve_before_it_obeys_its_own_notice() {
+    Setup { spares: 1, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_for(secs(5));
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.give_notice(6);
+        job.run_for(secs(15));
+        expect_recovery(job, 6);
+    });
+}

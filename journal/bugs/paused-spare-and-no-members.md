@@ -1,0 +1,11 @@
+# A paused spare holds up the last snapshot once the members have died
+
+**Status:** open. No fix has been tried.
+
+**How it showed.** In the simulator, during an independent review of [the fix for a paused spare](paused-spare-holds-up-the-last-snapshot.md). After the last step, a spare's worker
+was paused, the members' workers were killed, and the leader restarted. Two new workers replayed the log, but three tries at the last snapshot timed out in 100 s.
+`status` said that it was waiting for workers. No step was lost.
+
+**Cause.** With no member, a silent spare is still asked for its hash, even if other workers have the state.
+
+**Test.** `a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died` in `crates/sim/tests/scripts/failed_copies.rs`, which is expected to fail.
