@@ -12,4 +12,7 @@ their diffs. The rule is that of [second-readings.md](second-readings.md): the o
 | tighten what was loosened for the wait for a second host | Yes, too lenient in four places. | Stricter. It adds assertions, narrows one condition, and kills a host without warning again where two are left. |
 | a slow link's two steps have 60 s again, and begin in a fixed step | Yes. Two workers could see the flag in different steps, and submit different sizes. | Stricter. Both steps are now certain to be large, and the 60 s include the start. The rate and the demand are the same. The link is now slow from the start, and only the size changes in mid-run. |
 
-The one tightening here only adds a condition to an excuse. It passes every script and the seeds of `seeds.rs`, and has had no second reader.
+The one tightening here only adds a condition to an excuse. It passes every script and the seeds of `seeds.rs`.
+
+Another independent review read that tightening ("a snapshot of a disputed step excuses no reload") and accepts it. The old excuse was too lenient, since `Record::hash_after`
+takes the hash from a snapshot of the step, and the rule then orders no reload. The new one is stricter, and still doesn't ask the rule under test.
