@@ -138,10 +138,10 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
+- [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
+- [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)
 - [Data of an earlier version could have been misread](saved-format-3.md)
 - [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
-- [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
-- [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
