@@ -13,3 +13,6 @@ would keep real hosts out sooner.
 **Test.** `crates/net/tests/handshake_cost.rs`, which fails without the fix. Scenario 603 passes.
 
 **Cost.** One more thread in each process that listens. A flood can keep that thread busy, and delay new connections.
+
+**A bug in the first fix.** An evicted handshake was closed only when that thread got round to it, in no fixed order, so the bound on descriptors did not hold. `crates/net/tests/flood.rs`
+then failed in 25 of 1,000 runs on a loaded machine. The thread now takes its tasks in order, and no connection is accepted while 32 evictions are unfinished. The unchanged test failed in none of 1,000.

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::mem::{Discriminant, discriminant};
 use std::net::SocketAddr;
-use std::sync::OnceLock;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::{self, Handle, Runtime};
+use tokio::runtime::{self, Handle};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -23,6 +23,8 @@ const BACKLOG: u32 = 4096;
 const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(10);
 /// The most handshakes at once. They also get at most a quarter of the process's descriptors.
 const MAX_HANDSHAKES: u64 = 2048;
+/// The most handshakes that have been evicted and have yet to end.
+const MOST_EVICTIONS: usize = 32;
 /// With no room for another handshake, the oldest makes way, but only once it has had this long.
 const FAIR_CHANCE: Duration = Duration::from_millis(100);
 /// How long to leave the socket alone after `accept` fails, as it does when descriptors run out.
@@ -134,6 +136,8 @@ impl Listener {
     pub async fn accept(&mut self) -> (Reader, Writer, SocketAddr) {
         loop {
             let wait = self.next_chance();
+            // An evicted handshake keeps its descriptor until its thread gets round to it.
+            let may_accept = wait.is_none() && self.handshakes.len() < self.room + MOST_EVICTIONS;
             tokio::select! {
                 biased;
                 Some(ended) = self.handshakes.join_next() => {
@@ -147,7 +151,7 @@ impl Listener {
                     }
                 }
                 () = async { if let Some(at) = wait { sleep_until(at).await } }, if wait.is_some() => {}
-                accepted = self.socket.accept(), if wait.is_none() => match accepted {
+                accepted = self.socket.accept(), if may_accept => match accepted {
                     Ok((tcp, peer)) => self.begin(tcp, peer),
                     Err(error) => self.back_off(&error),
                 },
@@ -199,16 +203,23 @@ impl Listener {
 /// The process's one thread for incoming handshakes. Anyone can ask for a key exchange and a signature, so these must
 /// not be made by the threads that run the job.
 fn handshake_thread() -> io::Result<Handle> {
-    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-    if let Some(runtime) = RUNTIME.get() {
-        return Ok(runtime.handle().clone());
+    static THREAD: Mutex<Option<Handle>> = Mutex::new(None);
+    let mut thread = THREAD.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(handle) = &*thread {
+        return Ok(handle.clone());
     }
-    let mut builder = runtime::Builder::new_multi_thread();
-    let built = builder.worker_threads(1).thread_name("instep-handshake").enable_time().build()?;
-    if let Err(spare) = RUNTIME.set(built) {
-        spare.shutdown_background();
-    }
-    handshake_thread()
+    // This scheduler takes its tasks in order, so an evicted connection is closed before the one in its place is served.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::Builder::new().name("instep-handshake".into()).spawn(move || {
+        match runtime::Builder::new_current_thread().enable_time().build() {
+            Ok(runtime) => {
+                let _ = sender.send(Ok(runtime.handle().clone()));
+                runtime.block_on(std::future::pending::<()>());
+            }
+            Err(error) => drop(sender.send(Err(error))),
+        }
+    })?;
+    Ok(thread.insert(receiver.recv().map_err(io::Error::other)??).clone())
 }
 
 fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
