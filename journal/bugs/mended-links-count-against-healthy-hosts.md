@@ -1,12 +1,12 @@
 # Links that were just mended count against the healthy hosts
 
-**Status:** open. It is what is left of [407](407-healthy-hosts-removed-for-a-faulty-one.md), beyond the limits that are given there.
+**Status:** fixed.
 
 **How it showed.** In the job `host_without_peers` of the check of the promises, on `1f71001` with seed 20270107. Each of four hosts is cut off
 from the other three in turn, for about 9 s. In the fourth cut the leader removed the three healthy hosts, one a second. The faulty host
 then trained alone for the 66 s until the job was ended, which breaks D28. No step was wrong or lost.
 
-**Cause.** `BrokenLinks::next_attempt` in `crates/protocol/src/coordinator/broken_links.rs` remembers a failed link until both ends have
+**Cause.** `BrokenLinks::next_attempt` in `crates/protocol/src/coordinator/broken_links.rs` remembered a failed link until both ends have
 been members for 30 s, although they take steps together meanwhile. `separate` removes the end with more links that have failed, and counts
 a mended link like one that fails now. The first three cuts had left all six links in that memory. So every host had three, a new failure
 added nothing, and the higher id was removed each time. The faulty host had the lowest.
@@ -14,10 +14,10 @@ added nothing, and the higher id was removed each time. The faulty host had the 
 Nothing corrects the mistake. A host that was removed asks to join only once it can dial the other end (`must_reach`), and a sole member
 has no link that could fail again.
 
-**Fix.** None has been tried. A link could stop counting once its ends have taken a step together, or the failures since the last step
-could be compared first.
+**Fix.** A link is mended once its ends have taken a step together since it failed. Links that are not mended are compared first, and only they keep a
+host out. Mended ones still break a tie, since a host whose links fail now and then takes steps in between. The limits of [407](407-healthy-hosts-removed-for-a-faulty-one.md) remain.
 
-**Test.** `links_that_were_just_mended_do_not_keep_the_healthy_hosts_out` in `crates/sim/tests/scripts/links.rs`, which is expected to
-fail. The same script passes with 31 s of rest after each cut.
+**Test.** `links_that_were_just_mended_do_not_keep_the_healthy_hosts_out` in `crates/sim/tests/scripts/links.rs`, which fails without
+the fix. That job of the check then broke nothing with the same seed, and scenarios 401, 402, 407 and 408 pass.
 
-**Cost.** Until the links are mended, the job runs on the faulty host alone.
+**Cost.** None.

@@ -13,7 +13,7 @@ use crate::clock::ms;
 use crate::membership::{Crew, Proposal};
 use crate::message::ToHost;
 use crate::record::{Cause, Record};
-use crate::{HostId, Time};
+use crate::{HostId, Step, Time};
 
 /// A link that fails twice within this time, although it was dialled anew in between, is broken.
 const RELAPSE: Duration = ms(10_000);
@@ -44,13 +44,23 @@ struct FailedAttempt {
     links: BTreeSet<Link>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Failure {
+    /// When the link last failed, or had an end outside the membership.
+    last: Time,
+    /// The last step that was agreed before it failed.
+    agreed: Step,
+    /// Its ends have taken a step together since.
+    is_mended: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct BrokenLinks {
     /// The links that have failed in the open attempt.
     failing: BTreeSet<Link>,
     recent: Vec<FailedAttempt>,
-    /// The links that count against their ends, each with when it last failed or had an end outside the membership.
-    remembered: BTreeMap<Link, Time>,
+    /// The links that count against their ends.
+    remembered: BTreeMap<Link, Failure>,
     /// The hosts that were removed for a link, and have not been members since.
     kept_out: BTreeSet<HostId>,
 }
@@ -65,7 +75,8 @@ impl BrokenLinks {
         let links = std::mem::take(&mut self.failing);
         // Otherwise a loss may explain the failures, and no link is dialled anew.
         if matches!(cx.record.cause, Some(Cause::BrokenLink(_))) {
-            self.remembered.extend(links.iter().map(|link| (*link, cx.now)));
+            let failure = Failure { last: cx.now, agreed: cx.record.agreed, is_mended: false };
+            self.remembered.extend(links.iter().map(|link| (*link, failure)));
             self.recent.push(FailedAttempt { ended: cx.now, links });
         }
         self.recent.retain(|attempt| cx.since(attempt.ended) < RELAPSE);
@@ -73,11 +84,14 @@ impl BrokenLinks {
             return;
         }
         let members: BTreeSet<HostId> = cx.record.membership.crews.iter().map(|crew| crew.host.id).collect();
-        self.remembered.retain(|link, last| {
+        let veterans = veteran_hosts(&cx.record);
+        self.remembered.retain(|link, failure| {
             if !link.ends().iter().all(|host| members.contains(host)) {
-                *last = cx.now;
+                failure.last = cx.now;
             }
-            cx.since(*last) < MEMORY && link.ends().iter().all(|host| cx.fleet.get(*host).is_some())
+            failure.is_mended |=
+                cx.record.agreed > failure.agreed && link.ends().iter().all(|it| veterans.contains(it));
+            cx.since(failure.last) < MEMORY && link.ends().iter().all(|host| cx.fleet.get(*host).is_some())
         });
         for host in std::mem::take(&mut self.kept_out).difference(&members).copied() {
             if self.unreached_by(host).any(|other| members.contains(&other)) {
@@ -89,7 +103,11 @@ impl BrokenLinks {
     }
 
     fn unreached_by(&self, host: HostId) -> impl Iterator<Item = HostId> {
-        self.remembered.keys().filter_map(move |link| link.other_end(host))
+        self.unmended().filter_map(move |link| link.other_end(host))
+    }
+
+    fn unmended(&self) -> impl Iterator<Item = &Link> {
+        self.remembered.iter().filter(|(_, failure)| !failure.is_mended).map(|(link, _)| link)
     }
 
     /// The members for which this host is kept out. There are none once it only waits for room.
@@ -114,15 +132,12 @@ impl BrokenLinks {
     /// | --- | --- |
     /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
     /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
-    /// | otherwise | the one with more links that have failed, then the newcomer, then the higher id |
+    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed, then the newcomer, then the higher id |
     pub fn separate(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Proposal {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
-        let mut failures: BTreeMap<HostId, usize> = BTreeMap::new();
-        let known: BTreeSet<&Link> = self.failing.iter().chain(self.remembered.keys()).collect();
-        for host in known.into_iter().flat_map(|link| link.ends()) {
-            *failures.entry(host).or_default() += 1;
-        }
+        let unmended = count_by_host(self.failing.iter().chain(self.unmended()));
+        let failures = count_by_host(self.failing.iter().chain(self.remembered.keys()));
         let veterans = veteran_hosts(&cx.record);
         let is_new = |host: &HostId| !veterans.contains(host);
         // Without a store the newcomers had their state from the sole veteran, and may be unable to copy from each other.
@@ -131,7 +146,9 @@ impl BrokenLinks {
         let membership = cx.record.membership.clone();
         loop {
             let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
-            let Some((out, other)) = ends.max_by_key(|(host, _)| (failures.get(host), is_new(host), *host)) else {
+            let Some((out, other)) =
+                ends.max_by_key(|(host, _)| (unmended.get(host), failures.get(host), is_new(host), *host))
+            else {
                 return proposal;
             };
             broken.retain(|link| !link.ends().contains(&out));
@@ -145,6 +162,15 @@ impl BrokenLinks {
             }
         }
     }
+}
+
+/// How many different links each host is an end of.
+fn count_by_host<'a>(links: impl Iterator<Item = &'a Link>) -> BTreeMap<HostId, usize> {
+    let mut counts = BTreeMap::new();
+    for host in links.collect::<BTreeSet<_>>().into_iter().flat_map(|link| link.ends()) {
+        *counts.entry(host).or_default() += 1;
+    }
+    counts
 }
 
 /// The members' hosts that took part in the last step.

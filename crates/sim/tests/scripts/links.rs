@@ -36,9 +36,7 @@ fn the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out() {
     }
 }
 
-/// An open bug: journal/bugs/mended-links-count-against-healthy-hosts.md.
 #[test]
-#[should_panic(expected = "in vain until the healthy hosts are the members")]
 fn links_that_were_just_mended_do_not_keep_the_healthy_hosts_out() {
     for first in 0..4 {
         Setup { hosts: 4, store: true, ..Setup::default() }.play(|job| {
