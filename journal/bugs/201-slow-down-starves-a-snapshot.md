@@ -14,3 +14,5 @@ SlowDown, and twice after another error. Only then does the whole request fail.
 the fix. Scenario 201 passes.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, without running it, and found no fault.

@@ -16,3 +16,6 @@ would keep real hosts out sooner.
 
 **A bug in the first fix.** An evicted handshake was closed only when that thread got round to it, in no fixed order, so the bound on descriptors did not hold. `crates/net/tests/flood.rs`
 then failed in 25 of 1,000 runs on a loaded machine. The thread now takes its tasks in order, and no connection is accepted while 32 evictions are unfinished. The unchanged test failed in none of 1,000.
+
+**Review.** An independent review read the second fix, without running it, and found no way for `accept` to wait for ever: whenever it takes no connection, it waits for a
+timer or for a handshake that has been aborted or has a deadline, and no process that listens goes on after a fork.

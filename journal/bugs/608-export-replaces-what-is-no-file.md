@@ -13,3 +13,5 @@ snapshot is read.
 the fix. Scenario 608 passes.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, without running it, and found no fault.

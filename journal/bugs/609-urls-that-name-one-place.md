@@ -13,3 +13,5 @@ its model.
 the fix. Scenario 609 passes.
 
 **Cost.** `file:/path` must now be written `file:///path`.
+
+**Review.** An independent review read the change, without running it, and found no fault: a `?` with an unknown option is refused too.

@@ -14,3 +14,5 @@ has removed it.
 `test_a_drill_leaves_the_disks_of_a_running_one_alone`, which fail without the fix. Scenario 903 passes.
 
 **Cost.** None.
+
+**Review.** An independent review read the change, without running it, and found no fault.

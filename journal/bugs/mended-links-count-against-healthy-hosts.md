@@ -21,3 +21,7 @@ host out. Mended ones still break a tie, since a host whose links fail now and t
 the fix. That job of the check then broke nothing with the same seed, and scenarios 401, 402, 407 and 408 pass.
 
 **Cost.** None.
+
+**Review.** An independent review cut hosts off in turn in 48 simulator scripts (three to six hosts, with and without a store) and found one case left, which has no test:
+with three hosts, if the next cut begins as soon as the last host is a member again, without waiting for a step, the faulty host is still the only member 95 s later
+(all 6 such scripts; the other 42 pass, and without the fix 22 of the 24 with three or four hosts fail).
