@@ -1,6 +1,6 @@
-# A full store that is down for a few seconds is given up
+# A full store that was down for a few seconds was given up
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [210](210-short-outage-gives-a-store-up.md). A job had no hosts, and its store had been full for 30 s. The store was then down for 4 s,
 and `instep store URL --accept-data-loss` with an empty store came in the middle of that. The job went on from the beginning, although the old store had every step and answered again
@@ -9,4 +9,8 @@ before the new term began.
 **Cause.** The refused writes supply the 10 s of failure, while reads need to fail for only a second for the store to count as unreadable (`do_only_writes_fail`). That verdict
 is taken once for each command (`allow_giving_up_store`).
 
-**Test.** `a_full_store_that_is_away_for_some_seconds_is_not_given_up_for_an_empty_one` in `crates/sim/tests/scripts/leaving_a_store.rs`, which is expected to fail.
+**Fix.** A store is not given up while a read of it has failed for less than those 10 s.
+
+**Test.** `a_full_store_that_is_away_for_some_seconds_is_not_given_up_for_an_empty_one` in `crates/sim/tests/scripts/leaving_a_store.rs`, which fails without the fix.
+
+**Cost.** Giving up a store that is really gone can take a few seconds longer.

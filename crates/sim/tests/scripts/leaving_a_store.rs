@@ -248,9 +248,7 @@ fn a_fence_that_has_never_been_read_is_replaced() {
     });
 }
 
-/// An open bug: the refused writes count as the long failure, and two seconds without reads as a store that can't be read.
 #[test]
-#[should_panic(expected = "committed steps are given up")]
 fn a_full_store_that_is_away_for_some_seconds_is_not_given_up_for_an_empty_one() {
     with_a_store().play(|job| {
         job.run_steps(5);
