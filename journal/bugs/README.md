@@ -13,7 +13,9 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [511: Two sound loops got a `UsageError`](511-sound-loops-refused.md) (partly fixed)
 - [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md) (partly fixed)
 - [902: `drill` and `check` gave wrong exit codes](902-exit-codes-of-a-drill.md) (partly fixed)
+- [A drill reports a hang if the machine's clock is set during it](drill-and-a-clock-step.md) (open)
 - [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
+- [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md) (partly fixed)
 - [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md) (open)
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md) (partly fixed)
 - [K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted](k21-unreplayable-step-without-restarts.md) (open)
@@ -27,6 +29,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
+- [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md) (partly fixed)
 - [The last host saves no reserve after a restart of the leader, or if it is a spare with a notice](no-reserve-after-a-restart-or-a-notice.md) (open)
 - [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md) (partly fixed)
 - [A paused spare holds up the last snapshot once the members have died](paused-spare-and-no-members.md) (open)
@@ -127,7 +130,6 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [903: A drill replaced the user's files, or deleted another drill's disks](903-drill-deletes-what-is-not-its-own.md)
 - [A store that a job adopted was not tested for conditional puts](adopted-store-is-not-tested.md)
 - [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)
-- [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)
 - [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
 - [K16: A member that could never get the last step kept the job from repairing its log](k16-member-that-is-one-step-behind.md)
 - [K25: A snapshot that had been deleted took the place of a sound one](k25-deleted-snapshot-is-adopted.md)
@@ -136,7 +138,6 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
-- [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
 - [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)

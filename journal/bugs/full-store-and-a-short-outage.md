@@ -1,6 +1,7 @@
 # A full store that was down for a few seconds was given up
 
-**Status:** fixed.
+**Status:** partly fixed. An independent review read the fix, and found no store that is gone and could no longer be given up. But a leader that is still starting
+counts the failures of its fence instead (`fence_failures`), and may keep the bug. That has not been run.
 
 **How it showed.** In the simulator, during an independent review of [210](210-short-outage-gives-a-store-up.md). A job had no hosts, and its store had been full for 30 s. The store was then down for 4 s,
 and `instep store URL --accept-data-loss` with an empty store came in the middle of that. The job went on from the beginning, although the old store had every step and answered again

@@ -1,6 +1,7 @@
 # Links that were just mended count against the healthy hosts
 
-**Status:** fixed.
+**Status:** partly fixed. Among three hosts, a new cut just as the last host rejoins still leaves the faulty one alone. The script
+`among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_healthy_hosts_out` shows that, and is expected to fail.
 
 **How it showed.** In the job `host_without_peers` of the check of the promises, on `1f71001` with seed 20270107. Each of four hosts is cut off
 from the other three in turn, for about 9 s. In the fourth cut the leader removed the three healthy hosts, one a second. The faulty host

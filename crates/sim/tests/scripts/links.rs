@@ -109,3 +109,23 @@ fn a_worker_that_is_evicted_while_its_host_is_paused_never_joins_again() {
         });
     }
 }
+
+/// An open bug: journal/bugs/mended-links-count-against-healthy-hosts.md.
+#[test]
+#[should_panic(expected = "in vain until the healthy hosts are the members")]
+fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_healthy_hosts_out() {
+    for first in 0..3 {
+        Setup { hosts: 3, store: true, ..Setup::default() }.play(|job| {
+            for faulty in (first..3).chain(0..first) {
+                let healthy: Vec<_> = (0..3).filter(|host| *host != faulty).collect();
+                let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
+                job.run_for(secs(5));
+                job.expect_within(secs(60), "the healthy hosts are the members", |job| {
+                    member_hosts(job) == names(&healthy)
+                });
+                job.end(cut);
+                job.run_until_members(3);
+            }
+        });
+    }
+}
