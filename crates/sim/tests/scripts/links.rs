@@ -124,7 +124,7 @@ fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_health
                     member_hosts(job) == names(&healthy)
                 });
                 job.end(cut);
-                job.run_until_members(3);
+                job.run_until("it has rejoined", |job| job.ledger().membership.len() == 3);
             }
         });
     }
