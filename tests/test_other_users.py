@@ -7,7 +7,7 @@ import socket
 import pytest
 
 import chronicle
-from harness import INSTEP, stranger
+from harness import INSTEP, stranger, wait_until
 from harness.tap import split
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a socket of another user")
@@ -67,3 +67,23 @@ def test_nothing_is_said_to_a_port_of_another_user(cluster):
             connection.sendall(connection.recv(42, socket.MSG_WAITALL))
             assert not connection.recv(65536)
     assert command.wait() == 1 and "another user" in command.output()
+
+
+@pytest.mark.parametrize("token", ["", "correct horse battery staple"])
+def test_another_user_needs_a_key_for_all_of_the_page_but_its_health(cluster, token):
+    cluster.env["INSTEP_TOKEN"] = token
+    address = cluster.free_address()
+    cluster.coordinator(http=address)
+    query = cluster.status()["page"].partition("?")[2]
+
+    def code(path: str, new_socket) -> int:
+        with new_socket() as connection:
+            connection.connect(split(address))
+            connection.sendall(f"GET {path}?{query} HTTP/1.0\r\n\r\n".encode())
+            return int(connection.makefile().readline().split()[1])
+
+    wait_until(lambda: code("/health", socket_of_another_user) == 200, "the coordinator to be healthy")
+    for path in "/", "/status.json", "/metrics", "/timeline.json":
+        assert code(path, socket.socket) != 403
+        assert (code(path, socket_of_another_user) == 403) == (not token)
+    assert code("/", socket.socket) == code("/", socket_of_another_user if token else socket.socket) == 200

@@ -9,12 +9,13 @@ server of theirs, by way of the options in a store's URL.
 
 **Fix.** Without a token, each end asks the kernel who owns the other end's socket, and goes on only if that is its own
 user (`crates/net/src/same_user.rs`). The dialler checks too, since a false coordinator could name such a store to a
-host. A socket that has been closed is refused, because the kernel may list it as root's.
+host. A socket that has been closed is refused, because the kernel may list it as root's. The page of `--http` makes
+the same check for every path but `/health`, which tells nothing of the job and is for whatever restarts the process.
 
 **Test.** `tests/test_other_users.py`, which fails without the fix and needs root. Scenario 601 passes.
 
 **Cost.** One netlink query at each end of a connection without a token. Any other user, root included, now needs a
-token to operate the job. The read-only page of `--http` stays open to every user of the machine.
+token to operate the job, or to read its page and metrics.
 
 **A first attempt** read /proc/net/tcp whenever the query found no socket, which took 75 ms on a busy machine. A test of hosts
 that wake from a pause then failed in four runs of seven, and in none of six once the table was read only where the query never works.

@@ -18,6 +18,7 @@ pub use handshake::VERSION;
 pub use lookup::look_up;
 pub use outbox::{Outbox, Queue};
 pub use reader::Reader;
+pub use same_user::check as check_same_user;
 pub use security::{Security, SecurityArgs, TOKEN_ENV};
 use tokio::io::{AsyncRead, AsyncWrite};
 pub use writer::{Frame, Writer};

@@ -17,7 +17,7 @@ struct Socket {
 }
 
 /// Fails unless a process of our own user has the other end of this loopback connection open.
-pub(crate) fn check(local: SocketAddr, peer: SocketAddr) -> Result<(), Error> {
+pub fn check(local: SocketAddr, peer: SocketAddr) -> Result<(), Error> {
     let canonical = |address: SocketAddr| SocketAddr::new(address.ip().to_canonical(), address.port());
     let (local, peer) = (canonical(local), canonical(peer));
     // The table takes milliseconds to read, so it is only for kernels and sandboxes that don't answer the query.

@@ -35,7 +35,8 @@ pub async fn serve(listener: TcpListener, site: Site) {
 }
 
 async fn answer(stream: TcpStream, site: Rc<Site>) {
-    let service = service_fn(async |request| Ok::<_, Infallible>(site.answer(&request).await));
+    let (Ok(local), Ok(peer)) = (stream.local_addr(), stream.peer_addr()) else { return };
+    let service = service_fn(async |request| Ok::<_, Infallible>(site.answer(&request, local, peer).await));
     let mut http = http1::Builder::new();
     let connection =
         http.keep_alive(false).max_buf_size(LONGEST_REQUEST).serve_connection(TokioIo::new(stream), service);

@@ -1,6 +1,6 @@
 //! Who may ask for what. Nothing here can change the job.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode};
-use instep_net::Security;
+use instep_net::{Security, check_same_user};
 use instep_protocol::{Step, trace};
 use tokio::sync::watch;
 
@@ -48,7 +48,8 @@ impl Site {
         Self { security, desk, view }
     }
 
-    pub async fn answer(&self, request: &Request) -> Response {
+    /// `local` and `peer` are the two ends of the request's connection.
+    pub async fn answer(&self, request: &Request, local: SocketAddr, peer: SocketAddr) -> Response {
         let view = self.view.borrow().clone().filter(|view| view.taken.elapsed() < STALE);
         let path = request.uri().path();
         if !matches!(*request.method(), Method::GET | Method::HEAD) {
@@ -56,6 +57,10 @@ impl Site {
         }
         if path != "/health" && !self.admits(request) {
             return refuse(StatusCode::UNAUTHORIZED, "open the address that `instep status` prints, with its key");
+        }
+        if path != "/health" && !self.security.has_token() && check_same_user(local, peer).is_err() {
+            let why = "without a token, only the user who runs the job is served\nhint: set INSTEP_TOKEN for the job";
+            return refuse(StatusCode::FORBIDDEN, why);
         }
         match (path, view) {
             ("/", _) => respond("text/html; charset=utf-8", PAGE),
