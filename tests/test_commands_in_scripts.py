@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 
@@ -17,6 +18,7 @@ fleet = { hosts = 2, workers_per_host = 1 }
 model = { tensors = 4, bytes = 4096 }
 step = { compute_ms = 50 }
 """
+RECORDS = {"store": "store/records/[0-9]*", "s3": "s3/bucket/job/records/[0-9]*"}
 
 
 def exported_step(path) -> int:
@@ -137,7 +139,6 @@ def test_a_drill_needs_no_reader_and_refuses_a_used_store(cluster):
     assert again.returncode == 2 and "holds a job" in again.stderr
 
 
-@pytest.mark.xfail(reason="a machine can't tell an earlier drill's job from one that the other machines have begun")
 def test_a_drill_on_many_machines_refuses_a_used_store(cluster):
     store = cluster.store()
     cluster.finish(cluster.host(train, args={"until": 2}, store=store))
@@ -149,3 +150,28 @@ def test_a_drill_on_many_machines_refuses_a_used_store(cluster):
     drill.terminate()
     drill.wait()
     assert "holds a job" in drill.output()
+
+
+@pytest.mark.parametrize("kind", ["store", "s3"])
+def test_a_machine_of_a_drill_tells_its_own_job_from_that_of_another_drill(cluster, kind):
+    store, subnet = getattr(cluster, kind)(), cluster.free_address().rpartition(".")[0]
+    cluster.env["INSTEP_TOKEN"] = "correct horse battery staple"
+    start_at = time.time() + 900
+
+    def start(name, index, start_at):
+        machines = "--machines", f"{subnet}.1,{subnet}.2", "--index", index, "--start-at", start_at
+        flags = "--out", cluster.dir / name, "--set", "fleet.store=true", "--store", store
+        drill = cluster.spawn(name, [INSTEP, "drill", *map(str, [workload(cluster), *machines, *flags])])
+        wait_until(lambda: not drill.running or "starting" in drill.output(), "the drill to begin or to end")
+        return drill
+
+    first = start("first", 0, start_at)
+    wait_until(lambda: any(cluster.dir.glob(RECORDS[kind])), "the job's first commit record")
+    stranger = start("stranger", 1, start_at + 1)
+    assert "holds a job" in stranger.output() and stranger.wait() == 2
+    second = start("second", 1, start_at)
+    assert "starting" in second.output()
+    for drill in second, first:
+        # Its janitor is left alive, to clean up.
+        os.kill(drill.pid, signal.SIGKILL)
+        drill.wait()

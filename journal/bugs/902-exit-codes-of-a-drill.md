@@ -1,18 +1,16 @@
 # 902: `drill` and `check` gave wrong exit codes
 
-**Status:** fixed, except that a drill on many machines doesn't notice a used store.
+**Status:** fixed.
 
 **How it showed.** Both exited with 101 if their reader had gone. A drill on the store of an earlier one reported false
 violations.
 
 **Cause.** `println!` panics on a closed pipe, and nothing checked that `--store` was unused.
 
-**Fix.** Failures to print are ignored. A drill on one machine refuses a store that has a commit record, with exit code
-2. On many machines it can't check that, since the others rightly find the store in use.
+**Fix.** Failures to print are ignored. A drill refuses a store that has a commit record, with exit code 2. On many
+machines that record may be of the drill's own job, so each machine that may create the job first puts an empty object
+that is named for `--start-at`. A job without that object is refused (`crates/drill/src/unused_store.rs`).
 
-**Test.** `tests/test_commands_in_scripts.py::test_a_drill_needs_no_reader_and_refuses_a_used_store`, which fails
-without the fix. Scenario 902 passes.
+**Test.** The last three tests of `tests/test_commands_in_scripts.py`, which fail without the fix. Scenario 902 passes.
 
-**Cost.** None.
-
-**Still open.** `test_a_drill_on_many_machines_refuses_a_used_store` shows the rest, and is expected to fail.
+**Cost.** One empty object in the store. A control machine that can't use the store for 10 s before the drill exits with 2.

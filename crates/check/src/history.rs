@@ -26,7 +26,7 @@ pub type Ranges = Vec<Range<u64>>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Birth {
     pub label: String,
-    /// On the wall clock, since 1970.
+    /// On the drill's clock, since 1970.
     pub at_us: u64,
     pub job: Job,
 }
@@ -165,7 +165,7 @@ pub fn keeps_roster(rank: u32, members: usize) -> bool {
 #[derive(Clone, Debug, PartialEq)]
 pub struct History {
     pub birth: Birth,
-    /// With their times on the wall clock.
+    /// With their times on the drill's clock.
     pub records: Vec<(u64, Record)>,
 }
 

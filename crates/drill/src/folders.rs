@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use instep_workload::clock;
 use instep_workload::events::{EVENTS_FILE, HISTORIES, WORKLOAD_FILE};
 
 use crate::layout::{LOGS, Layout};
@@ -13,6 +14,8 @@ use crate::layout::{LOGS, Layout};
 /// In both folders. It marks them as a drill's, and on many machines says which drill's.
 const MARK: &str = ".drill";
 const OURS: [&str; 6] = [EVENTS_FILE, WORKLOAD_FILE, HISTORIES, LOGS, "report.json", "report.html"];
+/// In `--out`, on many machines. It has the drill's identity, the machine's boot id, and the offset of the drill's clock.
+const CLOCK: &str = ".drill-clock";
 /// For the janitor of a drill that has just been killed.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 /// All machines' logs together. They must fit through a small pipe, beside the histories.
@@ -62,6 +65,25 @@ pub fn claim(layout: &Layout, identity: Option<&str>, workload: &str) -> io::Res
         }
     }
     Ok(Claim { locks: [out_lock, data_lock], resumed })
+}
+
+/// If this very drill has run here since the machine was started, goes on with the clock that it had.
+pub fn resume_clock(out: &Path, identity: &str) {
+    let saved = fs::read_to_string(out.join(CLOCK)).unwrap_or_default();
+    if let Some(offset_us) = clock_heading(identity).and_then(|heading| saved.strip_prefix(&heading)?.parse().ok()) {
+        clock::adopt_offset(offset_us);
+    }
+}
+
+/// For [`resume_clock`].
+pub fn save_clock(out: &Path, identity: &str) -> io::Result<()> {
+    let Some(heading) = clock_heading(identity) else { return Ok(()) };
+    fs::write(out.join(CLOCK), format!("{heading}{}", clock::offset_us()))
+}
+
+fn clock_heading(identity: &str) -> Option<String> {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{identity}{boot_id}"))
 }
 
 /// Creates the folder and locks it. The drill that had it before may remove it while this waits.

@@ -17,6 +17,7 @@ mod resume;
 mod rig;
 mod setup;
 mod store;
+mod unused_store;
 mod vigil;
 mod watch;
 

@@ -17,6 +17,7 @@ use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::{Commands, Janitor, Needs, Rig};
 use crate::store::Store;
+use crate::unused_store::{self, Share};
 use crate::watch;
 
 /// Runs this machine's share of the drill. When it returns, nothing of the cluster is left.
@@ -24,6 +25,10 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     let in_out = |error| format!("{}: {error}", args.out.display());
     let progress = Progress::new(args.quiet);
     let start_at = args.spread.start_at;
+    let identity = start_at.map(|start_at| format!("started at {start_at}\n"));
+    if let Some(identity) = &identity {
+        folders::resume_clock(&args.out, identity);
+    }
     let clock = start_at.map(|start_at| Clock::reading(now_us() as f64 / 1e6 - start_at));
     let late_by = clock.map(Clock::now).filter(|&now| now > 0.0);
     if clock.is_some_and(|clock| !(-1e6..workload.duration_s).contains(&clock.now())) {
@@ -38,18 +43,19 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let layout = Arc::new(lay_out(args, &workload)?);
     check_store(args, &workload, &layout)?;
-    // On many machines the others may have begun, and so has this one if it is rejoining.
-    if let Some(url) = &args.store
-        && start_at.is_none()
-    {
-        check_store_is_unused(url)?;
-    }
     let mut commands = commands(args, &workload)?;
     let security = Security::new(Some(&commands.token), !args.security.no_tls).map_err(|error| error.to_string())?;
+    if let Some(url) = &args.store {
+        let is_control = (0..workload.fleet.coordinators).any(|index| layout.is_here(Node::Control(index)));
+        let may_create_job = is_control && late_by.is_none();
+        unused_store::check(url, start_at.map(|start_at| Share { start_at, may_create_job }))?;
+    }
 
-    let identity = start_at.map(|start_at| format!("started at {start_at}\n"));
     let text = workload.to_toml().map_err(|error| error.to_string())?;
     let claim = folders::claim(&layout, identity.as_deref(), &text).map_err(in_out)?;
+    if let Some(identity) = &identity {
+        folders::save_clock(&layout.out, identity).map_err(in_out)?;
+    }
     let mut janitor = Janitor::hire(claim.locks).map_err(in_out)?;
     janitor.remove_later(layout.scratch.path()).map_err(in_out)?;
     // On many machines a drill that is killed may be started again, and then needs its disks.
@@ -145,18 +151,6 @@ fn check_store(args: &Args, workload: &Workload, layout: &Layout) -> Result<(), 
         }
         _ => Ok(()),
     }
-}
-
-/// A drill on the store of an earlier one would go on with that job, whose steps are in none of its histories.
-fn check_store_is_unused(url: &str) -> Result<(), String> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(|it| it.to_string())?;
-    let found = runtime.block_on(async { instep_storage::Store::open(url)?.newest_record().await });
-    runtime.shutdown_background();
-    // A store that doesn't exist yet can't be listed. Any other failure will be the coordinators' to report.
-    if matches!(found, Ok(Some(_))) {
-        return Err("--store holds a job already\nhint: give every drill an empty folder or prefix".to_owned());
-    }
-    Ok(())
 }
 
 fn lay_out(args: &Args, workload: &Workload) -> Result<Layout, String> {

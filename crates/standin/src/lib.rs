@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use instep_check::history::{self, Birth, Writer};
 use instep_check::recipe::Model;
 use instep_workload::events::now_us;
-use instep_workload::{Batch, How, Workload};
+use instep_workload::{Batch, How, Workload, clock};
 
 pub use control::{Control, Orders};
 
@@ -38,6 +38,9 @@ pub struct Args {
     /// The file of orders, created if it is missing.
     #[arg(long)]
     pub control: PathBuf,
+    /// What the drill adds to the monotonic clock to get its times [default: what gives the time of day].
+    #[arg(long, value_name = "MICROSECONDS", allow_negative_numbers = true)]
+    pub clock_offset: Option<i64>,
     /// Become the Python stand-in, in this interpreter. The process keeps its id.
     #[arg(long, value_name = "INTERPRETER")]
     pub python: Option<PathBuf>,
@@ -57,6 +60,9 @@ pub fn run(args: Args) -> ExitCode {
 }
 
 fn start(args: &Args) -> Result<(), Failure> {
+    if let Some(offset_us) = args.clock_offset {
+        clock::adopt_offset(offset_us);
+    }
     let mut workload = Workload::load(&args.workload)?;
     workload.seed = args.seed.unwrap_or(workload.seed);
     let batch = match workload.step.batch() {

@@ -9,7 +9,7 @@ use std::process::Command;
 
 use instep_check::history::Birth;
 use instep_check::recipe;
-use instep_workload::{Batch, Workload};
+use instep_workload::{Batch, Workload, clock};
 use serde_json::json;
 
 /// Returns only if it fails.
@@ -26,7 +26,7 @@ pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Pa
     };
     let plan = json!({
         "label": birth.label,
-        "born_us": birth.at_us,
+        "born_us": birth.at_us as i64 - clock::offset_us(),
         "history": history.to_string_lossy(),
         "control": control.to_string_lossy(),
         "seed": workload.seed,

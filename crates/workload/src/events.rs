@@ -12,20 +12,15 @@
 
 use std::io;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::clock::now_us;
 use crate::{Do, How, Target};
 
 pub const EVENTS_FILE: &str = "events.jsonl";
 pub const WORKLOAD_FILE: &str = "workload.toml";
 pub const HISTORIES: &str = "histories";
-
-/// Wall-clock microseconds since 1970.
-pub fn now_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {

@@ -1,6 +1,7 @@
 //! A workload: a fleet, a model, a pace and a list of faults. It says what happens to the job, never how the runtime
 //! should answer. [`events`] is the record of what a drill then really did.
 
+pub mod clock;
 pub mod events;
 mod fault;
 mod model;

@@ -65,8 +65,7 @@ class Writer:
 
     def __init__(self, path: str, born_us: int) -> None:
         self._file = os.open(path, os.O_WRONLY | os.O_APPEND)
-        # Losing the core between two readings would make every time late, so the pair that is closest counts.
-        self._born = born_us / 1e6 + max(time.monotonic() - time.time() for _ in range(3))
+        self._born = born_us / 1e6
         self._pending = bytearray()
         self._roster: tuple[int, list[str], int] = (-1, [], 0)
 

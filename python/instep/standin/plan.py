@@ -19,6 +19,7 @@ class Tensor(NamedTuple):
 class Plan:
     label: str
     born_us: int
+    """On the monotonic clock."""
     history: str
     control: str
     seed: int

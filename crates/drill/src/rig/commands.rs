@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use instep_storage::etcd_member::{Cluster, Member};
+use instep_workload::clock;
 use instep_workload::events::WORKLOAD_FILE;
 
 use crate::layout::Layout;
@@ -96,6 +97,7 @@ impl Commands {
         command.env("INSTEP_AGENT", layout.socket(node)).args(["--label", label]);
         command.arg("--workload").arg(layout.out.join(WORKLOAD_FILE)).arg("--control").arg(layout.control_file(label));
         command.arg("--history").arg(layout.history(label));
+        command.args(["--clock-offset", &clock::offset_us().to_string()]);
         if let Some(python) = &self.python {
             // Hundreds of workers share the cores, so none should start a pool of threads.
             command.arg("--python").arg(python).env("OMP_NUM_THREADS", "1").env("OPENBLAS_NUM_THREADS", "1");

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use super::copy::{mirror, remove};
 use super::volume::Volume;
@@ -63,10 +63,12 @@ impl Disk {
 
     /// Copies the disk while it is in use, and then calls `hold_still` and copies what changed meanwhile.
     pub fn remember(&self, turn: Turn, hold_still: impl FnOnce()) -> io::Result<()> {
-        let began = SystemTime::now() - TICK;
+        let (began, timer) = (SystemTime::now(), Instant::now());
         mirror(&self.contents(), &self.memory(turn), SystemTime::UNIX_EPOCH)?;
         hold_still();
-        mirror(&self.contents(), &self.memory(turn), began)
+        // Files are stamped with the time of day, which may have been set back meanwhile.
+        let began = began.min(SystemTime::now() - timer.elapsed());
+        mirror(&self.contents(), &self.memory(turn), began - TICK)
     }
 
     /// With no copy, the disk is younger than the age asked for, and held nothing then.

@@ -8,6 +8,7 @@ mod copy;
 mod directory;
 mod holds;
 mod http;
+mod marks;
 mod name;
 mod object;
 mod progress;
