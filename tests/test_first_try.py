@@ -54,3 +54,13 @@ def test_a_fleet_keeps_its_initial_state_even_if_it_is_then_run_on_one_machine(c
     cluster.coordinators.clear()
     cluster.finish(cluster.host(train, 1, {"rate": 1}, store=store, takeover_wait=1))
     assert [end.sum for end in cluster.events("ended")] == [30]
+
+
+@pytest.mark.xfail(reason="a fleet keeps its first state, and nothing tells the mended program of that")
+def test_a_fleet_does_not_train_a_mended_program_from_the_state_of_its_failed_first_try(cluster):
+    cluster.coordinator()
+    first = cluster.host(train, 1, {"rate": 10, "fails_in": 1})
+    assert first.wait() != 0
+    cluster.host(train, 1, {"rate": 1}, dir=cluster.dir / first.name).wait()
+    # It may also be refused.
+    assert [end.sum for end in cluster.events("ended")] in ([3], [])

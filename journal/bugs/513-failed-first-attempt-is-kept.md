@@ -1,6 +1,6 @@
 # 513: The initial state of a failed first run replaced that of the mended program
 
-**Status:** fixed for a run on one machine. A fleet keeps its first state on purpose.
+**Status:** partly fixed. It is fixed for a run on one machine, and open for a fleet, which keeps its first state on purpose and doesn't say so.
 
 **How it showed.** A first run died in its first forward pass. The user mended the script, changed the learning rate or the pretrained weights, and ran the same command
 again. The job trained from the old weights with the old rate, and exited with 0.
@@ -20,3 +20,6 @@ on it. With `--store` and a new directory the second run dropped those weights, 
 finished. Such a job now saves the hash of its result in one more commit record, and a record that has one is never dropped.
 `test_a_run_that_has_finished_without_a_step_is_no_failed_try` tests that. By reading, a rolled-back store loses no committed step
 while the ledger or the disk has a later record.
+
+**Open.** A later review ran the scenario under a coordinator, with one host and with two, with a store and without. The mended program trained from the old weights with the
+old rate, got neither a warning nor an error, and exited with 0. `test_a_fleet_does_not_train_a_mended_program_from_the_state_of_its_failed_first_try` is expected to fail.

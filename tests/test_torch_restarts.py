@@ -1,0 +1,25 @@
+"""A loop that the adapter refuses must stay refused under `instep run`, which restarts workers that fail."""
+
+import pytest
+import torch
+from torch import nn
+
+import instep.torch
+from harness import log
+
+
+def gan_that_freezes_only_its_generator():
+    generator, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
+    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+        for step in job.steps(until=6):
+            generator.requires_grad_(step.number % 2 == 1)
+            model(torch.ones(1, 3)).sum().backward()
+            step.commit()
+    log("ended", outcome=job.outcome)
+
+
+@pytest.mark.xfail(reason="the worker is restarted, and has then forgotten the steps that showed the mistake")
+def test_a_restart_does_not_hide_the_error_for_a_gan_that_does_not_freeze(cluster):
+    host = cluster.host(gan_that_freezes_only_its_generator, restarts=3)
+    assert host.wait() != 0 and "UsageError" in host.output()
+    assert not cluster.events("ended")
