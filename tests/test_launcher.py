@@ -118,7 +118,6 @@ def join_late_and_change_the_rate():
     change_the_rate()
 
 
-@pytest.mark.xfail(reason="the error ends only its own host; see journal/bugs/501-restart-hides-a-usage-error.md")
 def test_a_spare_on_another_host_does_not_go_on_without_the_change(cluster):
     pytest.importorskip("torch")
     cluster.coordinator(copies=1, store=cluster.store())

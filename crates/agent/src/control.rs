@@ -86,8 +86,12 @@ impl Control {
         data.spawn(server.run(listener));
         let contents =
             DiskContents { record: disk.record(), promised: disk.promise(), pieces: disk.keys(), label: disk.label() };
+        let mut machine = Host::new(host, contents);
+        if let Some(step) = options.mended_after {
+            machine.handle_mended(step);
+        }
         Ok(Self {
-            machine: Host::new(host, contents),
+            machine,
             origin: Instant::now(),
             uploader: Uploader::new(data.clone(), desk.clone(), traffic.clone()),
             disk_writer: DiskWriter::new(disk.clone(), gate.clone(), desk.clone(), traffic.clone())
@@ -203,7 +207,7 @@ impl Control {
 
     fn forget(&mut self, serial: Serial) {
         if let Some(local) = self.locals.remove(&serial) {
-            if local.status.has_changed_state() && self.restart_policy.is_some() {
+            if local.status.has_changed_state() {
                 self.machine.handle_changed_state(serial);
             }
             self.unproven.remove(&serial);

@@ -177,7 +177,8 @@ impl<'a> Brood<'a> {
                 Verdict::ChangedState => {
                     tracing::error!(
                         "{worker} failed because its loop changed the state. Another worker would train on without \
-                         that change, so it is not restarted, and this host leaves the job. Mend the program"
+                         that change, so it is not restarted, and this host leaves the job. Mend the program, and \
+                         start it with `--mended`"
                     );
                     self.outcome = Outcome::ChangedState;
                     self.leave();

@@ -59,6 +59,8 @@ pub struct Options {
     pub name: Option<String>,
     pub workers: u32,
     pub source: Source,
+    /// The operator says that the program no longer changes the state after this step.
+    pub mended_after: Option<instep_protocol::Step>,
 }
 
 /// Where workers come from.

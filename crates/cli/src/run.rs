@@ -38,6 +38,9 @@ pub struct Args {
     /// A worker's count of restarts is reset once it has taken part in committed steps for this long, and in 10 at least.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = coordinate::seconds)]
     restarts_reset_after: Duration,
+    /// The program no longer changes the state after this step, as it did when the job stopped with that error.
+    #[arg(long, value_name = "STEP")]
+    mended: Option<u64>,
     /// Start no workers, and serve those that others start with INSTEP_AGENT set to this socket, until SIGTERM.
     #[arg(long, value_name = "SOCKET", conflicts_with = "command")]
     attach: Option<String>,
@@ -95,6 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         name,
         workers,
         source,
+        mended_after: args.mended.map(instep_protocol::Step),
     });
     if args.ephemeral {
         std::fs::remove_dir_all(&dir).ok();

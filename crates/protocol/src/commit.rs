@@ -58,6 +58,8 @@ pub struct CommitRecord {
     pub keep_from: Step,
     /// Each step has the hash of the state before it. This is the newest of a state after one, to check the last by.
     pub result_hash: Option<ResultHash>,
+    /// A copy of [`crate::record::Record::changed_after`], which outlives the ledger.
+    pub changed_after: Option<AttemptId>,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -115,6 +117,7 @@ pub struct CommitUpdate {
     pub epoch_limit: Epoch,
     pub confirmed: Option<Step>,
     pub result_hash: Option<ResultHash>,
+    pub changed_after: Option<AttemptId>,
     pub store: StoreChange,
 }
 
@@ -257,6 +260,7 @@ impl CommitRecord {
         next.confirmed = update.confirmed;
         next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();
         next.result_hash = update.result_hash.or(self.result_hash);
+        next.changed_after = update.changed_after.or(self.changed_after);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);
         }

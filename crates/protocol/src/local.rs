@@ -228,7 +228,9 @@ pub enum ToWorker<B> {
     /// with an earlier step if the job goes back.
     CatchUp(Step),
     /// Its loop has changed the state outside `apply`, and gets an error. If it goes on, a `Load` follows.
-    StateChanged,
+    StateChanged {
+        after: Step,
+    },
     /// See [`crate::message::ToHost::SnapshotFailed`].
     SnapshotFailed {
         is_unproved: bool,
@@ -307,7 +309,7 @@ impl<B> ToWorker<B> {
             Self::Released => ToWorker::Released,
             Self::Drifted => ToWorker::Drifted,
             Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },
-            Self::StateChanged => ToWorker::StateChanged,
+            Self::StateChanged { after } => ToWorker::StateChanged { after },
             Self::Incompatible(why) => ToWorker::Incompatible(why),
         })
     }

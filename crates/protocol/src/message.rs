@@ -357,8 +357,18 @@ pub struct Roster {
     pub finished_by: Option<AttemptId>,
     /// The same for a worker that then closed the job, and had had no notice.
     pub closed_by: Option<AttemptId>,
-    /// A member of this step has just dropped out, with an error for changing the state after it.
-    pub changed_state_after: Option<Step>,
+    /// A worker that took part in this attempt has dropped out, with an error for changing the state after it.
+    pub changed_state_after: Option<AttemptId>,
+    /// Set while [`Record::has_changed_state`] holds.
+    pub exempt: Option<Exempt>,
+}
+
+/// The workers that may take the next step although a loop has changed the state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Exempt {
+    /// The agreed attempt after which the state was changed.
+    pub after: AttemptId,
+    pub workers: BTreeSet<Serial>,
 }
 
 /// How a host's part in a snapshot is getting on. Any report may be repeated.

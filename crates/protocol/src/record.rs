@@ -82,6 +82,8 @@ pub enum Body {
     Deserted,
     /// A host that is alone has saved a snapshot that can't be committed yet.
     Reserve(Reserve),
+    /// A loop has changed the state after the newest step. See [`Record::has_changed_state`].
+    StateChanged,
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
@@ -205,6 +207,8 @@ pub struct Record {
     /// The last members have left in the middle of their loop by their own choice, as at an early stop, and no step has
     /// been able to run since.
     pub deserted: bool,
+    /// The last agreed attempt after which a loop was found to have changed the state.
+    pub changed_after: Option<AttemptId>,
 
     /// The most that `--accept-data-loss` may give up. It holds until such a command is carried out or another step is
     /// agreed. One that found nothing lost is usually of a running job, and outlasts steps.
@@ -235,6 +239,11 @@ impl Record {
     /// The members have ended or left their loops, and their hosts may have exited since.
     pub fn has_ended(&self) -> bool {
         self.finished || self.deserted
+    }
+
+    /// Whether a loop has changed the state after the newest step, so that a worker which loads it would miss the change.
+    pub fn has_changed_state(&self) -> bool {
+        [self.changed_after, self.commit.changed_after].contains(&Some(self.last_agreed))
     }
 
     /// How many members took part in the last agreed step.
@@ -365,6 +374,7 @@ impl Record {
             Body::Finish => self.finished = true,
             Body::LaterPieces(pieces) => self.later_pieces.clone_from(pieces),
             Body::Closed => self.closed = true,
+            Body::StateChanged => self.changed_after = Some(self.last_agreed),
             Body::Deserted => self.deserted = true,
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
@@ -473,7 +483,7 @@ impl Body {
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
             Self::LaterPieces(_) | Self::Reserve(_) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
-            Self::Closed | Self::Deserted => None,
+            Self::Closed | Self::Deserted | Self::StateChanged => None,
         }
     }
 }

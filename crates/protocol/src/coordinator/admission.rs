@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Context;
+use super::changed_state;
 use super::finish;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
 use super::leader::Leader;
@@ -263,6 +264,7 @@ impl Admission {
         let mut count = record.membership.len() - proposal.leave.len();
         let most = proposal.limits.unwrap_or(record.limits).max_workers as usize;
         let mut pace = (!record.membership.is_empty()).then_some(record.pace);
+        let is_for_exempt_only = changed_state::is_blocking(cx);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = record.stopped || proposal.stop || record.cursor.is_exhausted(roster.pace);
             let is_current = finish::may_join(record, roster) && follows(peer.info());
@@ -273,7 +275,11 @@ impl Admission {
             members.retain(|member| {
                 let worker = WorkerId { host: peer.info().id, serial: member.serial };
                 let is_evicted = record.evicted.contains(&worker) || proposal.evict.contains(&worker);
-                !is_evicted && !liveness.is_barred(cx.now, worker) && !record.membership.contains(worker)
+                let is_kept_out = is_for_exempt_only && !changed_state::is_exempt(cx, worker);
+                !is_evicted
+                    && !is_kept_out
+                    && !liveness.is_barred(cx.now, worker)
+                    && !record.membership.contains(worker)
             });
             members.truncate(most.min(record.cursor.most_members(roster.pace)).saturating_sub(count));
             if !members.is_empty() {

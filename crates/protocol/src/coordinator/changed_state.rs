@@ -1,48 +1,109 @@
 //! A change that the members' loops have made to the state, and that no other worker may go on without.
 //!
-//! The members get an error for it. A spare or a newcomer has not run that part of the loop, and would train on as if the
-//! program had never made the change. So once no member of the last step is left, every other worker gets the error too.
-//! If one is left and takes the next step, the change was not the whole job's, and nothing follows.
+//! The members get an error for it. A spare, a late joiner or a restarted worker has not run that part of the loop, and
+//! would train on as if the program had never made the change. So the change is recorded in the ledger and in a commit
+//! record, and until the next step is agreed, some member must be *exempt*: it took the last step itself and has kept its
+//! state, which would show the change, or its host was started with `--mended`.
+//!
+//! | an exempt worker | what follows |
+//! | --- | --- |
+//! | is a member | the job goes on as usual, and others may join |
+//! | is alive, but no member | the others are kept out of the membership, and wait for it |
+//! | exists nowhere | every worker gets the error, also those that come later |
 
 use std::collections::BTreeSet;
 
 use super::Context;
-use crate::Step;
 use crate::membership::Proposal;
 use crate::message::ToHost;
+use crate::record::Body;
+use crate::{AttemptId, HostId, Serial, WorkerId};
 
 #[derive(Clone, Debug, Default)]
 pub struct ChangedState {
-    /// The step after which the state was changed.
-    after: Option<Step>,
-    /// The others are told only once, since those that come later may have a mended program.
-    has_told: bool,
+    /// The agreed attempt after which a host has last reported a change.
+    reported: Option<AttemptId>,
+    /// The workers that are alive and have been sent the error.
+    told: BTreeSet<WorkerId>,
 }
 
 impl ChangedState {
-    /// A member of step `after` has an error for changing the state since.
-    pub fn handle_report(&mut self, after: Step) {
-        if Some(after) > self.after {
-            *self = Self { after: Some(after), has_told: false };
+    /// A worker that took part in attempt `after` has dropped out with an error for changing the state since.
+    pub fn handle_report(&mut self, cx: &Context, after: AttemptId) {
+        if after == cx.record.last_agreed {
+            self.reported = Some(after);
         }
     }
 
-    /// Tells the other workers if that is due, and returns the removal of those that are members.
-    pub fn decide(&mut self, cx: &mut Context) -> Option<Proposal> {
-        let record = &cx.record;
-        let is_open = !self.has_told && self.after == Some(record.agreed);
-        if !is_open || record.veteran_count() > 0 || record.finished || record.is_over() {
+    /// Whether the newest commit record lacks a change that is known.
+    pub fn is_unsaved(&self, cx: &Context) -> bool {
+        let last = Some(cx.record.last_agreed);
+        (self.reported == last || cx.record.has_changed_state()) && cx.committed.changed_after != last
+    }
+
+    /// The error may have been lost with the host's old link.
+    pub fn handle_reconnected(&mut self, host: HostId) {
+        self.told.retain(|worker| worker.host != host);
+    }
+
+    /// Sends the error to whoever is due it. Returns the entry that records a change, or that removes the members which
+    /// may not take the next step.
+    pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        if self.reported == Some(cx.record.last_agreed) && !cx.record.has_changed_state() {
+            return Some(Body::StateChanged);
+        }
+        if !tick {
             return None;
         }
-        self.has_told = true;
-        let leave: BTreeSet<_> = record.membership.workers().collect();
-        // The members' own hosts too, since a launcher acts only once a member's process has failed.
-        let others: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.roster.clone()?))).collect();
-        for (host, roster) in others.into_iter().filter(|(_, roster)| !roster.alive.is_empty()) {
-            cx.send(host, ToHost::StateChanged(roster.alive.iter().copied().collect()));
+        if !is_blocking(cx) || cx.record.is_over() {
+            self.told.clear();
+            return None;
         }
-        let reason = format!("the members' loops have changed the state after step {}", cx.record.agreed);
-        cx.note(format!("warning: {reason}, so no other worker may go on. Mend the program"));
-        (!leave.is_empty()).then(|| Proposal { changes: cx.record.epoch(), leave, reason, ..Proposal::default() })
+        let members = &cx.record.membership;
+        // A member's host that has yet to hear of the change may have an exempt worker.
+        if members.crews.iter().any(|crew| exempt_on(cx, crew.host.id).is_none()) {
+            return None;
+        }
+        let reason = format!("a loop has changed the state after step {}", cx.record.agreed);
+        if !members.is_empty() {
+            let leave = members.workers().collect();
+            return Some(Body::Propose(Proposal { changes: cx.record.epoch(), leave, reason, ..Proposal::default() }));
+        }
+        let may_have_exempt = |host| exempt_on(cx, host).is_none_or(|exempt| !exempt.is_empty());
+        if cx.fleet.awake(cx.now).any(|(peer, _)| may_have_exempt(peer.info().id)) {
+            return None;
+        }
+        let mut alive = BTreeSet::new();
+        for (peer, roster) in cx.fleet.awake(cx.now) {
+            alive.extend(roster.alive.iter().map(|&serial| WorkerId { host: peer.info().id, serial }));
+        }
+        for worker in alive.difference(&self.told) {
+            cx.send(worker.host, ToHost::StateChanged(vec![worker.serial]));
+        }
+        self.told = alive;
+        None
     }
+}
+
+/// The host's exempt workers. `None` if it has not heard of the change yet.
+fn exempt_on(cx: &Context, host: HostId) -> Option<&BTreeSet<Serial>> {
+    let exempt = cx.fleet.get(host)?.roster.as_ref()?.exempt.as_ref()?;
+    (exempt.after == cx.record.last_agreed).then_some(&exempt.workers)
+}
+
+pub fn is_exempt(cx: &Context, worker: WorkerId) -> bool {
+    exempt_on(cx, worker.host).is_some_and(|exempt| exempt.contains(&worker.serial))
+}
+
+/// Whether no step may be agreed, and only exempt workers may be admitted.
+pub fn is_blocking(cx: &Context) -> bool {
+    cx.record.has_changed_state() && !cx.record.membership.workers().any(|worker| is_exempt(cx, worker))
+}
+
+/// What the job waits for meanwhile.
+pub fn describe(cx: &Context) -> String {
+    let step = cx.record.agreed;
+    format!(
+        "a mended program, since a loop has changed the state after step {step}. Start it with `instep run --mended {step}`"
+    )
 }

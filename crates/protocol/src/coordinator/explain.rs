@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::durability::{Protection, do_all_disks_fail, lone_disk, retention};
 use super::leader::Leader;
-use super::{Context, Coordinator, Role, finish, liveness, moving};
+use super::{Context, Coordinator, Role, changed_state, finish, liveness, moving};
 use crate::clock::ms;
 use crate::commit::Witnesses;
 use crate::message::{Holdup, Stage, ToHost};
@@ -154,6 +154,9 @@ fn awaited(cx: &Context, leader: &Leader) -> Option<String> {
         let lacks_workers = present_workers(cx) < record.min_members() && !record.is_over();
         let is_both = lacks_workers && !record.finished && !record.can_step() && lone_disk::Wait::of(cx).is_some();
         return Some(if is_both { format!("{}; and for {reason}", awaited_workers(cx, leader)) } else { reason });
+    }
+    if changed_state::is_blocking(cx) && !record.is_over() {
+        return Some(changed_state::describe(cx));
     }
     // Members that were lost between two loops must be replaced.
     let is_lost_between_loops = !record.closed && record.membership.is_empty();

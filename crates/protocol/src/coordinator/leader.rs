@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::Context;
 use super::admission::{self, Admission};
-use super::changed_state::ChangedState;
+use super::changed_state::{self, ChangedState};
 use super::culprits::{Consequences, Culprits};
 use super::decisions;
 use super::durability::{Durability, Protection, Snapshots, lone_disk};
@@ -34,7 +34,7 @@ use crate::record::{Body, Cause, Dispute, Entry};
 use crate::saved::AgreedStep;
 use crate::status::StepTimes;
 use crate::trace::{Trace, Traces};
-use crate::{Epoch, HostId, Time, WorkerId};
+use crate::{Epoch, HostId, Step, Time, WorkerId};
 
 /// Steps whose times are kept for `instep status`.
 const RECENT_STEPS: usize = 64;
@@ -114,6 +114,7 @@ impl Leader {
         self.published = None;
         self.durability.handle_reconnected(cx, host);
         self.snapshots.handle_reconnected(host);
+        self.changed_state.handle_reconnected(host);
         if self.negotiation.is_some() && cx.record.membership.crew(host).is_some() {
             self.troubles.break_attempt(cx.now, format!("{} connected again", cx.fleet.name(host)));
         }
@@ -138,10 +139,11 @@ impl Leader {
             ToLeader::Roster(roster) => {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 self.replays.handle_roster(host, &roster);
-                if let Some(step) = roster.changed_state_after {
-                    self.changed_state.handle_report(step);
-                }
+                let changed_after = roster.changed_state_after;
                 peer.take_roster(cx.now, *roster);
+                if let Some(attempt) = changed_after {
+                    self.changed_state.handle_report(cx, attempt);
+                }
             }
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
             ToLeader::Goodbye => cx.fleet.handle_goodbye(cx.now, host),
@@ -327,6 +329,7 @@ impl Leader {
         // On one machine the leader exits with the host.
         let is_committing = is_committing || self.durability.is_snapshot_named_once();
         let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
+        let is_committing = is_committing || self.changed_state.is_unsaved(cx);
         let writers = self.durability.writers();
         for (host, since) in departing {
             let saving = self.snapshots.involves(host) || writers.contains(&host) || (idle && is_committing);
@@ -363,8 +366,8 @@ impl Leader {
         if cx.record.next_epoch >= cx.committed.epoch_limit {
             return None;
         }
-        if let Some(proposal) = self.changed_state.decide(cx) {
-            return Some(Body::Propose(proposal));
+        if let Some(body) = self.changed_state.decide(cx, tick) {
+            return Some(body);
         }
         if let Some(body) = self.conclude_attempt(cx) {
             return Some(body);
@@ -410,12 +413,15 @@ impl Leader {
                 return Some(Body::Retry { cause: Cause::Settlement, proposal: Some(heal(cx, workers)) });
             }
             Some(Finding::Drifted(workers)) => return Some(Body::Propose(heal(cx, workers))),
-            Some(Finding::Changed(workers)) => {
-                self.changed_state.handle_report(cx.record.agreed);
-                return Some(Body::Propose(refuse_changes(cx, workers)));
+            // No worker gets the error before the ledger has the reason for it. A change before the first step is one
+            // that every later worker makes too.
+            Some(Finding::Changed(_)) if cx.record.agreed > Step(0) && !cx.record.has_changed_state() => {
+                return Some(Body::StateChanged);
             }
+            Some(Finding::Changed(workers)) => return Some(Body::Propose(refuse_changes(cx, workers))),
             Some(Finding::Tied(hashes)) => return Some(Body::Propose(reload_all(cx, hashes))),
             _ if !negotiation.is_voted() || self.result_hashes.awaits_spare(cx) => return None,
+            _ if changed_state::is_blocking(cx) => return None,
             _ => {}
         }
         let Some(step) = negotiation.step(cx) else {
@@ -559,6 +565,9 @@ impl Leader {
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
             Body::Closed => {}
+            Body::StateChanged => {
+                cx.note(format!("warning: a loop has changed the state after step {}", cx.record.agreed))
+            }
             Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.record.agreed)),
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))

@@ -85,8 +85,10 @@ pub struct Host {
     first_slot: Option<u32>,
     /// When a worker last dropped out with an error that says that its loop changed the state.
     changed_state_at: Option<Time>,
-    /// The newest step at that time, if the worker had taken part in it.
-    changed_state_after: Option<Step>,
+    /// The last agreed attempt at that time, if the worker had taken part in it.
+    changed_state_after: Option<AttemptId>,
+    /// The operator has said that this host's program no longer changes the state after this step.
+    mended_after: Option<Step>,
     leaving: bool,
     supply: Supply,
     result_hashes: ResultHashes,
@@ -134,6 +136,7 @@ impl Host {
             first_slot: None,
             changed_state_at: None,
             changed_state_after: None,
+            mended_after: None,
             leaving: false,
             supply: Supply::default(),
             result_hashes: ResultHashes::default(),
@@ -304,7 +307,8 @@ impl Host {
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
                 self.for_workers(&serials, Worker::heal);
-                serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged));
+                let after = self.cx.record.agreed;
+                serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged { after }));
             }
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)

@@ -516,7 +516,7 @@ impl<B> Worker<B> {
             }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             ToWorker::Drifted => (self.has_drifted, self.offer) = (true, None),
-            ToWorker::StateChanged => return Err(Error::StateChanged { after: self.applied() }.into()),
+            ToWorker::StateChanged { after } => return Err(Error::StateChanged { after }.into()),
             ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}

@@ -51,7 +51,7 @@ use crate::message::{Answer, Sink, ToHost, ToLeader};
 use crate::piece::PieceKind;
 use crate::record::Body;
 use crate::saved::AgreedStep;
-use crate::{HostId, Step, Time};
+use crate::{AttemptId, HostId, Step, Time};
 
 /// How often things are looked at that no message announces.
 const CHORES_EVERY: Duration = ms(50);
@@ -363,7 +363,8 @@ impl Durability {
         let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.record.commit.step.next())
             || snapshots.is_ready(cx.record.commit.step)
-            || self.new_result_hash(cx, cx.record.commit.step).is_some();
+            || self.new_result_hash(cx, cx.record.commit.step).is_some()
+            || unsaved_change(cx).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
             let change = self.store_change.as_ref().filter(|_| self.records.is_idle());
@@ -402,6 +403,7 @@ impl Durability {
                 update.segments.clear();
             }
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
+            update.changed_after = unsaved_change(cx);
         }
         update
     }
@@ -478,3 +480,9 @@ fn may_be_last_copy(cx: &Context) -> bool {
 
 #[cfg(test)]
 mod tests;
+
+/// The attempt after which a loop has changed the state, if the ledger has that and no commit record does.
+fn unsaved_change(cx: &Context) -> Option<AttemptId> {
+    let record = &cx.record;
+    record.changed_after.filter(|it| *it == record.last_agreed && Some(*it) != record.commit.changed_after)
+}

@@ -6,8 +6,8 @@ use super::{SILENT, Worker};
 use crate::clock::ms;
 use crate::host::{Host, supply};
 use crate::membership::Member;
-use crate::message::{Rest, Roster};
-use crate::{Serial, WorkerId};
+use crate::message::{Exempt, Rest, Roster};
+use crate::{Serial, Step, WorkerId};
 
 /// How long workers that have caught up wait for their host's others, so that they join in one epoch.
 const GATHERING: Duration = ms(2_000);
@@ -28,9 +28,29 @@ impl Host {
         let (record, worker) = (&self.cx.record, WorkerId { host: self.cx.id(), serial });
         let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
         self.changed_state_at = Some(self.cx.now);
-        if is_veteran {
-            self.changed_state_after = Some(record.agreed);
+        if is_veteran || self.workers.get(&serial).is_some_and(|it| it.computed == Some(record.last_agreed)) {
+            self.changed_state_after = Some(record.last_agreed);
         }
+    }
+
+    /// The operator says that this host's program no longer changes the state after `step`.
+    pub fn handle_mended(&mut self, step: Step) {
+        self.mended_after = Some(step);
+    }
+
+    /// See `coordinator/changed_state.rs`.
+    fn exempt(&self) -> Option<Exempt> {
+        let record = &self.cx.record;
+        if !record.has_changed_state() {
+            return None;
+        }
+        let after = record.last_agreed;
+        let is_exempt = |worker: &Worker| {
+            let has_own_result = [worker.computed, worker.opened].contains(&Some(after));
+            (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(record.agreed)
+        };
+        let workers = self.workers.iter().filter(|(_, worker)| is_exempt(worker));
+        Some(Exempt { after, workers: workers.map(|(serial, _)| *serial).collect() })
     }
 
     pub(super) fn roster(&mut self) -> Roster {
@@ -92,7 +112,8 @@ impl Host {
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,
             closed_by: self.closed_by,
-            changed_state_after: self.changed_state_after.filter(|_| is_held),
+            changed_state_after: self.changed_state_after,
+            exempt: self.exempt(),
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
             resting: self
