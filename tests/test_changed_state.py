@@ -43,8 +43,9 @@ def train(change=None, changer=None):
     log("ended", w=state["w"].item(), frozen=int(state["frozen"].sum()))
 
 
-def start(cluster, workers, **args):
-    return cluster.host(train, workers, args, dir=cluster.dir / "job", min_workers=workers, restarts=3, patience=60)
+def start(cluster, workers, mended=None, **args):
+    options = {"dir": cluster.dir / "job", "min_workers": workers, "restarts": 3, "patience": 60, "mended": mended}
+    return cluster.host(train, workers, args, **options)
 
 
 # Among six members, only two hash the element that is changed.
@@ -57,7 +58,7 @@ def test_a_change_that_every_loop_makes_is_an_error_before_the_next_step_is_agre
     assert len(refusals) == workers and all("outside `apply` after step 3" in each.message for each in refusals)
     assert max(receipt.step for receipt in cluster.events("receipt")) == 3
 
-    cluster.finish(start(cluster, workers))
+    cluster.finish(start(cluster, workers, mended=3))
     assert [(each.w, each.frozen) for each in cluster.events("ended")] == [(8, 0)] * workers
 
 

@@ -62,7 +62,7 @@ def start(cluster, program, **args):
 def test_the_spare_gets_the_error_too_and_a_mended_program_can_go_on(cluster, program):
     assert [host.wait(100) for host in start(cluster, program)] == [3, 3, 3]
     assert max(event.step for event in cluster.events("receipt")) == 4
-    cluster.finish(cluster.host(program, 1, {"changer": "nobody"}))
+    cluster.finish(cluster.host(program, 1, {"changer": "nobody"}, mended=4))
     assert cluster.events("receipt")[-1].step == 8
 
 
@@ -85,9 +85,6 @@ def test_a_spare_on_the_same_host_gets_the_error_although_the_member_is_slow_to_
     assert not cluster.events("receipt", step=5)
 
 
-@pytest.mark.xfail(
-    reason="a sound member that is away counts as gone: see journal/bugs/501-restart-hides-a-usage-error.md"
-)
 def test_a_change_that_only_one_member_has_made_does_not_stop_another_that_steps_aside(cluster):
     hosts = start(cluster, with_torch, changer="host-0", stepping_aside="host-1")
     hosts[0].wait(100)

@@ -144,7 +144,7 @@ def change_after_the_last_commit(how, until):
 def test_a_change_after_the_last_commit_does_not_reach_the_last_snapshot(cluster):
     for until, how in enumerate(["end", "break", None], 1):
         args = {"how": how, "until": until}
-        cluster.finish(cluster.host(change_after_the_last_commit, args=args, dir=cluster.dir / "job"))
+        cluster.finish(cluster.host(change_after_the_last_commit, args=args, dir=cluster.dir / "job", mended=until - 1))
     assert [event.how for event in cluster.events("refused")] == ["end", "break"]
     assert [event.largest for event in cluster.events("weight")] == [0, 0, 0]
 
