@@ -25,14 +25,7 @@ def train(change):
         log("ended", outcome=job.outcome, rate=state["rate"], w=state["w"].item())
 
 
-STALE = pytest.mark.xfail(
-    reason="the last check hashes the entries that `apply` left, not those that the state has now"
-)
-
-
-@pytest.mark.parametrize(
-    "change", ["in place", pytest.param("number", marks=STALE), pytest.param("replaced array", marks=STALE)]
-)
+@pytest.mark.parametrize("change", ["in place", "number", "replaced array"])
 def test_a_worker_that_has_finished_has_the_jobs_state(cluster, change):
     host = cluster.host(train, 1, {"change": change})
     code = host.wait()

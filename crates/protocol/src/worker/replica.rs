@@ -262,6 +262,7 @@ impl Replica {
         saved: u64,
     ) -> Result<(), P::Error> {
         let is_comparable = self.applied == step && !self.is_wrong();
+        process.refresh_state();
         let passed = is_comparable && process.hash_state()? == saved;
         if is_comparable && !passed {
             process.send(ToAgent::Drifted { passed: Step(step.0.saturating_sub(1)) })?;
