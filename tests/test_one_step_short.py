@@ -4,7 +4,6 @@ import os
 import signal
 
 import numpy as np
-import pytest
 
 import instep
 from harness import log
@@ -26,7 +25,6 @@ def count(until, dies_after=None):
     log("ended", outcome=job.outcome, count=int(state["count"][0]))
 
 
-@pytest.mark.xfail(reason="the loop ends as finished at `until`, and no snapshot is saved")
 def test_a_loop_that_finishes_one_step_short_of_a_killed_job_can_be_exported(cluster):
     directory = cluster.dir / "job"
     assert cluster.host(count, 1, {"until": None, "dies_after": 9}, dir=directory).wait() != 0

@@ -21,6 +21,6 @@ One new message.
 new faults. If `apply` raised on a step of the second loop, the job could never be resumed. Such an error is now a warning, the
 state is loaded again, and the loop ends as it used to. And if the log had just one step of the second loop, whose result had no
 saved hash, the first loop replayed it with the wrong settings, and the job finished with a wrong state. A loop now goes beyond
-its end only if the first step there can be checked. So a loop that ends one step short of a crashed job keeps that state, and the
-export warns that it lacks the last step. Three of the four cases of the first test in `tests/test_resumed_loops.py` failed
+its end only if the first step there can be checked. That left a loop which ends [one step short](finished-one-step-short.md) of a crashed job
+without a snapshot, and has been narrowed since. Three of the four cases of the first test in `tests/test_resumed_loops.py` failed
 before. The same holds at the start of a third loop, since the end of each loop saves a snapshot.

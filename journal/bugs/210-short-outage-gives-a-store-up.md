@@ -20,7 +20,8 @@ beginning, the command is refused and says to copy the store by hand, after whic
 **Test.** `a_store_that_is_away_for_some_seconds_is_not_given_up` in `crates/sim/tests/scripts/lost_store.rs`, which fails without
 the fix, and a unit test of each limit in `store_calls.rs`. Scenario 210 passes.
 
-**Cost.** Leaving a store that gives errors or hangs takes 10 s longer, and so does its dry run.
+**Cost.** Leaving a store that gives errors or hangs takes 10 s longer, and so does its dry run. A store that is silent for longer can't be told from one
+that is gone, so `--accept-data-loss` gives it up, as the operator has asked.
 
 **Review.** An independent review tried a full store that is slow, a disk with older steps, and errors during a long copy, and found three ways in which the
 command still gave up a store that had every step. A full store whose reads took 2 s passed for unreadable. The refusal applied only if no step at all was

@@ -6,6 +6,7 @@ use crate::host::state_checks::LastCheck;
 use crate::host::{Context, Host};
 use crate::local::{Ending, ToWorker};
 use crate::message::Rest;
+use crate::record::Record;
 use crate::{Serial, Step};
 
 impl Worker {
@@ -29,7 +30,8 @@ impl Worker {
         let is_job_idle = self.agreed_at_start >= Some(cx.record.agreed);
         // The program may give `apply` other settings for its next loop, and only a saved hash would show that.
         let is_checked = self.reached < cx.record.agreed && cx.record.hash_after(self.reached.next()).is_some();
-        has_ended && is_job_idle && is_checked && self.catch_up_to.is_none()
+        let is_safe = is_checked || is_inside_a_loop(&cx.record, self.reached);
+        has_ended && is_job_idle && is_safe && self.catch_up_to.is_none()
     }
 
     /// A worker whose loop has ended applies nothing more, whatever it has been sent.
@@ -102,6 +104,14 @@ impl Worker {
             cx.tell(serial, ToWorker::End(ending));
         }
     }
+}
+
+/// Whether the loops that took `step` went on to take the next. The end of a loop leaves a snapshot, or else takes one
+/// epoch to remove its members and another to admit them again.
+fn is_inside_a_loop(record: &Record, step: Step) -> bool {
+    let is_unsaved = record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < step);
+    let steps = record.step(step).zip(record.step(step.next()));
+    is_unsaved && steps.is_some_and(|(this, next)| next.epoch <= this.epoch.next())
 }
 
 impl Host {
