@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -292,3 +293,29 @@ def test_accept_data_loss_gives_up_nothing_that_can_be_rebuilt(cluster):
     cluster.operate("recover", "--accept-data-loss")
     step_on(cluster)
     stop_and_check(cluster)
+
+
+NO_LOCKS_ON_FILES = r"""
+#include <errno.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int flock(int file, int operation) {
+    struct stat found;
+    if (fstat(file, &found) == 0 && S_ISDIR(found.st_mode)) return syscall(SYS_flock, file, operation);
+    errno = ENOLCK;
+    return -1;
+}
+"""
+
+
+@pytest.mark.skipif(shutil.which("cc") is None, reason="the share is a library that needs a C compiler")
+def test_a_host_on_a_share_without_a_lock_service_says_so_and_exits(cluster):
+    library = cluster.dir / "locks.so"
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=NO_LOCKS_ON_FILES, text=True, check=True
+    )
+    cluster.coordinator()
+    host = cluster.host(["true"], env={"LD_PRELOAD": str(library)})
+    assert host.wait() == 1 and "error: cannot lock" in host.output()

@@ -15,3 +15,9 @@ not protected. There was no NFS server to try this on; the scenario imitates its
 the fix. Scenario 106 passes.
 
 **Cost.** One more empty file in each directory.
+
+**Review.** An independent review refused locks on files with `ENOLCK`, as NFS does without its lock service. The host started, could never write, and
+the job waited for workers that were "on their way". Such a host now exits with the error, as a coordinator did already (the last test of
+`tests/test_bad_disks.py`). By reading, a host that could not create `lock` would later have written over what another machine had saved there
+meanwhile. It now refuses to write if that file has appeared (the last test in `ownership`). Both tests fail without these changes. No real NFS server
+was used.

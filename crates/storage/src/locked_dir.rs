@@ -11,6 +11,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::io::Errno;
 
 use crate::error::{Doing, Error, Result};
 use crate::{files, lock};
@@ -25,8 +26,18 @@ pub struct LockedDir {
     path: PathBuf,
     /// Unset while a full disk keeps the directory from being created.
     handle: OnceLock<File>,
-    /// Unset while the disk refuses to create or open that file.
-    lock_file: Mutex<Option<File>>,
+    lock_file: Mutex<LockFile>,
+}
+
+#[derive(Default)]
+enum LockFile {
+    /// It was not there when the directory was read, and the disk has so far refused to create it.
+    Absent,
+    #[default]
+    Unlocked,
+    Locked {
+        _held: File,
+    },
 }
 
 impl LockedDir {
@@ -44,10 +55,14 @@ impl LockedDir {
         }
         let handle = open_and_lock(path)?;
         dir.handle.get_or_init(|| handle);
-        match dir.claim() {
-            Err(error @ Error::Locked(_)) => Err(error),
-            Ok(()) | Err(_) => Ok(dir),
-        }
+        // A host with a full or failing disk still has pieces to offer. But a share that can't lock would never take any.
+        let state = match dir.open_lock_file() {
+            Ok(file) => take_lock(&file, path).map(|()| LockFile::Locked { _held: file })?,
+            Err(_) if dir.has_lock_file() => LockFile::Unlocked,
+            Err(_) => LockFile::Absent,
+        };
+        *lock(&dir.lock_file) = state;
+        Ok(dir)
     }
 
     /// Opens `path` without a lock, for a reader that changes nothing.
@@ -59,8 +74,11 @@ impl LockedDir {
     /// Makes sure that the directory exists, and that no process on any machine shares it.
     pub fn claim(&self) -> Result<()> {
         let mut lock_file = lock(&self.lock_file);
-        if lock_file.is_some() {
-            return Ok(());
+        match *lock_file {
+            LockFile::Locked { .. } => return Ok(()),
+            // Another machine has used the directory since we read it, and we would write over what it has saved.
+            LockFile::Absent if self.has_lock_file() => return Err(Error::Locked(self.path.clone())),
+            LockFile::Absent | LockFile::Unlocked => {}
         }
         if self.handle.get().is_none() {
             files::create_dir(&self.path)?;
@@ -70,11 +88,28 @@ impl LockedDir {
                 return Err(Error::Locked(self.path.clone()));
             }
             self.handle.get_or_init(|| handle);
+            *lock_file = LockFile::Absent;
         }
-        let file = self.open_file(LOCK_FILE, OFlags::RDWR | OFlags::CREATE).doing("open", &self.join(LOCK_FILE))?;
-        take_lock(&file, &self.path)?;
-        *lock_file = Some(file);
+        let file = self.open_lock_file().doing("open", &self.join(LOCK_FILE))?;
+        if let Err(error) = take_lock(&file, &self.path) {
+            // Unless another machine holds it, the file that is now there is of our own making.
+            if !matches!(error, Error::Locked(_)) {
+                *lock_file = LockFile::Unlocked;
+            }
+            return Err(error);
+        }
+        *lock_file = LockFile::Locked { _held: file };
         Ok(())
+    }
+
+    fn open_lock_file(&self) -> io::Result<File> {
+        self.open_file(LOCK_FILE, OFlags::RDWR | OFlags::CREATE)
+    }
+
+    /// A disk that gives another error than "not found" may have it.
+    fn has_lock_file(&self) -> bool {
+        let found = self.handle.get().map(|handle| rustix::fs::statat(handle, LOCK_FILE, AtFlags::empty()));
+        !matches!(found, None | Some(Err(Errno::NOENT)))
     }
 
     pub fn path(&self) -> &Path {

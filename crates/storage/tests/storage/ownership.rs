@@ -81,3 +81,21 @@ fn a_directory_is_locked_through_a_file_before_anything_in_it_is_changed() {
     assert!(matches!(Ledger::embedded(dir.path()), Err(Error::Locked(_))));
     assert!(contents(dir.path()) == before);
 }
+
+#[test]
+fn a_host_that_could_not_create_the_lock_file_writes_nothing_after_another_machine_has() {
+    for is_used_meanwhile in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = dir.path().join("lock");
+        // As under a full quota, the file is not there and can't be created.
+        std::os::unix::fs::symlink("no/such/folder", &lock).unwrap();
+        let disk = Disk::open(dir.path()).unwrap();
+        assert!(write(&disk, 1, LEN).is_err());
+
+        std::fs::remove_file(&lock).unwrap();
+        if is_used_meanwhile {
+            File::create(&lock).unwrap();
+        }
+        assert_eq!(matches!(write(&disk, 1, LEN), Err(Error::Locked(_))), is_used_meanwhile);
+    }
+}
