@@ -146,6 +146,20 @@ def test_the_agents_socket_is_all_that_a_wrapper_must_pass_on(cluster):
     cluster.finish(cluster.host(script('env -u INSTEP_LAUNCH "$@"', train, until=2), 2))
 
 
+def die_once_in_step_two():
+    def die(step):
+        if step.number == 2 and local_rank() == 0 and first_to("die"):
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    train(until=4, in_step=die)
+
+
+@pytest.mark.parametrize(("retry", "code"), [("true", 1), ('"$@"', 0)], ids=["hidden", "made good"])
+def test_a_script_that_passes_on_only_the_socket_hides_no_failure(cluster, retry, code):
+    host = cluster.host(script(f'unset INSTEP_LAUNCH; "$@" || {retry}', die_once_in_step_two), 2)
+    assert host.wait() == code, host.output()
+
+
 def hold_step_two():
     def hold(step):
         if step.number == 2:

@@ -15,3 +15,8 @@ passes.
 
 **Cost.** A program that rightly exits before `join` now makes `instep run` exit with 1. The error comes only when the program has
 ended.
+
+**Review.** An independent review dropped or emptied the variables for one slot of two, for all, and for a restart, and started the worker in the
+background. Each run failed as it should, and wrappers that pass on only `INSTEP_AGENT` succeeded. But if such a wrapper also hid its worker's death,
+as `python train.py; echo done` does, the run exited with 0 in the middle of the job. Such a child is now judged by one of the workers that named no
+launch, and is restarted if that has failed. `test_a_script_that_passes_on_only_the_socket_hides_no_failure` fails without that.

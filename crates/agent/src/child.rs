@@ -43,6 +43,12 @@ impl AttachedWorker {
         self.has_exited && self.status.has_changed_state() && !self.status.has_ended_well()
     }
 
+    /// The kernel is asked, since word of the exit may come after that of the script which has waited for it.
+    fn has_failed(&self) -> bool {
+        let is_gone = self.pid.is_some_and(|pid| rustix::process::test_kill_process(pid).is_err());
+        is_gone && !self.status.has_ended_well()
+    }
+
     fn look_for_hang(&mut self, ending: HostEnding) -> bool {
         let is_in_step = match (self.status.phase(), ending) {
             (LoopPhase::Elsewhere, _) => false,
@@ -83,6 +89,25 @@ pub enum Verdict {
     ChangedState,
     /// The text completes "worker 3 ...".
     Failed(String),
+}
+
+/// Judges a child that has exited with 0, and from which no worker is known to have attached, by one of the workers that
+/// named no launch, and removes that one. A worker that has failed is taken last, since a script may have started it again.
+pub fn judge_by_anonymous_worker(child: &Child, workers: &mut Vec<AttachedWorker>) -> Verdict {
+    let preference = |&index: &usize| {
+        let worker = &workers[index];
+        (worker.pid != child.pid, worker.has_failed(), !worker.status.has_ended_well())
+    };
+    let Some(index) = (0..workers.len()).min_by_key(preference) else { return Verdict::NeverJoined };
+    let worker = workers.swap_remove(index);
+    if worker.pid == child.pid || !worker.has_failed() {
+        return Verdict::Done;
+    }
+    if worker.status.has_changed_state() {
+        return Verdict::ChangedState;
+    }
+    let pid = Pid::as_raw(worker.pid);
+    Verdict::Failed(format!("exited with 0, but a process that had joined the job (pid {pid}) has failed"))
 }
 
 pub struct Child {

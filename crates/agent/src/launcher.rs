@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
-use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict};
+use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker};
 use crate::desk::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
 
@@ -70,8 +70,8 @@ struct Brood<'a> {
     pending: Vec<PendingRestart>,
     /// The slots from which a worker has ever attached.
     joined_slots: BTreeSet<u32>,
-    /// Workers whose wrapper passed on the agent's socket and not the launch. Each excuses a child that seems not to join.
-    anonymous_workers: u32,
+    /// Workers whose wrapper passed on the agent's socket and not the launch. Each stands for a child that seems not to join.
+    anonymous_workers: Vec<AttachedWorker>,
     /// The workers have been told to leave, and none is restarted.
     is_leaving: bool,
     outcome: Outcome,
@@ -88,7 +88,7 @@ impl<'a> Brood<'a> {
             launches: 0,
             pending: Vec::new(),
             joined_slots: BTreeSet::new(),
-            anonymous_workers: 0,
+            anonymous_workers: Vec::new(),
             is_leaving: false,
             outcome: Outcome::Succeeded,
         }
@@ -149,7 +149,7 @@ impl<'a> Brood<'a> {
     }
 
     fn handle_attached(&mut self, launch: Option<u32>, worker: AttachedWorker) {
-        let Some(launch) = launch else { return self.anonymous_workers += 1 };
+        let Some(launch) = launch else { return self.anonymous_workers.push(worker) };
         if let Some(child) = self.children.get_mut(&launch) {
             self.joined_slots.insert(child.slot);
             child.handle_attached(worker);
@@ -166,8 +166,11 @@ impl<'a> Brood<'a> {
         for (launch, verdict) in verdicts.collect::<Vec<_>>() {
             let Some(child) = self.children.remove(&launch) else { continue };
             let worker = format!("worker {} (pid {})", child.slot, Pid::as_raw(child.pid));
+            let verdict = match verdict {
+                Verdict::NeverJoined => judge_by_anonymous_worker(&child, &mut self.anonymous_workers),
+                verdict => verdict,
+            };
             match verdict {
-                Verdict::NeverJoined if self.anonymous_workers > 0 => self.anonymous_workers -= 1,
                 Verdict::NeverJoined if !self.joined_slots.contains(&child.slot) => self.fail(&format!(
                     "{worker} has exited without joining this job, so nothing that it trained is averaged or saved. If \
                      it is started through sudo, a container or the like, pass on {AGENT_VARIABLE}, {LAUNCH_VARIABLE} \
@@ -285,7 +288,7 @@ pub async fn supervise(
                     JobStage::WithoutState | JobStage::Other => None,
                 };
                 brood.children.values_mut().for_each(|child| child.kill_if_hung(ending));
-                if brood.is_leaving && brood.anonymous_workers == 0 {
+                if brood.is_leaving && brood.anonymous_workers.is_empty() {
                     brood.children.values_mut().for_each(Child::kill_if_late_to_join);
                 }
             }
@@ -309,7 +312,7 @@ pub async fn supervise(
             Source::Launch { .. } => {
                 let starting = brood.children.values().filter(|child| !child.has_attached()).count();
                 (
-                    (starting as u32).saturating_sub(brood.anonymous_workers),
+                    (starting as u32).saturating_sub(brood.anonymous_workers.len() as u32),
                     brood.children.is_empty() && brood.pending.is_empty(),
                 )
             }
