@@ -4,12 +4,14 @@
 """
 
 import shutil
+import socket
 import tarfile
 from pathlib import Path
 
 import pytest
 
 from chronicle import start, step_on
+from harness import INSTEP, wait_until
 
 REFUSAL = "was saved by another version of instep"
 
@@ -73,3 +75,13 @@ def test_a_job_refuses_to_move_to_such_a_store_and_goes_on(cluster, old):
     assert_refused(result.returncode, result.stderr)
     step_on(cluster)
     assert contents(old) == before
+
+
+def test_an_agent_is_not_of_the_version_that_an_older_worker_accepts(cluster):
+    """The agent's first message begins with its version, after the length of that. A worker of 17b4704 takes 0.1.0."""
+    path = str(cluster.dir / "socket")
+    cluster.spawn("agent", [INSTEP, "run", "--workers", "1", "--dir", str(cluster.dir / "job"), "--attach", path])
+    with socket.socket(socket.AF_UNIX) as worker:
+        wait_until(lambda: worker.connect_ex(path) == 0, "the agent's socket")
+        message = worker.recv(256)
+    assert message and not message.startswith(b"\x050.1.0")

@@ -13,3 +13,8 @@ change for which somebody forgets to raise the version.
 **Test.** Both tests in `crates/net/tests/versions.rs`, which fail without the fix. Scenario 604 passes.
 
 **Cost.** The protocol version has changed, so every machine of a job must be upgraded together.
+
+**Review.** An independent review built 17b4704. Its `status`, `stop`, `timeline`, `export`, `recover` and `run` were turned away by a new
+coordinator, and the other way round. But its Python package was accepted by a new agent, which then could not decode its messages, since that link
+compared only the package's version, which had not changed. The link now has a number of its own, and the old worker fails with "the agent is of
+another version". The last test of `tests/test_other_version.py` fails without that.

@@ -30,6 +30,10 @@ pub fn socket_address(name: &str) -> io::Result<SocketAddr> {
     name.strip_prefix('@').map_or_else(|| SocketAddr::from_pathname(name), SocketAddr::from_abstract_name)
 }
 
+/// A worker and its agent must agree on this. The number after the package's version is raised whenever their messages or
+/// their shared memory change, since they may come from different builds, as when the worker is in a container.
+const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "/2");
+
 /// The agent's first message, which brings the files of the heap, the arena and the status page along.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reception {
@@ -39,7 +43,7 @@ pub struct Reception {
 
 impl Reception {
     pub fn of(worker: WorkerId) -> Self {
-        Self { version: env!("CARGO_PKG_VERSION").into(), worker }
+        Self { version: VERSION.into(), worker }
     }
 }
 
@@ -123,7 +127,7 @@ impl Link {
         let Some(RecvAncillaryMessage::ScmRights(mut files)) = control.drain().next() else {
             return Err(gone("it turned this worker away; its log says why"));
         };
-        let reception = decode::<Reception>(&bytes[..len]).ok().filter(|got| got.version == env!("CARGO_PKG_VERSION"));
+        let reception = decode::<Reception>(&bytes[..len]).ok().filter(|got| got.version == VERSION);
         let (Some(reception), Some(heap), Some(arena), Some(status)) =
             (reception, files.next(), files.next(), files.next())
         else {
