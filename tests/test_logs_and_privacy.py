@@ -70,3 +70,19 @@ def test_another_user_cannot_fill_the_log_through_the_workers_socket(cluster):
     os.waitpid(child, 0)
     wait_until(lambda: "turned a local process away" in host.output(), "a warning")
     assert host.output().count("turned a local process away") < 20
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "s3://key:hunter2@bucket/job",
+        "s3://key:hunter2/more@bucket",
+        "s3://bucket?aws_endpoint=http://key:hunter2@[::1]:1",
+    ],
+)
+def test_a_password_in_a_stores_url_is_refused_without_being_repeated(cluster, url):
+    # If the URL were accepted, a client without these would look for keys and a server beyond this machine.
+    endpoint = f"http://{cluster.free_address()}"
+    cluster.env |= {"AWS_ENDPOINT": endpoint, "AWS_ACCESS_KEY_ID": "id", "AWS_SECRET_ACCESS_KEY": "secret"}
+    result = cluster.command("export", "--store", url, "--out", cluster.dir / "model")
+    assert result.returncode == 1 and "a user or a password" in result.stderr and "hunter2" not in result.stderr

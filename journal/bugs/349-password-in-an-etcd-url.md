@@ -12,3 +12,7 @@
 fix, and passes.
 
 **Cost.** None.
+
+**Review.** An independent review found a password with a comma refused too. But the same leak was open for stores: `s3://KEY:SECRET@bucket`, and a
+password in the bucket's endpoint, were repeated in errors. Both are now refused (`test_a_password_in_a_stores_url_is_refused_without_being_repeated`,
+which fails without that). Keys among a URL's options did not leak.

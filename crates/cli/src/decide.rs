@@ -78,6 +78,7 @@ pub fn recover(args: Recover) -> anyhow::Result<ExitCode> {
 }
 
 pub fn change_store(args: ChangeStore) -> anyhow::Result<ExitCode> {
+    args.url.as_deref().map(instep_storage::Store::refuse_password).transpose()?;
     let decision = Decision::new(random(), DecisionKind::Store(args.url), args.accept_data_loss);
     decide(&args.target, Decision { is_dry_run: args.dry_run, ..decision }, args.timeout)
 }

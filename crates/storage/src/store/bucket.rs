@@ -65,9 +65,14 @@ impl Bucket {
         for (option, value) in url.query_pairs() {
             builder = builder.with_config(option.parse()?, value);
         }
+        let keys = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint];
+        let endpoints: Vec<String> = keys.iter().filter_map(|key| builder.get_config_value(key)).collect();
+        // The client repeats the endpoint in every error.
+        if endpoints.iter().any(|url| super::has_user(url)) {
+            return Err("its endpoint can't hold a user or a password".into());
+        }
         // Whoever wrote http:// has said what they want, and needn't say it again with AWS_ALLOW_HTTP.
-        let mut endpoints = [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint].into_iter();
-        if endpoints.any(|key| builder.get_config_value(&key).is_some_and(|url| url.starts_with("http://"))) {
+        if endpoints.iter().any(|url| url.starts_with("http://")) {
             builder = builder.with_allow_http(true);
         }
         let client = Mutex::new(Client::new(builder.clone().build()?, &signing));

@@ -62,6 +62,7 @@ impl Store {
     /// It sends no request and creates nothing. A host that lacks the share must not make a directory of its own in its
     /// place, since commits would then be called stored.
     pub fn open(url: &str) -> Result<Self> {
+        Self::refuse_password(url)?;
         let wrong = |why: String| Error::Config(format!("the store's URL {} is wrong: {why}", store_name(url)));
         let expected = || wrong("expected file:///PATH or s3://BUCKET/PREFIX".into());
         let parsed = Url::parse(url).map_err(|_| expected())?;
@@ -88,6 +89,15 @@ impl Store {
             sources: Mutex::default(),
         };
         Ok(Self(Arc::new(inner), None))
+    }
+
+    /// Fails if `url` has a user or a password before its host. Nothing would use them, and messages would show them.
+    pub fn refuse_password(url: &str) -> Result<()> {
+        if has_user(url) {
+            let hint = "give the keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY";
+            return Err(Error::Config(format!("a store's URL can't hold a user or a password; {hint}")));
+        }
+        Ok(())
     }
 
     /// Returns once the object is durable. After an error it is there whole or not at all, and the call may be repeated.
@@ -127,6 +137,14 @@ impl Store {
             cause => Error::Store { url: self.0.url.clone(), cause },
         }
     }
+}
+
+/// It doesn't parse the URL, since an S3 secret often has a `/`, at which a parser ends the host.
+fn has_user(url: &str) -> bool {
+    let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
+    let (host, path) = rest.split_once(['/', '?']).unwrap_or((rest, ""));
+    let has_port = host.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    host.contains('@') || (host.contains(':') && !has_port && path.contains('@'))
 }
 
 fn object_path(object: &ObjectName) -> String {
