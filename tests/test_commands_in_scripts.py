@@ -103,6 +103,23 @@ def test_a_token_from_a_pipe_is_read_once(cluster):
         assert result.returncode == 0, result.stderr
 
 
+def test_an_address_after_a_space_is_used(cluster):
+    addresses = f"{cluster.free_address()}, {cluster.coordinator().address}"
+    assert cluster.command("status", "--join", addresses).returncode == 0
+    cluster.finish(cluster.host(train, args={"until": 2}, join=addresses))
+
+
+def test_a_command_with_a_timeout_waits_for_a_coordinator_that_is_down(cluster):
+    coordinator = cluster.coordinator(store=cluster.store())
+    coordinator.kill()
+    resize = ["resize", "--max-workers", "5", "--join", coordinator.address]
+    patient = cluster.spawn("patient", [INSTEP, *resize, "--timeout", "100"])
+    for _ in range(2):
+        assert "no leader answered" in cluster.command(*resize).stderr
+    coordinator.start()
+    assert patient.wait() == 0, patient.output()
+
+
 def workload(cluster):
     (cluster.dir / "workload.toml").write_text(WORKLOAD)
     return cluster.dir / "workload.toml"

@@ -13,3 +13,8 @@ within a second.
 without the fix. Scenario 205 passes.
 
 **Cost.** A command to a leader that can't begin its term now fails after its `--timeout`, and not at once.
+
+**Review.** An independent review gave `stop --timeout 60` while the only coordinator was down. After 1 s of that it succeeded, but with 7 s it had
+failed after 5 s. With `--join` and `--timeout`, a command now waits that long for a leader
+(`test_a_command_with_a_timeout_waits_for_a_coordinator_that_is_down`, which fails without that). It also no longer says that nothing has been changed
+if its last question went unanswered.

@@ -12,3 +12,6 @@
 and passes.
 
 **Cost.** None.
+
+**Review.** An independent review found the same fault in `--join "A, B"`, where B was never reached, by hosts or by commands. Those addresses are now
+trimmed too (`test_an_address_after_a_space_is_used`, which fails without that). A comma at the end of `--etcd` is refused.

@@ -106,18 +106,24 @@ impl Steering {
     /// Succeeds only once the change is in the ledger, whichever leader puts it there.
     fn propose(&self, client: &Client, command: Command) -> anyhow::Result<ExitCode> {
         let (began, timeout) = (Instant::now(), self.timeout.unwrap_or(DEFAULT_TIMEOUT_S));
-        let mut answer = self.target.ask(client, command.clone())?;
-        // The leader is starting, and may yet be replaced by another.
-        while let Answer::Waiting(reason) = &answer {
+        // Without `--timeout`, a wrong address or a job that has ended is reported within seconds.
+        let mut awaits_leader = self.timeout.is_some() && self.target.dir.is_none();
+        let mut answer = loop {
+            let failure = match self.target.ask(client, command.clone()) {
+                // The leader is starting, and may yet be replaced by another.
+                Ok(Answer::Waiting(reason)) => {
+                    awaits_leader = true;
+                    anyhow!("nothing has been changed, since the leader is still waiting for {reason}")
+                }
+                Ok(answer) => break answer,
+                Err(error) if awaits_leader && matches!(error.downcast_ref(), Some(Error::NoLeader(_))) => error,
+                Err(error) => return Err(error),
+            };
             if began.elapsed().as_secs() >= timeout {
-                bail!("nothing has been changed, since the leader is still waiting for {reason}");
+                return Err(failure);
             }
             sleep(RETRY_PAUSE);
-            answer = match self.target.ask(client, command.clone()) {
-                Ok(newer) => newer,
-                Err(error) => Answer::Waiting(format!("its successor ({})", why_no_leader(error)?)),
-            };
-        }
+        };
         while let Answer::Pending(demand) = &answer {
             let outcome = self.target.ask(client, Command::Insist(demand.clone()));
             if !matches!(outcome, Ok(Answer::Met(_))) && began.elapsed().as_secs() >= timeout {
