@@ -14,3 +14,8 @@ since that list keeps members that have vanished.
 **Test.** `tests/test_job_ends.py::test_a_finished_job_whose_only_snapshot_is_damaged_fails`, which fails without the fix. Scenario 107 passes.
 
 **Cost.** One new message.
+
+**Review.** An independent review ran a finished job again after each of these: a flipped bit, deleted snapshots, a deleted `pieces`, and a flipped
+bit without the ledger, the commit record or the disk's id. It also damaged every copy among two, three and four hosts, with and without a restart of
+the coordinator, and emptied a store's data. Each run failed with `DataLost`. If only new hosts come to a finished job without a store, they end as
+`"stopped"` and exit with 0, as documented.

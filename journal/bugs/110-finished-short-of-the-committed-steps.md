@@ -24,3 +24,6 @@ saved hash, the first loop replayed it with the wrong settings, and the job fini
 its end only if the first step there can be checked. That left a loop which ends [one step short](finished-one-step-short.md) of a crashed job
 without a snapshot, and has been narrowed since. Three of the four cases of the first test in `tests/test_resumed_loops.py` failed
 before. The same holds at the start of a third loop, since the end of each loop saves a snapshot.
+
+**A second review** crashed and resumed the program with two loops in twelve further ways: in steps 6, 7, 8 and 10, on one to three hosts with one
+to three workers, with a store and without, by `advance` and by `commit`. Every worker finished with the right state.

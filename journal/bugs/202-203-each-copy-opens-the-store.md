@@ -14,3 +14,6 @@ thread that carries the leader's pulse. For a directory it brings a new limit on
 Scenarios 202 and 203 pass.
 
 **Cost.** None.
+
+**Review.** An independent review moved a running job of two hosts from a bucket to a directory and back to a bucket, twice. Each move took one term,
+and the job went on. It tried no source that hangs.

@@ -13,3 +13,6 @@ nothing was ever saved.
 
 **Cost.** One empty file is created and deleted in each listing that finds a draft. A share that has no room even for that keeps its old
 drafts.
+
+**Review.** An independent review ran the scenario with the leader's clock a day behind, and those of three hosts an hour ahead. The job committed
+steps.

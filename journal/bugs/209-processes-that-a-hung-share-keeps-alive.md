@@ -13,3 +13,6 @@ its ledger locked.
 Scenario 209 passes.
 
 **Cost.** None.
+
+**Review.** An independent review sent SIGTERM and SIGINT to a job on one machine while its share hung, and ran `instep recover --dir` on that share.
+Each exited in time.

@@ -13,3 +13,7 @@ finished and left. `join` returned without a state, `flush` returned `True`, and
 Scenario 322 passes.
 
 **Cost.** None.
+
+**Review.** An independent review sent a notice, and `instep stop`, to a resumed worker before its loop and in the middle of its replay. After the
+stop it had the newest step. After the notice its loop ended as `"preempted"` with the committed state of an earlier step, and `flush` returned
+`True`. That is what `flush` promises, so it was left; `docs/api.md` now says that `True` doesn't mean that the state is the newest.

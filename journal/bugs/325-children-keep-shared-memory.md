@@ -15,3 +15,5 @@ Scenario 325 passes.
 
 **Cost.** The exit waits up to 2 s for those threads. After that, or if the agent is killed, interrupted or turned away, children
 that live on still keep the memory.
+
+**Review.** An independent review ran the scenario with a store, and ended it by a notice. The memory was freed.

@@ -15,3 +15,6 @@ Scenario 326 passes.
 
 **Cost.** Lines are lost if the reader is more than 1 MiB behind, or takes more than 2 s at the exit. A worker that prints to the
 same full pipe still blocks, as any program does.
+
+**Review.** An independent review started whole jobs on a pipe that was already full, with `INSTEP_LOG=debug`, in both formats. They finished, and a
+run whose program was missing exited with 1.

@@ -12,3 +12,6 @@
 fix. Scenario 327 passes.
 
 **Cost.** None.
+
+**Review.** An independent review took the program's right to be executed away for good, and killed one of two workers. That slot used up its
+restarts, the other worker finished the job, and the run exited with 1.

@@ -12,3 +12,6 @@
 fix. Scenario 329 passes.
 
 **Cost.** None.
+
+**Review.** An independent review ran `status`, `resize`, `recover` and `export` with both outputs closed, and with both on a full device. All exited
+with 0, but for `status` on the full device, whose output is its purpose.

@@ -20,3 +20,8 @@ the fix. Scenario 347 passes.
 16 times in all, and each succeeded at once. It found that a lone worker which ran `instep stop` from its loop waited for its own
 snapshot, for 600 s by default. A Python worker now sets `INSTEP_WORKER` for its children while it is in the job, and such a
 `stop` warns and does not wait. `tests/test_stop_from_a_worker.py` tests that.
+
+**A second review** killed and paused the leader just after the stop, kept the only coordinator down for 20 s, and paused the only host. It also
+stopped jobs that were below `--min-workers` or whose workers were all in `aside`, and ran `stop` from four workers, in `aside`, after the loop and
+after `close`. Each `stop` succeeded, and where it waits for the snapshot, it waited for a paused or absent worker to return. Wherever the snapshot or
+an export was then looked at, it had the last step.

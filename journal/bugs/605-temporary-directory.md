@@ -13,3 +13,6 @@ the temporary directory.
 passes.
 
 **Cost.** None.
+
+**Review.** An independent review ran both kinds of job under `umask 0` with another `TMPDIR`, and each directory had mode 0700. By reading, a user
+who takes the embedded job's socket name first gets nothing, since the worker checks who owns the socket.

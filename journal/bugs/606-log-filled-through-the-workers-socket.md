@@ -13,3 +13,6 @@ most once in 5 s.
 the fix. It needs root. Scenario 606 passes.
 
 **Cost.** None.
+
+**Review.** An independent review had another user connect for 6 s to the workers' socket, the coordinator's port and the page, while a worker was
+killed. The worker was replaced, the job went on, and no log had more than eight lines.

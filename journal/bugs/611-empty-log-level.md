@@ -12,3 +12,6 @@
 `log_level` of scenario 611 passes.
 
 **Cost.** None.
+
+**Review.** An independent review tried `warning`, `INFO` with a space, and `=,,`, and errors were printed. Only `off` and `0`, which are levels,
+silence them.

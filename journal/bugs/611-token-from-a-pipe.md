@@ -13,3 +13,6 @@ empty".
 third case of scenario 611 passes.
 
 **Cost.** None.
+
+**Review.** An independent review gave the token through a pipe to `recover --dir`, which starts a coordinator and a host of its own, and to `export`.
+Both succeeded.

@@ -15,3 +15,6 @@ most once a second and on a blocking thread. This has not run against Amazon's S
 `crates/storage/tests/storage/clock_skew.rs` has a server check the new signatures.
 
 **Cost.** New dependencies. A machine whose clock is wrong signs each request twice, but hashes its body only once.
+
+**Review.** An independent review ran the scenario with the clock 20 minutes and 10 hours ahead, and with one that jumped between right, 25 minutes
+ahead and 25 minutes behind every 4 s. The job went on each time.

@@ -14,3 +14,5 @@ that is named for `--start-at`. A job without that object is refused (`crates/dr
 **Test.** The last three tests of `tests/test_commands_in_scripts.py`, which fail without the fix. Scenario 902 passes.
 
 **Cost.** One empty object in the store. A control machine that can't use the store for 10 s before the drill exits with 2.
+
+**Review.** An independent review found the used store on many machines still open, and fixed it as above. Nobody else has reviewed that part.

@@ -16,3 +16,6 @@ earlier leaders out too.
 fails without the fix.
 
 **Cost.** Two puts and one more listing when a job starts with an empty ledger.
+
+**Review.** An independent review ran it on real processes. A job with an empty ledger waited, and said why, behind a proxy that accepted the second
+conditional put. On a share that was full to its last byte, the test's own put did not keep the job from resuming.

@@ -12,3 +12,6 @@
 fix.
 
 **Cost.** None.
+
+**Review.** An independent review exported 100 directories under six hard limits that were too low. Each export failed with "Too many open files", and
+none reported success.
