@@ -299,7 +299,8 @@ impl CommitRecord {
         self.confirmed = self.confirmed.min(last);
         let Some(last) = last else {
             (self.step, self.keep_from) = Default::default();
-            self.snapshot = None;
+            // Every initial state has the same attempt, so the next one would be judged by this one's hash.
+            (self.snapshot, self.result_hash) = (None, None);
             return self.log.clear();
         };
         // The first step that goes has the only hash of the state that is left.

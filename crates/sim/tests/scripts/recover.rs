@@ -486,3 +486,15 @@ fn a_state_that_only_learners_have_outlives_the_command_that_counts_on_it() {
         job.settle();
     });
 }
+
+#[test]
+fn a_job_that_has_gone_back_to_step_0_and_then_lost_that_state_takes_a_new_one() {
+    with_a_long_log().play(|job| {
+        lose_every_host(job);
+        lose_step(job, 1);
+        assert!(recover(job, true).unwrap().contains("goes on after step 0."));
+        lose_step(job, 0);
+        assert!(recover(job, true).unwrap().contains("goes on from the beginning"));
+        job.settle();
+    });
+}
