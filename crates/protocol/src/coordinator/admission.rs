@@ -7,7 +7,6 @@ use super::Context;
 use super::changed_state;
 use super::finish;
 use super::first_step::{ADMIT_AFTER, SWAP_AFTER};
-use super::leader::Leader;
 use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::demand::{Change, Demand};
@@ -135,9 +134,9 @@ impl Admission {
         Some(proposal)
     }
 
-    /// A learner may be admitted a step or two behind, and then find those steps lost. If another has the state, it
-    /// takes that place, since it may be the only one that can save the state anew. While no step can run, it also
-    /// leaves if a member has the state, since that member's snapshot would wait for its hash.
+    /// A learner may be admitted a step or two behind, and then find those steps lost. It leaves if a learner can take its
+    /// place, or if another member is not stranded. That one may be the only one that can save the state anew, and its
+    /// snapshot would wait for every member.
     fn replace_stranded(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         for &worker in &cx.record.newcomers {
@@ -151,7 +150,11 @@ impl Admission {
             return None;
         }
         self.add_joins(cx, liveness, &mut proposal, |_| true);
-        let holds_up_repair = !cx.record.can_step() && Leader::has_state(cx);
+        let is_sound = |worker: WorkerId| {
+            let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+            cx.fleet.is_heard(cx.now, worker.host) && roster.is_some_and(|it| !it.stranded.contains(&worker.serial))
+        };
+        let holds_up_repair = cx.record.membership.workers().any(is_sound);
         (holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
     }
 

@@ -88,6 +88,26 @@ fn a_member_that_can_never_get_the_last_step_does_not_keep_the_others_from_savin
 }
 
 #[test]
+fn spares_that_can_never_get_the_last_step_do_not_hold_up_the_one_that_has_it() {
+    Setup { spares: 3, store: true, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.cut(&[4, 5].map(Node::Host), &[0, 1, 2].map(Node::Host));
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 4 | 5 }));
+        job.run_steps(1);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_until("the spares are admitted", |job| job.ledger().newcomers.len() == 3);
+        let step = job.ledger().agreed;
+        job.run_until("one has the last step", |job| job.applied_on(3) == [step]);
+        assert!(job.applied_on(4)[0] < step && job.applied_on(5)[0] < step);
+        job.damage_store(|store| store.objects.retain(|name, _| name.step != step));
+        job.damage_disk(3, |disk| disk.pieces.retain(|key, _| key.step != step));
+        job.release(fetches);
+        job.expect_within(secs(30), "the job goes on", |job| job.committed() > step.0);
+        job.settle();
+    });
+}
+
+#[test]
 fn hosts_that_come_and_go_while_the_job_waits_do_not_fill_the_disks() {
     Setup { hosts: 4, min_workers: 4, ..Setup::default() }.play(|job| {
         lose_a_member(job);
