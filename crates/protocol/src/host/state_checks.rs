@@ -97,7 +97,8 @@ impl StateChecks {
 
     /// The worker is given a step that it took part in.
     pub fn handle_took_part(&mut self) {
-        (self.compared, self.has_replayed, self.verification) = (None, false, None);
+        (self.compared, self.verification) = (None, None);
+        (self.is_deferred, self.has_replayed) = (false, false);
     }
 
     pub fn has_replayed(&self) -> bool {
@@ -287,6 +288,18 @@ mod tests {
     fn a_replay_is_compared_in_the_jobs_last_step_whatever_that_costs() {
         let last = Record { agreed: Step(56), stopped: true, ..job(16 << 30, 1) };
         assert_eq!(hashed(&mut StateChecks::default(), last), [50, 56]);
+    }
+
+    #[test]
+    fn no_check_is_left_to_do_once_the_worker_has_taken_part_in_a_step() {
+        let (mut checks, mut cx) = (StateChecks::default(), Context::default());
+        cx.record.agreed = Step(54);
+        checks.replays(&job(64, 1), Step(53), Step(54), false);
+        // Its first loop ends there. Step 54 is then given up, and the worker takes it anew.
+        checks.verify(&mut cx, 1, Step(53), 0);
+        checks.handle_verified(1, true);
+        checks.handle_took_part();
+        assert!(!checks.is_deferred(), "the next leader's welcome would make it load the state again");
     }
 
     #[test]
