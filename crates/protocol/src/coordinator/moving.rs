@@ -110,6 +110,11 @@ pub fn is_any_learner_downloading(cx: &Context) -> bool {
     cx.fleet.heard(cx.now).filter(is_behind).any(|peer| is_moving(cx, peer, Flow::Fetch))
 }
 
+/// Whether any host is downloading, or writing to the store.
+pub fn is_any_transfer_moving(cx: &Context) -> bool {
+    cx.fleet.heard(cx.now).any(|peer| is_moving(cx, peer, Flow::Store) || is_moving(cx, peer, Flow::Fetch))
+}
+
 fn is_moving(cx: &Context, peer: &Peer, flow: Flow) -> bool {
     peer.activity.has_moved_within(flow, MOVING, cx.now)
 }
@@ -139,9 +144,8 @@ fn slow_down(cx: &Context) -> &'static str {
 /// | answers that its folder or bucket doesn't exist | `instep store --accept-data-loss` |
 pub fn store_holdup(cx: &Context, is_picked: impl Fn(&str) -> bool) -> Option<String> {
     let delay = cx.store_calls.delay(cx.now, is_picked)?;
-    let moves_bytes = |peer: &Peer| is_moving(cx, peer, Flow::Store) || is_moving(cx, peer, Flow::Fetch);
     let advice = match delay.failure {
-        _ if cx.fleet.heard(cx.now).any(moves_bytes) => writes(cx),
+        _ if is_any_transfer_moving(cx) => writes(cx),
         None | Some(FailureKind::SlowDown | FailureKind::Full) => String::new(),
         Some(FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion) => {
             ". If it is gone for good, `instep store` with another URL or --none says how to leave it".into()

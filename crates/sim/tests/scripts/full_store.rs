@@ -2,7 +2,7 @@
 
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{LedgerBackup, Request, Script, Setup, secs};
+use instep_sim::script::{LedgerBackup, Request, Route, Script, Setup, ms, secs};
 
 /// Everything stops when a snapshot has been put and is not committed, and the store then takes no further byte.
 fn fill_with_an_uncommitted_snapshot(job: &mut Script) {
@@ -83,5 +83,23 @@ fn an_operator_can_give_up_a_host_for_whose_sake_nothing_is_deleted() {
         job.run_until("the snapshot is deleted", |job| job.store().bytes() + (1 << 20) < bytes);
         job.run_until_committed(committed + 20);
         job.settle();
+    });
+}
+
+#[test]
+fn status_does_not_advise_giving_hosts_up_while_a_download_moves() {
+    with_a_store().play(|job| {
+        fill_with_an_uncommitted_snapshot(job);
+        job.lose_disk(2);
+        job.start_coordinator(0);
+        (0..2).for_each(|host| job.start_host(host));
+        job.run_until_waiting_for("`instep recover --accept-data-loss`");
+        let lines = [Route::Store, Route::Hosts].map(|route| job.make_line_thin(route, 200_000, ms(0)));
+        job.start_host(2);
+        job.run_for(secs(2));
+        job.expect_throughout(secs(3), "no loss is advised", |job| !job.waiting_for().contains("--accept-data-loss"));
+        assert!(job.waiting_for().contains("`instep recover` says how"));
+        lines.into_iter().for_each(|line| job.end(line));
+        job.run_until_waiting_for("`instep recover --accept-data-loss`");
     });
 }

@@ -425,7 +425,7 @@ impl Durability {
 
     /// How much room the store lacks and why, if it does.
     pub fn room_holdup(&self, cx: &Context) -> Option<String> {
-        retention::holdup(cx).map(|room| room + self.deleter.explain_shortage())
+        retention::holdup(cx).map(|room| room + self.deleter.explain_shortage(cx))
     }
 
     /// What saving is waiting for, if anything.

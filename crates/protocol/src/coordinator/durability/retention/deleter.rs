@@ -21,6 +21,7 @@ use crate::Time;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, Witnesses};
 use crate::coordinator::fleet::StoreAccess;
+use crate::coordinator::moving::is_any_transfer_moving;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::message::ToHost;
@@ -132,8 +133,13 @@ impl Deleter {
     }
 
     /// What else would end a shortage of room, as the end of a message.
-    pub fn explain_shortage(&self) -> &'static str {
+    pub fn explain_shortage(&self, cx: &Context) -> &'static str {
         match self.fallback {
+            // No loss is advised while bytes move, since they may end the wait.
+            _ if self.keeps_unknown && is_any_transfer_moving(cx) => {
+                ". What earlier leaders left unfinished is kept until all of their last hosts are back. \
+                 `instep recover` says how to go on without those"
+            }
             _ if self.keeps_unknown => {
                 ". What earlier leaders left unfinished is kept until all of their last hosts are back, since one may \
                  know it to be committed. If those are gone for good, run `instep recover --accept-data-loss`"
