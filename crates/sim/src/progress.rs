@@ -165,6 +165,7 @@ impl Cluster {
         let is_gathering = why.starts_with("workers") && world.now < since + GATHER_WITHIN;
         if is_gathering
             || staff < status.min_workers
+            || (why.starts_with("a second host") && self.is_only_other_witness_away(culprit))
             || !self.necessary_waits(Some(culprit), status.recovering).is_empty()
         {
             self.progress.understaffed = self.world.now;
@@ -172,6 +173,20 @@ impl Cluster {
         let in_time = self.world.now < self.deadline_to_resume(since);
         demand!(in_time, Progress, "m{culprit} alone holds the job up, which waits for {why}");
         Ok(())
+    }
+
+    /// Whether a job of two hosts has had two copies of everything, and can't reach the one on `absent`. It may then
+    /// commit nothing. A host that is heard and whose disk fails is not away.
+    fn is_only_other_witness_away(&self, absent: usize) -> bool {
+        let world = &self.world;
+        let [lone] = Vec::from_iter(world.fleet().filter(|machine| *machine != absent))[..] else { return false };
+        let (record, own) = (&world.ledgers[LedgerId::FLEET.0].state.commit, world.storage.disks[lone].id);
+        let is_cut_off = world.fleet_seats().any(|seat| world.net.cut_until(absent, world.net.seat(seat)) > world.now);
+        let is_reached = |disk| world.storage.disks[absent].id == disk && world.answers(lone, absent) && !is_cut_off;
+        record.store.is_none()
+            && world.scenario.copies > 1
+            && record.quorums.all().flatten().any(|disk| *disk != own && !is_reached(*disk))
+            && record.needed().all(|location| world.oracle.copies.has_had_two(location.key))
     }
 
     /// When a job that has stood still `since` then must have committed a step.

@@ -55,6 +55,11 @@ impl Copies {
             self.synced.entry(piece).or_default().insert(disk);
         }
     }
+
+    /// Whether two disks have synced this piece.
+    pub fn has_had_two(&self, piece: PieceKey) -> bool {
+        self.synced.get(&piece).is_some_and(|disks| disks.len() > 1)
+    }
 }
 
 impl World {
