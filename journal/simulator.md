@@ -85,7 +85,7 @@ name the command. An accepted loss must keep every step that the store and the u
 A job must commit a step within 20 s of its last fault. Without a store, copying 16 GB to one disk takes 12 s of that at the slowest delay that is
 drawn, and about one run in 10,000 with such a state failed for it. A longer deadline would hide slow waits of every kind. So `copy_time.rs` adds
 only the time that new bytes need at the modelled rate, and only while `status` says that the job waits for a snapshot. A planted bug that copies at
-half that rate is caught. The deadline for a mismatch's error is not moved.
+half that rate is caught. Bytes that arrive faster earn only the time that they have taken. The deadline for a mismatch's error is not moved.
 
 ## What the new faults found
 No wrong sum. Most of these have [a script](scripted-scenarios.md); those marked * have none.

@@ -11,7 +11,6 @@ use instep_protocol::piece::{PieceKey, PieceKind};
 use instep_protocol::{DiskId, Step, Time};
 
 use crate::cluster::Cluster;
-use crate::progress::INSPECT_EVERY;
 use crate::storage::Piece;
 
 /// What a disk must take in the time of one write. It is not the host's constant, since the oracle checks that.
@@ -24,6 +23,8 @@ pub struct CopyTime {
     seen: BTreeSet<(DiskId, Step, u32)>,
     /// Since the last inspection.
     new_bytes: BTreeMap<DiskId, u64>,
+    /// The last inspection that found any.
+    last_arrival: Time,
     /// By the time of the inspection.
     earned: BTreeMap<Time, Duration>,
 }
@@ -50,9 +51,11 @@ impl Cluster {
         let new_bytes = std::mem::take(&mut self.world.copy_time.new_bytes);
         let Some(bytes) = new_bytes.into_values().max() else { return };
         let earned = self.world.finishing.disk_delay.mul_f64(bytes as f64 / BYTES_PER_WRITE as f64);
+        // Bytes that come faster earn only the time that they have taken.
+        let elapsed = self.world.now - std::mem::replace(&mut self.world.copy_time.last_arrival, self.world.now);
         let status = self.status().unwrap_or_default();
         if status.store.is_none() && status.waiting_for.is_some_and(|why| why.contains("snapshot")) {
-            self.world.copy_time.earned.insert(self.world.now, earned.min(INSPECT_EVERY));
+            self.world.copy_time.earned.insert(self.world.now, earned.min(elapsed));
         }
     }
 }

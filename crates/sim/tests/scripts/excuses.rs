@@ -59,7 +59,7 @@ fn no_job_may_be_created_in_an_emptied_store_whose_listing_shows_another() {
 #[test]
 fn a_large_first_snapshot_may_take_as_long_as_its_bytes_need_and_no_longer() {
     let setup = Setup { cold: true, hosts: 2, state_bytes: 8 << 30, disk_delay: ms(400), ..Setup::default() };
-    Setup { timings: 1, ..setup }.play(|job| {
+    Setup { timings: 6, ..setup }.play(|job| {
         job.start_all();
         job.decide(DecisionKind::Init, false);
         job.settle();
