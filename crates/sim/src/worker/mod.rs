@@ -182,7 +182,7 @@ struct UserStep {
     attempt: AttemptId,
     script: VecDeque<Move>,
     advances: bool,
-    mistaken: bool,
+    mistake: Option<Mistake>,
     /// The script has looked at the attempt. The oracle gets this, and not the machine's opinion.
     tied: bool,
     results: Vec<Key>,

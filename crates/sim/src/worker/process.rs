@@ -13,7 +13,7 @@ use instep_protocol::tensor::Key;
 use instep_protocol::worker::{Error, LocalAttempt, Outcome, Process, Refusal, Snapshot, StepResults};
 use instep_protocol::{AttemptId, Step, WorkerId};
 
-use super::script::{self, Move};
+use super::script::{self, Mistake, Move};
 use super::state::{read_round, shards_of};
 use super::{Input, SOCKET_DELAY, State, User, UserStep, Whim, name};
 use crate::ledger::LedgerId;
@@ -105,7 +105,8 @@ impl<'a> Simulated<'a> {
             state: user.drifted.is_none().then(|| user.state.clone()),
             tensors: arena.tensors.clone(),
             advances: user.step.advances,
-            mistaken: user.step.mistaken,
+            // A lone member differs from nobody.
+            mistaken: user.step.mistake.is_some_and(|mistake| members.len() > 1 || mistake == Mistake::Twice),
             tied: user.step.tied,
             epochs: user.epochs.clone(),
             is_hash_saved: ledger.attempt == start.attempt && ledger.hash_after(ledger.agreed).is_some(),
@@ -302,7 +303,7 @@ impl Process for Simulated<'_> {
         world.arenas[user.pid].tensors.clear();
         user.unanswered_reports = 0;
         let advances = world.finishing.next_finish(user.pid) == Finish::Advance;
-        user.step = UserStep { script, advances, mistaken: mistake.is_some(), ..UserStep::default() };
+        user.step = UserStep { script, advances, mistake, ..UserStep::default() };
         self.enter(attempt.start(), attempt.members());
     }
 

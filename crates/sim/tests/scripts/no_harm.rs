@@ -314,3 +314,14 @@ fn a_claim_that_lands_long_after_the_ledgers_fault_begins_the_takeover_wait_agai
         job.settle();
     });
 }
+
+#[test]
+fn a_lone_member_with_another_script_gets_no_error_while_its_step_waits() {
+    Setup { hosts: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(2);
+        job.make_stale(0, 0);
+        job.run_steps(2);
+        job.hold(|request| matches!(request, Request::WritePieces { .. }));
+        job.run_for(secs(12));
+    });
+}
