@@ -88,6 +88,7 @@ impl Control {
             claimed: world.now,
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),
+            judged_fence: None,
             read: Vec::new(),
             listed: None,
             listed_at_fence: None,
@@ -229,7 +230,10 @@ impl Control {
     }
 
     fn judge_steps_kept(&self, world: &mut World, record: &CommitRecord) {
-        if is_fence(record) && !world.oracle.records.has_begun(record.ballot()) {
+        if is_fence(record)
+            && !world.oracle.records.has_begun(record.ballot())
+            && world.knowledge[self.pid].judged_fence.replace(record.id) != Some(record.id)
+        {
             world.check(world.judge_steps_kept(self.pid, self.seat, self.machine.record(), record));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use instep_protocol::commit::CommitRecord;
+use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::lineage::Shared;
 use instep_protocol::piece::PieceKey;
 use instep_protocol::{DiskId, JobId, Step, Time};
@@ -51,7 +51,9 @@ pub struct LeaderKnowledge {
     pub heard: BTreeMap<DiskId, HostKnowledge>,
     /// Those answers as they were when it made its last fence, which may land much later.
     pub heard_at_fence: BTreeMap<DiskId, HostKnowledge>,
-    /// The records that it has read from a store since.
+    /// The last fence whose steps were judged. A put that is repeated is no new decision.
+    pub judged_fence: Option<RecordId>,
+    /// The records that it has read from a store since its claim.
     pub read: Vec<Arc<CommitRecord>>,
     /// The highest number in its last listing of a store's records, and in the last before it made its last fence.
     pub listed: Option<u64>,

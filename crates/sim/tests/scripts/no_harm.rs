@@ -325,3 +325,33 @@ fn a_lone_member_with_another_script_gets_no_error_while_its_step_waits() {
         job.run_for(secs(12));
     });
 }
+
+#[test]
+fn a_fence_that_is_put_again_is_judged_by_what_its_leader_knew_when_it_made_it() {
+    let setup = Setup { hosts: 1, late_hosts: 1, store: true, finish: Finish::Advance, ..Setup::default() };
+    Setup { steady: true, ..setup }.play(|job| {
+        job.run_steps(3);
+        let is_record = |it: Request| matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. });
+        let records = job.hold(is_record);
+        job.run_until("a step waits for its record", |job| job.is_holding(records));
+        let agreements = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. } if matches!(entry.body, Body::Agree { .. }))
+        });
+        job.start_host(1);
+        let agreed = job.ledger().agreed;
+        job.run_until("a host that no record names has that step", |job| job.applied_on(1) == [agreed]);
+        job.kill_coordinator(0);
+        job.kill_host(0);
+        [records, agreements].into_iter().for_each(|hold| job.discard(hold));
+        job.start_host(0);
+        let learner = job.hold(|request| matches!(request, Request::ToHost { host: 1, .. }));
+        job.start_coordinator(0);
+        let fence = job.intercept("the fence", is_record);
+        job.release(learner);
+        job.run_for(ms(50));
+        job.throttle_store();
+        job.release(fence);
+        job.run_for(ms(500));
+        job.settle();
+    });
+}
