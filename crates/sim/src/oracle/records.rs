@@ -309,7 +309,8 @@ impl Records {
     fn includes(&self, record: &CommitRecord, attempt: AttemptId) -> bool {
         let parent = |attempt: &AttemptId| self.origins.get(attempt).map(|origin| origin.parent);
         let history = std::iter::successors(Some(record.position().attempt), parent);
-        history.take(record.step.0 as usize).any(|ancestor| ancestor == attempt)
+        record.job == self.origin(attempt).job
+            && history.take(record.step.0 as usize).any(|ancestor| ancestor == attempt)
     }
 
     /// Why the term of `ballot` could not know of the record `missed`, if that is so. `tells` picks the records that

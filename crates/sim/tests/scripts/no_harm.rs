@@ -355,3 +355,29 @@ fn a_fence_that_is_put_again_is_judged_by_what_its_leader_knew_when_it_made_it()
         job.settle();
     });
 }
+
+/// A checkpoint that only passes a closing record on names no attempt, and neither does the other job's record.
+#[test]
+fn another_jobs_record_is_no_evidence_of_steps_that_a_restored_store_has_lost() {
+    Setup { store: true, late_hosts: 1, state_bytes: 1 << 30, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let (old, backup) = (job.store_id(), job.back_up_store());
+        job.run_steps(3);
+        let new = job.new_store();
+        job.decide(DecisionKind::Store(Some(new.url())), false);
+        job.black_out();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.set_store_flag(Some(old));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.start_coordinator(0);
+        job.run_until("the ledger has the closing record", |job| job.ledger().commit.is_closing);
+
+        job.kill_coordinator(0);
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.restore_store(&backup);
+        job.insert_foreign_disk(3);
+        job.allow_excused_fork();
+        job.start_all();
+        job.run_until("a step is committed again", |job| job.excuse().is_some());
+    });
+}
