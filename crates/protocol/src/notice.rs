@@ -11,6 +11,9 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::record::Record;
 
+/// The longest that a leader keeps a departing host for the sake of its copies.
+pub const LINGER: Duration = ms(10_000);
+
 /// A few seconds, or three steps' time if that is longer.
 pub fn patience(record: &Record) -> Duration {
     ms(3_000).max(ms(record.typical_ms.into()) * 3)

@@ -29,6 +29,7 @@ use crate::clock::ms;
 use crate::membership::Proposal;
 use crate::message::{Report, Rest, ToHost, ToLeader};
 use crate::mismatch::Mismatch;
+use crate::notice::LINGER;
 use crate::plan::Plan;
 use crate::record::{Body, Cause, Dispute, Entry};
 use crate::saved::AgreedStep;
@@ -42,8 +43,6 @@ const RECENT_STEPS: usize = 64;
 const TYPICAL_OF: (usize, usize) = (3, 15);
 /// Under a plan hosts report nothing, so it is cancelled when a step is held up, for `status` to say by what.
 const CANCEL_PLAN_AFTER: Duration = ms(450);
-/// The longest that a departing host is kept for the sake of its copies.
-const LINGER: Duration = ms(10_000);
 
 #[derive(Clone, Debug)]
 pub struct Leader {

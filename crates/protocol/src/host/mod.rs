@@ -114,7 +114,7 @@ pub struct Host {
     /// When the leader was last heard, and when any coordinator last said what the job waits for.
     last_heard: Time,
     last_holdup: Time,
-    departing: bool,
+    departing_since: Option<Time>,
 }
 
 impl Host {
@@ -156,7 +156,7 @@ impl Host {
             last_chores: Time::ZERO,
             last_heard: Time::ZERO,
             last_holdup: Time::ZERO,
-            departing: false,
+            departing_since: None,
         }
     }
 
@@ -319,7 +319,7 @@ impl Host {
                 self.must_reach.push(peer);
             }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
-            ToHost::Dismissed if self.departing => self.cx.out.push_back(Action::Exit(None)),
+            ToHost::Dismissed if self.departing_since.is_some() => self.cx.out.push_back(Action::Exit(None)),
             ToHost::Dismissed | ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
         }
     }
@@ -567,7 +567,8 @@ impl Host {
 
     /// No worker is left, or to come. [`Action::Exit`] follows once the job can do without this host's copies.
     pub fn handle_departing(&mut self) {
-        if !std::mem::replace(&mut self.departing, true) {
+        if self.departing_since.is_none() {
+            self.departing_since = Some(self.cx.now);
             self.tend_workers();
             self.cx.send(ToLeader::Goodbye);
         }
@@ -605,9 +606,11 @@ impl Host {
             let released = self.cx.released();
             self.pass_on(&ToWorker::Progress, |worker| worker.applied() < Some(released));
         }
-        if self.departing {
+        if let Some(since) = self.departing_since {
             self.cx.send(ToLeader::Goodbye);
-            if self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default() {
+            // Each new leader would keep the host for its whole time again.
+            let is_overdue = self.cx.since(since) > crate::notice::LINGER + LINGER_ALONE;
+            if is_overdue || self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default() {
                 self.cx.out.push_back(Action::Exit(None));
             }
         }

@@ -63,3 +63,25 @@ fn a_learner_that_is_admitted_as_it_begins_to_flush_does_not_hold_the_repair_up(
         job.settle();
     });
 }
+
+#[test]
+fn a_host_with_notice_does_not_stay_longer_for_each_new_leader() {
+    Setup { hosts: 1, late_hosts: 1, coordinators: 2, store: true, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.lose_disk(0);
+        job.start_host(0);
+        job.run_for(secs(1));
+        job.run_until_members(1);
+        // No host has a copy of the snapshot, and the only member is not removed. So no host can be spared.
+        job.power_off_host(0);
+        job.damage_store(|store| store.objects.clear());
+        job.run_until("the leader has noticed", |job| !job.status().stored);
+        job.start_host(1);
+        job.run_for(ms(500));
+        job.give_notice(1);
+        let term = job.ledger().term;
+        job.expect_throughout(secs(9), "the host stays", |job| job.is_running(1));
+        assert!(job.ledger().term > term, "the coordinators take turns, since they hear too few workers");
+        job.expect_within(secs(5), "the host has left", |job| !job.is_running(1));
+    });
+}
