@@ -122,8 +122,7 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
 - Three seeds fail on `a5c74dc`, and on `871b3c3` before the last tightenings. None loses a committed step. They were read only briefly, and not run on later commits:
-  - 123759360 of the full sweep: a sound worker at step 16 loads the first snapshot again, while the job is at step 308.
-  - 123416980 of [mix D](sweeps.md): a step that a rival had agreed is given up although a host holds it, while the first ledger changes the store.
+  - 123759360 of the full sweep and 123416980 of [mix D](sweeps.md) are [K33](bugs/k33-needless-reloads.md).
   - 123523544 of mix B: a stray run's job has fenced the store, and the leader waits for "the right store or ledger", which the oracle takes for a hang.
 - No test needs the saved hash in `Worker::waits_at` any more. Its script passes without it, since a worker in a `flush` is now sent no steps.
 - No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)).
@@ -172,10 +171,10 @@ These come from reading, and no failure is known to follow from them.
   `make planted` miss them.
 
 ## The everyday sweep
-- A new leader gives up an agreed step that only a learner's host still has, after all members' hosts have restarted (`--everyday --trace 129146849`
-  on 3e32a2b1, the one failure in 1,110,000 seeds). No committed step is lost, and that host's workers reload needlessly. The cause is not known.
+- A new leader doesn't wait for a host that no record names yet. If all members' hosts have restarted, it may give up an agreed step that only such a host has.
+  No committed step is lost, and that host's workers reload.
 - The oracle allows 20 s to resume, and more only for new copies of a snapshot that the job says it waits for. Other honest work on 13 to 16 GB can take longer,
-  such as `recover` reading the store (111105013), and a mismatch's error can wait behind such a snapshot ([sweeps.md](sweeps.md#rare-kinds-of-run)).
+  such as `recover` reading the store (111105013) ([sweeps.md](sweeps.md#rare-kinds-of-run)).
 - An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.
   If they have all just left their loops there will be none, and the job stands still for those 10 s (112435874).
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
@@ -185,5 +184,5 @@ These come from reading, and no failure is known to follow from them.
 - A leader that woke before any host had arrived wrote 70 records with no step in 0.1 s (181024938).
 - **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it
   went through 1,000 epochs. Seed 118547765 had neither, and is fixed: each term that left no record now skips 1,000 epochs.
-- [sweeps.md](sweeps.md#what-the-last-round-left-open) lists the other seeds that still fail. In two of them the job waits without naming a command after two ledgers were in use.
+- [sweeps.md](sweeps.md#what-the-last-round-left-open) lists older seeds that were not traced. In two of them the job waited without naming a command after two ledgers were in use.
 - A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.

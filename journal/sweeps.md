@@ -1,6 +1,23 @@
 # Long sweeps
 
-## The runs whose ranges were fixed beforehand
+A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
+The sections after the first two are history: "open" there means that a seed had not been traced at the time.
+
+## After the fixes that followed `17b4704`
+100,000 seeds of each sweep ran once on `05eda2c`, in ranges that were fixed beforehand, with every fault and every check. A seed took 31 ms of one core on average.
+**10 failed in the everyday sweep, from 500,000,000, and 16 in the full one, from 501,000,000.** All were traced. None was a lost step or a wrong answer of the runtime.
+
+| seeds (500… are everyday) | what happens | state |
+| --- | --- | --- |
+| 500022829, 501017670 and 14 more | After two accepted losses, every new initial state is rejected. | [Fixed](bugs/hash-of-a-lost-initial-state.md). |
+| 501063539 | New members that can't get the last step keep the only one that has it from saving it. | [Fixed](bugs/stranded-members-hold-up-the-repair.md). |
+| 501037179 | A sound member loads the state again after two takeovers. | [Fixed](bugs/reload-for-a-check-that-was-done.md). |
+| 500083518, 501029522, 501053278 | The status of a full store advises accepting a loss while bytes move. | [Fixed](bugs/loss-advised-while-bytes-move.md). |
+| 500036716 | `instep recover` is still searching after 20 s. | [Open](bugs/recover-after-a-lost-ledger-is-slow.md). |
+| 500017659, 501036465, 501049009 | A job of two hosts waits for the second, as it [must](bugs/704-716-one-copy.md). | An error of the oracle, corrected. |
+| 501073957 | Reported as a second history. The store has lost its newest records, and the ledger and all hosts are gone, which is [L9](bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md). The oracle took another job's record for evidence. | An error of the oracle, corrected. |
+
+## Earlier runs whose ranges were fixed beforehand
 The aim is 300,000 everyday seeds with no failure, and 300,000 of the full sweep with no grave one. Each range was run once, and had not been used
 before. Each run after the first followed a change to the runtime. **The everyday sweep has met the aim since `24cf2c05`. The full sweep has not done so reliably.**
 
@@ -18,21 +35,21 @@ The failures of the last five, all in the full sweep:
 
 | seed | commit | what happens | state |
 | --- | --- | --- | --- |
-| 171126919 | `7505487f` | **A receipt is given for a step whose objects were deleted.** The store and the ledger lost the step's record. A leader on a second ledger found the store full and deleted the objects, and the first leader then went on from that record. | Fixed by `91351afd`, with a script. [Its relative for snapshots](open-findings.md#holding-and-deleting-data) is open. |
-| 181157318 | `0c96217f` | **Reported as a wrong answer.** Two coordinators carry out one `instep recover`, and the second's fence lands 18 steps later, in a restored ledger. The job keeps those steps. By reading, the worker's state is right, and the oracle has wrongly dropped them. | Open, and that reading is not confirmed. |
-| 181024938 | `0c96217f` | **Reported as a second history.** The first leader is paused before any host arrives. The job gets a store and goes on, its hosts are replaced, and the ledger is restored to where that leader left it. By reading it is the limit "a new job's first host arrives", which the oracle excuses only if the missed record was in a ledger. That leader also writes 70 empty records in 0.1 s. | Open, and that reading is not confirmed. |
-| 161039549, 161216475 | `9f1827e1` | A step is given up although a host holds it. | Open. |
-| 181264987 | `0c96217f` | The same. | Open. |
-| 161115717 | `9f1827e1` | A worker reloads needlessly. | Open. |
-| 151154670 | `24cf2c05` | Below `--min-workers`, learners can't fetch the log for 100 s, and the job is never steady. | Open. |
-| 171266426 | `7505487f` | The job waits for a snapshot of which half is written. | Open. |
-| 181139902, 181134530 | `0c96217f` | After an excused fork the job waits for another store, or for its last hosts, where the oracle expects two histories. | Open. |
-| 191261068 | `62137768` | **Reported as a second history.** Both hosts get old or empty disks, and a leader starts on a copy of the ledger from before any host. It commits step 1 again. It looks like the same limit, but why the oracle gives no excuse is not known. | Open. |
-| 191132990 | `62137768` | The job is never steady with all of its workers, after six faults. | Open. |
+| 171126919 | `7505487f` | **A receipt is given for a step whose objects were deleted.** The store and the ledger lost the step's record. A leader on a second ledger found the store full and deleted the objects, and the first leader then went on from that record. | Fixed by `91351afd`, with a script, and so is [its relative for snapshots](bugs/k25-deleted-snapshot-is-adopted.md). |
+| 181157318 | `0c96217f` | **Reported as a wrong answer.** Two coordinators carry out one `instep recover`, and the second's fence lands 18 steps later, in a restored ledger. The job keeps those steps. By reading, the worker's state is right, and the oracle has wrongly dropped them. | [An error of the oracle](bugs/k27-one-command-two-leaders.md), corrected. |
+| 181024938 | `0c96217f` | **Reported as a second history.** The first leader is paused before any host arrives. The job gets a store and goes on, its hosts are replaced, and the ledger is restored to where that leader left it. By reading it is the limit "a new job's first host arrives", which the oracle excuses only if the missed record was in a ledger. That leader also writes 70 empty records in 0.1 s. | See [L6](bugs/l6-ledger-from-before-the-first-host.md). |
+| 161039549, 161216475 | `9f1827e1` | A step is given up although a host holds it. | [Open](bugs/k33-needless-reloads.md), with a script. |
+| 181264987 | `0c96217f` | The same. | [Open](bugs/k33-needless-reloads.md), with a script. |
+| 161115717 | `9f1827e1` | A worker reloads needlessly. | [Open](bugs/k33-needless-reloads.md), with a script. |
+| 151154670 | `24cf2c05` | Below `--min-workers`, learners can't fetch the log for 100 s, and the job is never steady. | [Fixed](bugs/k16-member-that-is-one-step-behind.md). |
+| 171266426 | `7505487f` | The job waits for a snapshot of which half is written. | [No bug of the runtime](bugs/k31-k34-k37-seeds-that-were-not-traced.md). |
+| 181139902, 181134530 | `0c96217f` | After an excused fork the job waits for another store, or for its last hosts, where the oracle expects two histories. | [No bug of the runtime](bugs/k31-k34-k37-seeds-that-were-not-traced.md). |
+| 191261068 | `62137768` | **Reported as a second history.** Both hosts get old or empty disks, and a leader starts on a copy of the ledger from before any host. It commits step 1 again. It looks like the same limit, but why the oracle gives no excuse is not known. | See [L6](bugs/l6-ledger-from-before-the-first-host.md). |
+| 191132990 | `62137768` | The job is never steady with all of its workers, after six faults. | [No bug of the runtime](bugs/k31-k34-k37-seeds-that-were-not-traced.md). |
 
-Only those in bold were traced. The sweeps for development around those runs had three more failures: `--everyday --always huge-state --trace 139709464` on `7e7a0a0b`, where `recover` checks
+The sweeps for development around those runs had three more failures: `--everyday --always huge-state --trace 139709464` on `7e7a0a0b`, where `recover` checks
 a huge state for too long; 135744579 on a build from before `e810e995`, which waits for a snapshot of 2.3 GB; and 172505070 on `0c96217f` with `--always reckless --faults
-DiskLoss,LedgerBack,Blackout,SwapDisk,KillMachine`, where a finished job on one machine is run again and again.
+DiskLoss,LedgerBack,Blackout,SwapDisk,KillMachine`, where a finished job on one machine is run again and again, by [an error of the oracle](bugs/k31-k34-k37-seeds-that-were-not-traced.md).
 
 The failures of the first two:
 
@@ -170,7 +187,7 @@ None is left of the seeds that failed up to `a796196`. These three were still op
 | --- | --- | --- |
 | adf47a5d | 70,000 everyday seeds each from 125,000,000, 125,100,000, 126,000,000, 126,100,000 and 127,000,000 | 0 |
 | e810e995, with these fixes | 70,000 everyday seeds each from 125,500,000, 125,600,000, 126,500,000, 126,600,000, 127,500,000 and 127,600,000; the full sweep, 19,200 from 0 | 0 |
-| 3e32a2b1 | 70,000 everyday seeds each from 128,500,000, 128,600,000, 129,000,000 and 129,100,000, and 60,000 from 128,200,000 | 1: 129146849, which is [open](open-findings.md#the-everyday-sweep) |
+| 3e32a2b1 | 70,000 everyday seeds each from 128,500,000, 128,600,000, 129,000,000 and 129,100,000, and 60,000 from 128,200,000 | 1: 129146849, [an error of the oracle](bugs/k31-k34-k37-seeds-that-were-not-traced.md) |
 | 3e32a2b1 | everyday seeds with `--always huge-state`, 10,000 from 128,000,000; with `--always long-faults,reckless`, 15,000 from 128,100,000 | 0 |
 
 Runs that were stopped for a newer build gave no result, and are not counted.
@@ -259,7 +276,7 @@ and the last seven hangs above. Six of those hangs pass since the oracle allows 
 | 112435874, and by its trace 130010573 | All members with the state left their loops without having hashed the newest result, just as a learner was admitted. The learner waits for a saved hash, and their last snapshot waits for the hash of the learner's first step. After 10 s the learner reloads, which ends the wait. | Open. The reload is needed, but could begin at once. The learner's host doesn't know that those members have left their loops. |
 | 111411831 | By reading: each term counts the snapshot's age from its own start, and none lasted the 4 s. The bound on the record's size still began a snapshot, too late for the oracle's 2,048 steps. | Open. |
 | 111913086 | Spares wait for the last snapshot of members that have left. `status` names no snapshot then, so the oracle allows no time for it. | Open. |
-| 113000141 | A mismatch's error had not come after 8.5 s, while the job waited for a large snapshot. | Open. That deadline was not moved. |
+| 113000141 | A mismatch's error had not come after 8.5 s, while the job waited for a large snapshot. | [An error of the oracle](bugs/k31-k34-k37-seeds-that-were-not-traced.md), corrected. |
 | 130103872; by their last lines 130147262 and 130149646 | `instep recover` reads a store of up to 16 GB, 16 objects at a time, for longer than the oracle allows. | Open. The oracle allows no time for reading. |
 | 130122720, 130108761, 130127284 | Large copies that earn no time: of a first snapshot that is taken again, of one while steps are still being agreed, and from a store that is being left. | Open. None was run on to see whether it ends. |
 | 130127413 | A late fence of another job lands in an emptied store. The job asks for the right store, and the oracle expects another wait. | Open. |
@@ -421,7 +438,7 @@ Each has a script that fails without its correction.
 | seed | commit | `--faults` | what happens |
 | --- | --- | --- | --- |
 | 118547765 | `e839f11` | `StoreBack,WrongStore,LedgerBack,ChangeStore,StoreDown,DiskHung` | **Grave: an epoch number is used twice.** Two accepted losses skipped to the same epoch, although the hosts' promises told of the first one's term. Fixed, with a script in `store_change.rs`. |
-| 120818298 | `e839f11` | `StrayRun,StoreDamage` | **Grave: another job's store is fenced.** The only record in the leader's last listing is damaged, and the other job's next record lands just before the fence. The leader had never been able to read that job's records. By reading, the oracle wrongly goes by an earlier record with the same number, of a third job. |
+| 120818298 | `e839f11` | `StrayRun,StoreDamage` | **Grave: another job's store is fenced.** The only record in the leader's last listing is damaged, and the other job's next record lands just before the fence. The leader had never been able to read that job's records. [Fixed](bugs/k28-store-without-a-readable-record.md). |
 | 120731237; 120605855 | `e839f11` | B; D | The job waits for an emptied store at step 0; and for a damaged record. Not traced. |
 | 117257531 | `d5c2965` | | A leader waits 10 s for a stranger's records to stand still, and then hands over to a standby, which waits as long again. |
 | 91185924 | `d5c2965` | | The leader waits for a damaged record. It had been sent that record earlier, in answer to a request that it had abandoned, and the oracle counts that as known. |

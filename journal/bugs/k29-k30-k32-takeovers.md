@@ -8,6 +8,7 @@ The variant with a store, a power cut and a lost fence has no test of its own; [
 
 **K30: an epoch number is used twice.** Two leaders accept a loss from the same record, and the second sees no trace of the first. Both skip to the same epoch.
 A random skip would make that unlikely. But the skip for a damaged record rests on knowing how far an earlier fence can have skipped, so each skip would have to grow well beyond 32 bits.
+That skip is also multiplied by the number of records that can't be read, which may be millions. With skips of 10^9 two long runs would still collide about once in a hundred times, and larger ones could use up all 64 bits.
 
 **K32: a needless wait for `instep recover`.** A takeover gives agreed steps up, and a second blackout damages one host's commit record. The pieces of those steps look like a sign that the ledger is behind,
 so the job waits although two hosts of three are sound. A host could delete such pieces, but they are also the evidence that protects committed steps from a restored ledger.

@@ -4,7 +4,7 @@ use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
+use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// The host whose worker has been dealt this sample.
 fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
@@ -116,5 +116,28 @@ fn a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives(
         job.kill_coordinator(0);
         job.start_all();
         job.run_steps(3);
+    });
+}
+
+/// An open bug: journal/bugs/recover-after-a-lost-ledger-is-slow.md.
+#[test]
+#[should_panic(expected = "to check every piece that they hold")]
+fn recover_answers_within_20_s_of_a_lost_ledger_although_an_old_snapshot_gives_errors() {
+    let setup = Setup { store: true, store_delay: ms(150), takeover_wait: secs(10), ..Setup::default() };
+    Setup { state_bytes: 64, steady: true, ..setup }.play(|job| {
+        job.run_steps(1);
+        let old = job.ledger().commit.needed().next().unwrap().object;
+        let backup = job.back_up_store();
+        job.run_until("the first snapshot is replaced", |job| job.snapshot() > Some(0));
+        job.black_out();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        job.damage_store(|store| {
+            store.objects.clone_from(&backup.contents().objects);
+            store.records.extend(backup.contents().records.clone());
+        });
+        job.make_unreadable(old);
+        job.begin_decision(DecisionKind::Recover, true);
+        job.settle_with_operator();
     });
 }

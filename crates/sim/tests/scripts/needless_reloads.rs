@@ -1,0 +1,66 @@
+//! Agreed steps that are given up, and workers that load the state again, where neither is needed.
+
+use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::local::Finish;
+use instep_protocol::message::DecisionKind;
+use instep_protocol::record::{Body, Item};
+use instep_sim::script::{Request, Setup, ms, secs};
+
+fn advancing() -> Setup {
+    Setup { finish: Finish::Advance, steady: true, ..Setup::default() }
+}
+
+/// An open bug: journal/bugs/k33-needless-reloads.md.
+#[test]
+#[should_panic(expected = "is given up, though")]
+fn a_step_that_a_rival_has_agreed_is_kept_by_a_leader_that_was_changing_the_store() {
+    advancing().play(|job| {
+        job.run_steps(3);
+        let copy = job.back_up_ledger();
+        let store = job.new_store();
+        job.begin_decision(DecisionKind::Store(Some(store.url())), false);
+        let closing = job.intercept("the closing record", |request| {
+            matches!(request, Request::Append { item: Item::Entry(entry), .. }
+                if matches!(&entry.body, Body::Commit(update) if update.store != Default::default()))
+        });
+        let pause = job.pause_coordinator(0);
+        let (rival, step) = (job.rival(), job.ledger().agreed);
+        job.hold(move |request| {
+            matches!(request, Request::Append { coordinator, item: Item::Entry(entry) }
+                if coordinator == rival && matches!(&entry.body, Body::Commit(update) if !update.segments.is_empty()))
+        });
+        job.release(closing);
+        job.start_rival(copy);
+        job.run_until("the workers have applied the rival's step", |job| job.applied_on(0)[0] > step);
+        job.run_for(ms(20));
+        job.kill_coordinator(rival);
+        job.end(pause);
+        job.run_for(secs(20));
+    });
+}
+
+/// An open bug: journal/bugs/k33-needless-reloads.md.
+#[test]
+#[should_panic(expected = "reloads, and its step")]
+fn a_worker_that_hangs_keeps_its_state_if_only_steps_that_it_has_not_applied_are_given_up() {
+    Setup { hosts: 2, store: true, state_bytes: 1 << 30, ..advancing() }.play(|job| {
+        job.run_steps(3);
+        job.hang_worker(0, 0);
+        job.run_for(ms(500));
+        let records =
+            job.hold(|request| matches!(request, Request::Store { request: StoreRequest::CreateRecord { .. }, .. }));
+        job.run_until("a step is agreed without it", |job| job.ledger().agreed.0 > job.committed() + 1);
+        job.run_for(ms(50));
+        job.kill_coordinator(0);
+        job.discard(records);
+        let pauses = [0, 1].map(|host| job.pause_host(host));
+        job.start_stray_run();
+        let committed = job.committed();
+        job.run_until_committed(committed + 1);
+        job.kill_host(job.stray_host());
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.start_coordinator(0);
+        job.run_steps(3);
+        job.settle();
+    });
+}
