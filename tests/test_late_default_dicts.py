@@ -8,7 +8,13 @@ import pytest
 import instep
 from harness import log
 
+
+def tens():
+    return np.full(2, 5)
+
+
 FACTORIES = {
+    "function": tens,
     "number": lambda: 10,
     "list": lambda: [10],
     "array": lambda: np.full(1, 10),
@@ -28,10 +34,7 @@ def count(kind, until):
     log("ended", total=sum(int(np.sum(each)) for each in state["counts"]["layer"].values()))
 
 
-@pytest.mark.parametrize(
-    "kind",
-    ["number", "list", pytest.param("array", marks=pytest.mark.xfail(reason="only a literal default can be saved"))],
-)
+@pytest.mark.parametrize("kind", FACTORIES)
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, kind):
     for until in 2, 4:
         cluster.finish(cluster.host(count, args={"kind": kind, "until": until}, dir=cluster.dir / "job"))

@@ -26,5 +26,6 @@ node `str`. Two refusals were new and needless: a result of `torch.linalg.eigh` 
 
 A `defaultdict` with a lambda that first appeared in a step was refused too, although such a job could sometimes be
 resumed before. If the lambda returns a literal, as `lambda: 1` does, the literal is now saved.
-`tests/test_late_default_dicts.py` fails without that. Any other lambda is still refused, and its case `array` is
-expected to fail.
+A class or a function that was made when its module was imported is saved by its name (`_names.py`).
+`tests/test_late_default_dicts.py` fails without these. Any other function that a step makes is refused in that step, with
+a hint, since no other process has it until it runs the same line.

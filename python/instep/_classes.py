@@ -9,6 +9,7 @@ unpickled to restore it, so it must be a class that every worker can make:
 | an enumeration | the program's class of that name and with that member |
 | `Counter`, `OrderedDict`, `defaultdict` of a built-in type, `matrix`, `recarray`, `str_` | its name |
 | a `defaultdict` of a lambda that returns a literal, such as `lambda: 1` | that literal |
+| a later `defaultdict` of a class or a function that was made at import | the name of that |
 | `torch.Size`, and the tuples that PyTorch's functions return | its name |
 | any other | the object that the state had in the same place at `join` |
 """
@@ -28,6 +29,7 @@ from typing import Any
 import numpy as np
 
 from ._errors import StateMismatch, UnsupportedType
+from ._names import find_named, name_of
 
 Description = dict[str, Any]
 
@@ -44,6 +46,7 @@ class Classes:
         self.has_joined = False
         self._at_join: dict[str, Any] = {}
         """By description: an empty dict or list to copy, or the class of a tuple, a string or an array."""
+        self._modules = set(sys.modules)
 
     def describe(self, value: Any, name: str) -> str:
         """The JSON that describes the class of the entry `name`. Raises if a later worker could not make one."""
@@ -55,9 +58,12 @@ class Classes:
         if not self.has_joined:
             self._at_join[text] = emptied(value) if isinstance(value, dict | list) else kind
         elif text not in self._at_join:
+            if kind is collections.defaultdict and (function := name_of(value.default_factory, self._modules)):
+                return json.dumps(description | {"function": function})
             raise UnsupportedType(
                 f'"{name}" in the state has become a {kind.__name__}, which a worker that loads the state can\'t make\n'
-                "hint: put one there before join(), or use a plain dict, list, tuple, string or array"
+                "hint: put one there before join(), or use a plain dict, list, tuple, string or array. "
+                "The default of a defaultdict may come from a function at the top level of a module"
             )
         return text
 
@@ -67,6 +73,8 @@ class Classes:
             return collections.defaultdict(_FACTORIES[description["factory"]])
         if "default" in description:
             return collections.defaultdict(_Literal(description["default"]))
+        if "function" in description:
+            return collections.defaultdict(find_named(description["function"]))
         found = self.find(description)
         return copied(found) if "at" in description else found()
 
