@@ -197,12 +197,7 @@ def train(case, until):
     log("left", until=until, state=describe(state))
 
 
-OPEN = {
-    "tied_later_with_two_names": pytest.mark.xfail(reason="the state doesn't say whose memory the tied entries have")
-}
-
-
-@pytest.mark.parametrize("case", [pytest.param(case, marks=OPEN.get(case, ())) for case in CASES])
+@pytest.mark.parametrize("case", CASES)
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, case):
     for until in (3, 6):
         cluster.finish(cluster.host(train, 2, {"case": case, "until": until}, dir=cluster.dir / "job"))

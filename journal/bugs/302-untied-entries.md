@@ -1,26 +1,25 @@
 # 302: Of two entries that once shared memory, the first by name kept it
 
-**Status:** fixed. The reverse case is partly open: if `apply` ties two entries, and the program refers to both old
-arrays by names of its own, a load may give them the wrong one's memory. The case `tied_later_with_two_names` of the
-test shows that, and is expected to fail. Recording for every array whether `apply` has replaced it would close it, at
-the cost of two walks over the state in every step. That has not been tried.
+**Status:** fixed.
 
 **How it showed.** An average began as the weights themselves, and `apply` replaced it. After a resume the program's `w`
-was the average, and the job finished with weights that had stopped changing.
+was the average, and the job finished with weights that had stopped changing. In the reverse case `apply` tied two entries, the
+program referred to both old arrays by names of its own, and a load gave the entries the wrong one's memory.
 
 **Cause.** A snapshot did not say which of the two was still the program's array.
 
-**Fix.** The state records which of the entries that began with shared memory `apply` has never replaced
+**Fix.** The state records which entries `apply` has never replaced
 (`_origins.py`). Those claim their memory first, then entries that lie where they lay at this worker's `join`. If two
 claims are equal, neither entry keeps the memory. Only what `apply` replaces counts, so a loop that moves the state
-between steps changes no hash. When `apply` has tied two entries, they get the memory of the old array to which the
-program has more references.
+between steps changes no hash. When `apply` has tied two entries, they get the memory of the one that it has never
+replaced. If it has replaced both, they get that of the old array to which the program has more references.
 
-**Test.** `tests/test_exact_restore.py::test_a_resumed_job_ends_like_a_plain_loop` (`untied`, `tied_later`), which fails
+**Test.** `tests/test_exact_restore.py::test_a_resumed_job_ends_like_a_plain_loop` (`untied`, `tied_later`, `tied_later_with_two_names`), which fails
 without the fix. Scenario 302 passes.
 
-**Cost.** While two or more such entries are left, each `apply` looks them up twice, which for an object means two calls
-of `state_dict`. The PyTorch adapter doesn't pay that. The saved tree of such a state has a new key, `kept`.
+**Cost.** While any such entry is left, each `apply` looks them all up twice. For 1,200 arrays that took 2 ms, and for as
+many tensors 5 ms. For an object it also means two calls of `state_dict`. The PyTorch adapter doesn't pay that. The saved
+tree has a new key, `kept`.
 
 **Review.** An independent review tried a running worker that goes back to a state in which the entries were still tied,
 as it does when steps are given up. It found that the count of references decided, so that a loop which also held the

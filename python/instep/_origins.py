@@ -2,7 +2,8 @@
 
 The program may refer to those by names of its own, so a load must leave them their memory. That is in doubt when two
 entries share memory in the worker that loads and not in the job, as an average of the weights does that began as the
-weights themselves. So the state records which of the entries that began with shared memory `apply` has never replaced.
+weights themselves. It is also in doubt in the reverse case. So the state records which entries `apply` has never
+replaced.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from ._tensors import Layout, is_torch, overlapping
+from ._tensors import Layout, is_torch
 
 Path = tuple[str, ...]
 """The keys and indices that lead to an entry."""
@@ -21,13 +22,13 @@ Path = tuple[str, ...]
 class Origins:
     def __init__(self, state: Any, *, follows_apply: bool) -> None:
         self._at_join = {path: Layout.of(array) for path, array in _arrays(state, ())}
-        runs = overlapping(self._at_join) if follows_apply and isinstance(state, dict) else []
-        self._set_kept({path for run in runs for path in run})
+        is_followed = follows_apply and isinstance(state, dict) and len(self._at_join) > 1
+        self._set_kept(set(self._at_join) if is_followed else set())
 
     def _set_kept(self, paths: set[Path]) -> None:
         self._kept = paths
         self.kept_json = json.dumps(sorted(paths)) if paths else ""
-        """The entries that shared memory when the job began, and that `apply` has never replaced."""
+        """The entries that the job began with, and that `apply` has never replaced."""
 
     def load(self, tree: Any) -> None:
         """Takes over what the job's state records."""
@@ -42,18 +43,24 @@ class Origins:
     @contextlib.contextmanager
     def watching(self, current: Callable[[], Any]) -> Iterator[None]:
         """Notes what `apply` replaces. Nothing that the loop does counts, since it may differ among workers."""
-        if len(self._kept) < 2:
+        if not self._kept:
             yield
             return
         # They are held meanwhile, so that no new array can get one of their addresses.
         before = _find_all(current(), self._kept)
-        layouts = {path: Layout.of(array) for path, array in before.items()}
         yield
-        kept = {
-            path for path, array in _find_all(current(), self._kept).items() if Layout.of(array) == layouts.get(path)
-        }
+        after = _find_all(current(), self._kept)
+        kept = {path for path in before.keys() & after.keys() if _is_same_memory(before[path], after[path])}
         if kept != self._kept:
             self._set_kept(kept)
+
+
+def _is_same_memory(before: Any, after: Any) -> bool:
+    """This runs for every array in every step, so it avoids `Layout` where it can."""
+    if is_torch(before) and is_torch(after):
+        is_alike = before.layout == after.layout and before.shape == after.shape
+        return bool(is_alike and before.data_ptr() == after.data_ptr() and before.stride() == after.stride())
+    return before is after or Layout.of(before) == Layout.of(after)
 
 
 def _is_array(value: Any) -> bool:
