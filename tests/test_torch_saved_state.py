@@ -272,7 +272,6 @@ def test_weights_may_be_borrowed_after_a_break(keeps_the_iterator):
     assert job.applied == 2
 
 
-@pytest.mark.xfail(reason="flush can't tell that the loop has ended", raises=instep.UsageError)
 def test_weights_may_be_borrowed_before_a_flush_after_a_break_that_keeps_the_iterator():
     model = network()
     with join(model) as job:

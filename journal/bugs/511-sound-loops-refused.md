@@ -1,6 +1,6 @@
 # 511: Two sound loops got a `UsageError`
 
-**Status:** fixed, except for the form in the review below.
+**Status:** fixed.
 
 **How it showed.** One evaluated other weights after a loop that had ended by `break`, and put the same bits back. The other divided its
 gradients by its three passes, while a checkpointed layer's hooks fired six times.
@@ -19,6 +19,7 @@ fail without the fix. Scenario 511 passes.
 **Cost.** Leaving a loop early reads every parameter once, as the end of a loop already did.
 
 **Review.** An independent review left the loop by `return` and by an exception, which held, and changed one weight
-after a hidden `break`, which was still found. It found one form open: if the program keeps the iterator, borrows the
-weights in place and then calls `flush`, it still gets the `UsageError`, since `flush` may be called inside a loop too.
-`test_weights_may_be_borrowed_before_a_flush_after_a_break_that_keeps_the_iterator` is expected to fail.
+after a hidden `break`, which was still found. It found one more form: the program keeps the iterator, borrows the
+weights in place and then calls `flush`. Now `flush` and `aside` ignore the version counters too, so a write to a few
+elements just before them is found by the hash of the state, whose error names no parameter.
+`test_weights_may_be_borrowed_before_a_flush_after_a_break_that_keeps_the_iterator` fails without that.

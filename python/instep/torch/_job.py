@@ -215,7 +215,7 @@ class Job:
     def _check_model(self) -> None:
         """A flush may save a snapshot, so the loop must have put back any weights that it borrowed."""
         if self._in_loop:
-            self._training.guard.check()
+            self._check_after_a_loop()
 
     def close(self) -> None:
         """Leaves the job cleanly, as the end of `with` does."""
