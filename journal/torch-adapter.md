@@ -131,6 +131,10 @@ The example's 600 steps, through a kill, two joins, a pause and a `kill -9` of e
 differs from itself by 5.5e-5. The tests compare each step from the job's own previous state instead, so that rounding can't
 pile up and the bound can be tight (1e-7 of the step's change, in f64).
 
+On `05eda2c`, one run differed by 1.2e-4. To see whether that is rounding, the same run was made once in float64. That takes
+`model.double()`, a float64 zero for the loss of a worker without samples, and replacements for the norm and the loss of `transformers`, which
+both cast to float32. With the same faults, the largest difference was 4.0e-15.
+
 ## Whether the tests can fail
 We broke the adapter in seven ways. An unweighted mean, zeros for unused parameters, no redo and an unchecked prefetch were
 caught. No thread switch, contiguous moments and no shadows were not: the small models happened to round alike, and
