@@ -47,6 +47,12 @@ class CountingDown(Clocked):
         return self.kept < DAY / 2
 
 
+class KeepingItsStartInMilliseconds(Clocked):
+    def is_over(self):
+        self.kept = self.kept or time.time() * 1000
+        return time.time_ns() // 1_000_000 - self.kept > 1000 * DAY
+
+
 class KeepingADurationInItsGroup(Clocked):
     def is_over(self):
         began = time.perf_counter()
@@ -110,7 +116,6 @@ def test_the_clocks_work_as_before_in_a_class_in_another_thread_and_after_an_err
     assert type(seen["timer"].clock()) is type(seen["reading"]) is float
 
 
-@pytest.mark.xfail(reason="a subclass of float is pickled as a call, which weights_only refuses")
 def test_a_checkpoint_of_the_programs_own_with_a_duration_loads_as_weights_only():
     _, optimizer = train(KeepingADurationInItsGroup, 1)
     torch.save(optimizer.state_dict(), file := io.BytesIO())

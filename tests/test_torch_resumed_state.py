@@ -150,6 +150,12 @@ class TimedWithADeadline(Scaled):
         return 0.1
 
 
+class TimedInAnArray(Scaled):
+    def rate(self, parameter):
+        self.last = np.array([time.time()])
+        return 0.1
+
+
 class KeepingAnObject(Scaled):
     def begin(self):
         self.schedule = types.SimpleNamespace(calls=0)
@@ -203,8 +209,8 @@ def train(name, until, killed_in=None):
         "KeepingDicts",
         "KeepingMembers",
         "KeepingSchedulers",
-        pytest.param("MakingAnObjectLate", marks=pytest.mark.xfail(reason="a load deletes what it can't restore")),
-        pytest.param("KeepingAnObject", marks=pytest.mark.xfail(reason="an object without state_dict is not saved")),
+        "MakingAnObjectLate",
+        "KeepingAnObject",
     ],
 )
 def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
@@ -217,8 +223,9 @@ def test_a_resumed_job_ends_like_a_plain_loop(cluster, name):
     "name",
     [
         "Timed",
-        pytest.param("TimedInIntegers", marks=pytest.mark.xfail(reason="only floats are known as readings")),
-        pytest.param("TimedWithADeadline", marks=pytest.mark.xfail(reason="a deadline is saved, and so it is hashed")),
+        "TimedInIntegers",
+        "TimedWithADeadline",
+        pytest.param("TimedInAnArray", marks=pytest.mark.xfail(reason="an array can't show that it came from a clock")),
     ],
 )
 def test_the_log_of_an_optimizer_that_keeps_durations_can_be_replayed(cluster, name):

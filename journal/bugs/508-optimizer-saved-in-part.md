@@ -1,6 +1,6 @@
 # 508: A hand-written optimizer was saved only in part
 
-**Status:** partly fixed: see the review below.
+**Status:** fixed.
 
 **How it showed.** After a restart, generators in a list, of NumPy, or created by the first step began again, and so did a `deque`. Lists of
 float32 tensors came back in the parameter's bfloat16, so no worker could load the snapshot.
@@ -23,8 +23,13 @@ mended these. `tests/test_torch_resumed_state.py` fails without that.
 - A load deleted a dict with shapes for keys.
 - PyTorch could not load a namedtuple or a NumPy array in a parameter's state, so the job never resumed.
 
-**Two forms are open,** and their cases are expected to fail. A counter inside an object without a `state_dict` is not saved, and a resumed job
-differs in silence (`KeepingAnObject`). Saving every object that an optimizer refers to would also save progress bars and each worker's own settings. And
-if a step replaces `None` with such an object, or with a function or a device, a load deletes the attribute and the job can't resume
-(`MakingAnObjectLate`). Leaving each worker its own was tried and undone: a step that finds `None` often resets other state too, so the error would
-have become a wrong model.
+**Helper objects.** A counter inside an object without a `state_dict` was not saved, so a resumed job differed in silence. If a step
+replaced `None` with such an object, the job could not resume. Saving all that an optimizer refers to would also save progress bars and each
+worker's own settings. So `torch/_helpers.py` looks only into objects of the program's own classes. It saves their arrays, and every
+other attribute from the first step that changes it. An object that a step has made is saved with its attributes and the name of its class.
+A step that stores what no worker could make again, such as a new lambda or module, raises `UsageError`. Leaving each worker its own was
+tried and undone: a step that finds `None` often resets other state too. `tests/test_torch_helpers.py` and the cases `KeepingAnObject` and
+`MakingAnObjectLate` fail without this.
+
+It costs two more walks over those attributes in each step. An attribute that both the optimizer and the loop change is now an error. Global variables,
+attributes of classes, the insides of other libraries' objects, and arrays and objects that only a closure or a trainer holds are still not saved.

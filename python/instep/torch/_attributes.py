@@ -7,14 +7,16 @@ worker that had loaded a snapshot could never reach the others' state, nor repla
 import contextlib
 import logging
 import types
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
 from torch.amp.grad_scaler import GradScaler
 
-from ._optimizers import inner_optimizers, parameters_of, replace_items
-from ._values import Unsavable, Values, is_own_generator, load_generator, save_generator
+from .._classes import copied
+from ._helpers import Helpers
+from ._optimizers import inner_optimizers, parameters_of
+from ._values import Unsavable, Values, _refilled, is_own_generator, load_generator, save_generator
 
 _PYTORCHS_OWN = ("defaults", "param_groups", "_optimizer_", "_opt_called", "_zero_grad_profile_name")
 _NOT_SEARCHED = torch.optim.Optimizer | torch.nn.Module | torch.Tensor | type | types.ModuleType | logging.Logger
@@ -22,12 +24,14 @@ _SEARCH_DEPTH = 4
 
 
 class Attributes:
-    """The attributes that `Values` can save, those with a `state_dict`, and the generators inside any other."""
+    """The attributes that `Values` can save, those with a `state_dict`, the helpers, and any other generators."""
 
-    def __init__(self, optimizer: torch.optim.Optimizer) -> None:
+    def __init__(self, optimizer: torch.optim.Optimizer, model: torch.nn.Module, parts: Iterable[object]) -> None:
+        """`parts` are the other objects that the state has."""
         self._optimizer = optimizer
         self._inner = inner_optimizers(optimizer)
         self._parts = {name: value for name, value in sorted(vars(optimizer).items()) if _is_part(value)}
+        self.helpers = Helpers(optimizer, model, [*parts, *self._parts.values()], _PYTORCHS_OWN)
         saved = self._parts.keys() | self._read(Values(parameters_of(optimizer))).keys()
         others = {name: value for name, value in self._candidates() if name not in saved}
         self._generators = {path: value for path, value in contents("", others) if is_own_generator(value)}
@@ -38,7 +42,8 @@ class Attributes:
         settings = [_savable(group, values) for group in groups]
         parts = {name: part.state_dict() for name, part in self._parts.items()}
         parts |= {path: save_generator(generator) for path, generator in self._generators.items()}
-        return {"attributes": self._read(values), "param_groups": settings, "parts": parts}
+        helpers = self.helpers.state_dict()
+        return {"attributes": self._read(values), "param_groups": settings, "parts": parts, "helpers": helpers}
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
         values = Values(parameters_of(self._optimizer))
@@ -48,15 +53,16 @@ class Attributes:
             part.load_state_dict(state["parts"][name])
         for path, generator in self._generators.items():
             load_generator(state["parts"][path], generator)
+        self.helpers.load_state_dict(state["helpers"])
         attributes = vars(self._optimizer)
         for name in self._read(values).keys() - state["attributes"].keys():
             del attributes[name]
         for name, saved in state["attributes"].items():
             old = attributes.get(name)
             value = values.decode(saved, old)
-            if type(value) is dict and type(old) is dict:
+            if type(value) is type(old) and type(old) in (dict, list):
                 # It is refilled, since another object may refer to it.
-                replace_items(old, dict(value))
+                _refilled(old, copied(value))
             else:
                 attributes[name] = value
 
@@ -65,7 +71,7 @@ class Attributes:
         saved = [getattr(each, "state", None) for each in self._inner or [self._optimizer]]
         for name, value in sorted(vars(self._optimizer).items()):
             is_saved = isinstance(value, dict) and any(value is each for each in saved)
-            if not is_saved and not name.startswith(_PYTORCHS_OWN):
+            if not is_saved and not name.startswith(_PYTORCHS_OWN) and not self.helpers.saves(name):
                 yield name, value
 
     def _read(self, values: Values) -> dict[str, Any]:

@@ -1,5 +1,6 @@
 """The replicated state of a PyTorch run, and the one function that changes it."""
 
+import contextlib
 import inspect
 from collections.abc import Callable, Mapping, Sequence
 from itertools import zip_longest
@@ -15,7 +16,7 @@ from .._tensors import adopt_layouts
 from ._arithmetic import Arithmetic
 from ._attributes import Attributes
 from ._buffers import Buffers
-from ._clocks import marking_clocks, with_placeholders, without_placeholders
+from ._clocks import keeping_marks, marking_clocks, unmark_state_dict, with_placeholders, without_placeholders
 from ._freezing import Freezing
 from ._guard import Guard
 from ._optimizers import inner_optimizers, is_custom, load_optimizer, parameters_of, save_optimizer
@@ -76,8 +77,13 @@ class Training:
             scaler.scale(torch.zeros((), device=device))
         users: dict[str, Stateful] = {**_by_name("scheduler", schedulers)}
         users |= {} if scaler is None else {"scaler": scaler}
-        custom = self._custom = [layer for layer in layers if is_custom(layer)]
-        users |= _by_name("custom optimizer", [Attributes(layer) for layer in custom])
+        custom = [layer for layer in layers if is_custom(layer)]
+        others = [*layers, *schedulers, *(part for _, part in sorted(extra_state.items()))]
+        self._custom = [Attributes(layer, model, others) for layer in custom]
+        users |= _by_name("custom optimizer", self._custom)
+        for layer in custom:
+            if hasattr(layer, "_optimizer_state_dict_post_hooks"):
+                layer.register_state_dict_post_hook(unmark_state_dict)
         for name, part in extra_state.items():
             # The guard looks inside a scaler.
             users[f"extra/{name}"] = part if isinstance(part, GradScaler) else _Extra(part)
@@ -89,8 +95,9 @@ class Training:
         self.guard = Guard(model, list(self._innermost.values()), users)
 
     def state_dict(self) -> dict[str, Any]:
-        optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
-        parts = {name: part.state_dict() for name, part in self._parts.items()}
+        with keeping_marks():
+            optimizers = {name: save_optimizer(optimizer) for name, optimizer in self._innermost.items()}
+            parts = {name: part.state_dict() for name, part in self._parts.items()}
         state = {"model": self.buffers.model_state()} | optimizers | parts
         return with_placeholders(state) if self._custom else state
 
@@ -151,8 +158,11 @@ class Training:
         if self._clip_grad_norm is not None:
             self.grad_norm = float(torch.nn.utils.clip_grad_norm_(list(gradients), self._clip_grad_norm))
         if not self.skipped:
-            for optimizer in self._optimizers:
-                with marking_clocks(self._custom):
+            with contextlib.ExitStack() as stack:
+                for custom in self._custom:
+                    stack.enter_context(custom.helpers.watching())
+                stack.enter_context(marking_clocks(each for custom in self._custom for each in custom.helpers.objects))
+                for optimizer in self._optimizers:
                     optimizer.step()
         if scaler is not None:
             scaler.update()

@@ -57,6 +57,10 @@ class Values:
         is_array = isinstance(value, torch.Tensor | np.ndarray | np.generic)
         if (is_array and not isinstance(value, torch.nn.Parameter)) or isinstance(value, int | float | str | None):
             return value
+        return self.encode_other(value)
+
+    def encode_other(self, value: Any) -> Any:
+        """A subclass may know more kinds of values."""
         raise Unsavable
 
     def _encode_dict(self, value: dict[Any, Any]) -> dict[Any, Any]:
@@ -138,7 +142,7 @@ class Values:
 
 def _refilled(container: Any, items: Any) -> Any:
     container.clear()
-    if isinstance(container, deque):
+    if isinstance(container, deque | list):
         container.extend(items)
     elif isinstance(container, dict):
         # The `update` of a subclass may do something else.

@@ -1,0 +1,288 @@
+"""State that a hand-written optimizer keeps in helper objects, or in attributes that refer to other objects.
+
+A helper is an object of one of the program's own classes that the optimizer refers to. It may also hold what is no
+state, such as this worker's rank, or counters that the loop keeps. So not all of its attributes are saved:
+
+| attribute | when it is part of the state |
+| --- | --- |
+| one that has arrays or random generators at `join` | always, since a write to an array can't be seen |
+| any other | from the first step of the optimizer that changes it |
+
+A step that stores what no other worker could make, such as a new lambda, raises `UsageError`.
+"""
+
+import contextlib
+import datetime
+import enum
+import io
+import itertools
+import operator
+import types
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils.data import DataLoader, Dataset, Sampler
+
+from .._classes import copied
+from .._errors import UsageError
+from .._tensors import adopt_layouts
+from ._objects import Objects, Program, attributes_of, set_attribute
+from ._optimizers import inner_optimizers, parameters_of
+from ._values import Unsavable, Values, _refilled, is_own_generator
+
+_Slot = tuple[str, str]
+"""The path of a helper, and the name of one of its attributes."""
+
+_ROOT = "optimizer"
+_ABSENT = object()
+_SCALARS = int | float | str | np.generic | enum.Enum | None
+_CONTAINERS = dict, list, tuple, deque, set
+_NEVER_HELPERS = torch.optim.Optimizer, LRScheduler, GradScaler, DataLoader, Dataset, Sampler, type, torch.Tensor
+_TIMES = datetime.date | datetime.timedelta | torch.Event | torch.cuda.Event
+"""Each worker keeps its own, if it had one at `join`."""
+_LONGEST_WATCHED = 1000
+"""A longer container in a trainer or a closure is taken for data, and is compared by its identity alone."""
+
+
+class Helpers:
+    def __init__(
+        self, optimizer: torch.optim.Optimizer, model: torch.nn.Module, parts: Iterable[object], skipped: Sequence[str]
+    ) -> None:
+        """`parts` are saved elsewhere, as are the optimizer's attributes that begin with one of `skipped`."""
+        self._optimizer = optimizer
+        self._model = model
+        self._skipped = tuple(skipped)
+        self._program = Program(optimizer)
+        self._known: dict[str, Any] = {}
+        """The objects that existed at `join`, by paths that are the same in every process."""
+        self._paths: dict[int, str] = {}
+        self._holders: dict[str, object] = {_ROOT: optimizer}
+        self._outsiders: set[str] = set()
+        """Closures, and objects such as a trainer that hold both the model and the optimizer. They are only watched."""
+        self._modules: dict[str, torch.nn.Module] = {}
+        self._saved: set[_Slot] = set()
+        self._note_saved_elsewhere(parts)
+        self._search_attributes(_ROOT)
+        self._at_join = {slot: self._copy(value, slot) for slot, value in self._unsaved()}
+        """For a load that goes back to before an attribute's first change."""
+
+    @property
+    def objects(self) -> list[object]:
+        """The optimizer, its helpers, and the modules in which a step may find a clock."""
+        return [*self._holders.values(), *self._program.modules_with_clocks]
+
+    def saves(self, name: str) -> bool:
+        """Whether that attribute of the optimizer itself is saved here."""
+        return (_ROOT, name) in self._saved
+
+    def state_dict(self) -> dict[str, Any]:
+        values = self._values()
+        attributes = {}
+        for slot in sorted(self._saved):
+            value = self._get(slot)
+            try:
+                attributes[slot] = [] if value is _ABSENT else [values.encode(value)]
+            except Unsavable:
+                raise UsageError(
+                    f"a step has changed {'.'.join(slot)}, a {type(value).__name__} that no worker could restore\n"
+                    "hint: make functions and the objects of libraries before join(), as in __init__. What a step "
+                    "changes must be made of numbers, tensors, containers, and plain objects of the program's classes"
+                ) from None
+        modules = {path: module.state_dict() for path, module in self._modules.items()}
+        return {"attributes": attributes, "made": values.made, "modules": modules}
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        values = self._values()
+        values.remake(state["made"])
+        for slot in self._saved - state["attributes"].keys():
+            self._set(slot, self._copy(self._at_join.get(slot, _ABSENT), slot))
+        for slot, saved in state["attributes"].items():
+            values.find(slot[0])
+            self._set(slot, values.decode(saved[0], self._get(slot)) if saved else _ABSENT)
+        self._saved = set(state["attributes"])
+        for path, saved in state["modules"].items():
+            adopt_layouts(values.find(path), saved)
+            values.find(path).load_state_dict(saved)
+
+    @contextlib.contextmanager
+    def watching(self) -> Iterator[None]:
+        """Makes whatever changes in the block part of the state."""
+        # The values are held meanwhile, so that no new object can get the identity of an old one.
+        held: list[object] = []
+        before = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
+        yield
+        after = {slot: self._signature(value, slot, held) for slot, value in self._unsaved()}
+        plain = Values(parameters_of(self._optimizer))
+        for slot in before.keys() | after.keys():
+            if before.get(slot) == after.get(slot):
+                continue
+            # `Attributes` saves these.
+            is_plain = slot[0] == _ROOT and all(
+                value is _ABSENT or _can_encode(plain, value)
+                for value in (self._get(slot), self._at_join.get(slot, _ABSENT))
+            )
+            if not is_plain:
+                self._saved.add(slot)
+
+    def _values(self) -> Objects:
+        return Objects(parameters_of(self._optimizer), self._program, self._paths, self._known)
+
+    def _attributes(self, path: str) -> dict[str, Any]:
+        attributes = sorted(attributes_of(self._holders[path]).items())
+        if path != _ROOT:
+            return dict(attributes)
+        return {name: value for name, value in attributes if not name.startswith(self._skipped)}
+
+    def _unsaved(self) -> Iterator[tuple[_Slot, Any]]:
+        for path in self._holders:
+            for name, value in self._attributes(path).items():
+                if (path, name) not in self._saved:
+                    yield (path, name), value
+
+    def _get(self, slot: _Slot) -> Any:
+        return attributes_of(self._known[slot[0]]).get(slot[1], _ABSENT)
+
+    def _set(self, slot: _Slot, value: Any) -> None:
+        holder, old = self._known[slot[0]], self._get(slot)
+        is_refillable = type(value) is type(old) and isinstance(old, dict | list) and value is not old
+        if is_refillable and id(old) not in self._paths and id(value) not in self._paths:
+            # Another object may refer to it.
+            _refilled(old, value)
+        elif value is not _ABSENT:
+            set_attribute(holder, slot[1], value)
+        elif slot[1] in getattr(holder, "__dict__", ()):
+            del vars(holder)[slot[1]]
+        elif old is not _ABSENT:
+            object.__delattr__(holder, slot[1])
+
+    def _note(self, path: str, value: object) -> None:
+        if id(value) not in self._paths:
+            self._known[path], self._paths[id(value)] = value, path
+
+    def _note_saved_elsewhere(self, parts: Iterable[object]) -> None:
+        self._note(_ROOT, self._optimizer)
+        for number, part in enumerate([self._optimizer, self._model, *parts]):
+            inside: Iterable[tuple[object, object]] = ()
+            if isinstance(part, torch.nn.Module):
+                inside = itertools.chain(part.named_modules(), part.named_parameters(), part.named_buffers())
+            elif isinstance(part, torch.optim.Optimizer):
+                # A wrapper's own `state` is an attribute like any other.
+                names = ["param_groups"] if inner_optimizers(part) else ["param_groups", "state"]
+                inside = [*((name, getattr(part, name)) for name in names), *enumerate(part.param_groups)]
+            self._note(f"part {number}", part)
+            for name, value in inside:
+                self._note(f"part {number}/{name}", value)
+
+    def _search_attributes(self, path: str) -> None:
+        plain = Values(parameters_of(self._optimizer))
+        for name, value in self._attributes(path).items():
+            if path == _ROOT and _can_encode(plain, value):
+                continue
+            if self._search(f"{path}.{name}", value) and _can_encode(self._values(), value):
+                self._saved.add((path, name))
+
+    def _search(self, path: str, value: Any) -> bool:
+        """Notes the objects in a value. Returns whether it has arrays or generators outside of those."""
+        if id(value) in self._paths or isinstance(value, _SCALARS):
+            return False
+        if isinstance(value, _CONTAINERS):
+            # Other keys than strings, such as a parameter or its `id`, have no name that is the same in every process.
+            pairs = value.items() if isinstance(value, dict) else ((None, item) for item in value)
+            has_arrays = False
+            for position, (key, item) in enumerate(pairs):
+                self._search(f"{path}.keys()[{position}]", key)
+                has_arrays |= self._search(f"{path}[{key if isinstance(key, str) else position!r}]", item)
+            return has_arrays
+        is_array = isinstance(value, torch.Tensor | np.ndarray) and not isinstance(value, torch.nn.Parameter)
+        if is_array or is_own_generator(value):
+            return True
+        # An iterator stays unknown, so that a step which advances it is refused.
+        if not _is_iterator(value):
+            self._note(path, value)
+            self._search_object(path, value)
+        return False
+
+    def _search_object(self, path: str, value: Any) -> None:
+        if isinstance(value, torch.nn.Module):
+            # A wrapper of the model has no state of its own.
+            if not any(id(parameter) in self._paths for parameter in value.parameters()):
+                self._modules[path] = value
+        elif isinstance(value, types.MethodType):
+            self._search(f"{path}.__self__", value.__self__)
+        elif isinstance(value, types.FunctionType):
+            for number, cell in enumerate(value.__closure__ or ()):
+                if self._program.has_module(value.__module__ or "builtins") and id(cell) not in self._paths:
+                    self._add_holder(f"{path}.__closure__[{number}]", cell, is_outsider=True)
+        elif not isinstance(value, (*_NEVER_HELPERS, types.ModuleType)):
+            if self._program.has_class(type(value)) or hasattr(type(value), "state_dict"):
+                held = attributes_of(value).values()
+                is_trainer = any(each is self._model for each in held) and any(each is self._optimizer for each in held)
+                self._add_holder(path, value, is_outsider=is_trainer)
+
+    def _add_holder(self, path: str, holder: object, *, is_outsider: bool) -> None:
+        self._note(path, holder)
+        self._holders[path] = holder
+        if is_outsider:
+            self._outsiders.add(path)
+        else:
+            self._search_attributes(path)
+
+    def _is_opened(self, value: object, slot: _Slot) -> bool:
+        """Whether the value is a container whose items are watched."""
+        if not isinstance(value, _CONTAINERS) or id(value) in self._paths:
+            return False
+        return slot[0] not in self._outsiders or len(value) <= _LONGEST_WATCHED
+
+    def _signature(self, value: Any, slot: _Slot, held: list[object]) -> object:
+        """Something that changes whenever the value does, apart from the insides of arrays and objects."""
+        if isinstance(value, _SCALARS):
+            return type(value), repr(value)
+        if self._is_opened(value, slot):
+            items = itertools.chain(*value.items()) if isinstance(value, dict) else value
+            return type(value), [self._signature(item, slot, held) for item in items]
+        if isinstance(value, _TIMES):
+            return type(value)
+        held.append(value)
+        is_watched_iterator = _is_iterator(value) and slot[0] not in self._outsiders
+        return id(value), _position(value) if is_watched_iterator else None
+
+    def _copy(self, value: Any, slot: _Slot) -> Any:
+        """A copy of the containers, with the same objects in them."""
+        if not self._is_opened(value, slot):
+            return value
+        if isinstance(value, dict):
+            return _refilled(copied(value), {key: self._copy(item, slot) for key, item in value.items()})
+        items = [self._copy(item, slot) for item in value]
+        if isinstance(value, tuple):
+            is_same = all(map(operator.is_, items, value))
+            return value if is_same else getattr(value, "_make", type(value))(items)
+        return _refilled(copied(value), items)
+
+
+def _can_encode(values: Values, value: object) -> bool:
+    try:
+        values.encode(value)
+    except Unsavable:
+        return False
+    return True
+
+
+def _is_iterator(value: object) -> bool:
+    """One of Python's own. The program's are helpers like any other."""
+    is_pythons = type(value).__module__ in ("builtins", "itertools")
+    return is_pythons and isinstance(value, Iterator) and not isinstance(value, io.IOBase)
+
+
+def _position(iterator: Any) -> object:
+    """Something that changes when the iterator advances."""
+    if isinstance(iterator, itertools.cycle):
+        # It shows nothing, so every step is taken to advance it.
+        return object()
+    if frame := getattr(iterator, "gi_frame", None):
+        return frame.f_lasti, [repr(value) for value in frame.f_locals.values() if isinstance(value, _SCALARS)]
+    return repr(iterator), operator.length_hint(iterator)

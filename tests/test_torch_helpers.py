@@ -1,0 +1,251 @@
+"""What a hand-written optimizer keeps in other objects is saved, or refused. What is each worker's own stays so."""
+
+import argparse
+import copy
+import dataclasses
+import io
+import itertools
+import os
+import time
+import types
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from tqdm import tqdm
+
+import instep
+import instep.torch
+from harness import await_flag, log
+from instep.torch._training import Training
+
+
+class Descent(torch.optim.Optimizer):
+    """Gradient descent, at the product of the rates that some rules work out."""
+
+    def __init__(self, model, *rules):
+        super().__init__(model.parameters(), {})
+        self.model = model
+        self.rules = [rule(self) for rule in rules]
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            rate = np.prod([float(rule(parameter)) for rule in self.rules])
+            parameter.sub_(0.1 * rate * parameter.grad)
+
+
+class Moments:
+    __slots__ = ("owner", "steps", "sum")
+
+    def __init__(self, parameter, owner=None):
+        self.owner, self.steps, self.sum = owner, 0, torch.zeros_like(parameter)
+
+    def add(self, gradient):
+        self.steps += 1
+        self.sum.data.add_(gradient)
+        return 1 + self.sum.norm() / self.steps
+
+
+@dataclasses.dataclass
+class Counted:
+    calls: int = 0
+    history: list = dataclasses.field(default_factory=list)
+
+    def next(self, _):
+        self.calls += 1
+        self.history.append(self.calls)
+        return 1 + 1 / sum(self.history)
+
+
+def helpers_by_parameter(optimizer):
+    optimizer.moments = {each: Moments(each) for each in optimizer.model.parameters()}
+    return lambda parameter: optimizer.moments[parameter].add(parameter.grad)
+
+
+def late_helpers_that_share_an_object(optimizer):
+    optimizer.late = {}
+
+    def rule(parameter):
+        if parameter not in optimizer.late:
+            shared = vars(optimizer).setdefault("shared", Counted())
+            optimizer.late[parameter] = Moments(parameter, owner=(shared, optimizer, parameter, parameter.device))
+        moments = optimizer.late[parameter]
+        return moments.add(moments.owner[2].grad) * moments.owner[0].next(None) + 1 / optimizer.shared.calls
+
+    return rule
+
+
+def method(_):
+    return Counted().next
+
+
+def closure(_):
+    calls = 0
+
+    def rule(_):
+        nonlocal calls
+        calls += 1
+        return 1 + 1 / calls
+
+    return rule
+
+
+def switching_functions(optimizer):
+    optimizer.function = None
+
+    def rule(parameter):
+        optimizer.function = torch.cos if optimizer.function is None else torch.exp
+        return optimizer.function(parameter.mean())
+
+    return rule
+
+
+def module(optimizer):
+    optimizer.slow = copy.deepcopy(optimizer.model)
+    return lambda _: 1 + optimizer.slow.weight.data.lerp_(optimizer.model.weight, 0.5).sum() / 10
+
+
+def arrays_by_module(optimizer):
+    optimizer.by_module = {optimizer.model: np.ones(1)}
+
+    def rule(_):
+        optimizer.by_module[optimizer.model] *= 0.99
+        return optimizer.by_module[optimizer.model][0]
+
+    return rule
+
+
+def trainer(optimizer):
+    optimizer.trainer = types.SimpleNamespace(
+        model=optimizer.model, optimizer=optimizer, updates=0, batch=torch.ones(1)
+    )
+
+    def rule(_):
+        optimizer.trainer.updates += 1
+        return 1 + 1 / optimizer.trainer.updates
+
+    return rule
+
+
+class Timer:
+    def __init__(self, clock=time.monotonic):
+        self.clock, self.began, self.laps = clock, clock(), []
+
+
+def what_is_each_workers_own(optimizer):
+    optimizer.args, optimizer.timer = argparse.Namespace(process=os.getpid(), seen=0), Timer()
+    optimizer.bar = tqdm(file=io.StringIO(), mininterval=0)
+
+    def rule(_):
+        optimizer.bar.update()
+        optimizer.timer.laps.append(optimizer.timer.clock() - optimizer.timer.began)
+        return optimizer.args.process == os.getpid()
+
+    return rule
+
+
+RULES = (
+    helpers_by_parameter,
+    late_helpers_that_share_an_object,
+    method,
+    closure,
+    switching_functions,
+    module,
+    arrays_by_module,
+    trainer,
+    what_is_each_workers_own,
+)
+
+
+def build(*rules):
+    torch.manual_seed(0)
+    model = nn.Linear(3, 3)
+    return model, Descent(model, *rules)
+
+
+def backward(model):
+    model(torch.ones(3)).sin().mean().backward()
+
+
+def plain_loop(rules, until):
+    model, optimizer = build(*rules)
+    for _ in range(until):
+        backward(model)
+        optimizer.step()
+        model.zero_grad()
+    return model.weight.tolist()
+
+
+def train(until, killed_in=None):
+    model, optimizer = build(*RULES)
+    # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
+    with instep.torch.join(model, optimizer, batch=1, extra_state={"ballast": nn.Linear(512, 512)}) as job:
+        for step in job.steps(until):
+            if step.number == killed_in:
+                log("waiting")
+                await_flag("never")
+            optimizer.args.seen += 1
+            optimizer.trainer.batch = torch.randn(2)
+            backward(model)
+            step.commit()
+    log("ended", is_right=model.weight.tolist() == plain_loop(RULES, until))
+
+
+def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
+    directory = cluster.dir / "job"
+    cluster.finish(cluster.host(train, 2, {"until": 2}, dir=directory))
+    killed = cluster.host(train, args={"until": 7, "killed_in": 5}, dir=directory)
+    cluster.wait_events("waiting")
+    killed.kill()
+    cluster.finish(cluster.host(train, args={"until": 7}, dir=directory))
+    assert [event.is_right for event in cluster.events("ended")] == [True] * 3
+
+
+@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize("saved_after", [0, 1])
+def test_a_worker_that_goes_back_forgets_what_later_steps_have_changed(rule, saved_after):
+    model, optimizer = build(rule)
+    options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
+    training = Training(model, [optimizer], schedulers=[], extra_state={}, **options)
+
+    def take_steps(count):
+        for _ in range(count):
+            backward(model)
+            training._optimize()
+            model.zero_grad()
+
+    take_steps(saved_after)
+    saved = copy.deepcopy(training.state_dict())
+    take_steps(2)
+    training.load_state_dict(saved)
+    take_steps(3)
+    assert model.weight.tolist() == plain_loop([rule], saved_after + 3)
+
+
+@pytest.mark.parametrize(
+    ("at_join", "change"),
+    [
+        (lambda: None, lambda _: lambda: 1),
+        (dict, lambda _: {"norm": nn.LayerNorm(3)}),
+        (lambda: None, lambda _: types.SimpleNamespace(file=io.StringIO())),
+        (itertools.count, lambda counter: (next(counter), counter)[1]),
+        (lambda: itertools.cycle("ab"), lambda cycle: (next(cycle), cycle)[1]),
+        (lambda: (number for number in range(9)), lambda numbers: (next(numbers), numbers)[1]),
+    ],
+    ids=["lambda", "module", "file", "count", "cycle", "generator"],
+)
+def test_a_step_that_changes_what_no_worker_could_restore_is_refused_at_once(at_join, change):
+    def rule(optimizer):
+        optimizer.kept = at_join()
+        return lambda _: setattr(optimizer, "kept", change(optimizer.kept)) or 1
+
+    model, optimizer = build(rule)
+    with (
+        pytest.raises(instep.UsageError, match=r"optimizer\.kept"),
+        instep.torch.join(model, optimizer, batch=1) as job,
+    ):
+        step = next(job.steps())
+        backward(model)
+        step.commit()
