@@ -10,6 +10,7 @@ unpickled to restore it, so it must be a class that every worker can make:
 | `Counter`, `OrderedDict`, `defaultdict` of a built-in type, `matrix`, `recarray`, `str_` | its name |
 | a `defaultdict` of a lambda that returns a literal, such as `lambda: 1` | that literal |
 | a later `defaultdict` of a class or a function that was made at import | the name of that |
+| a subclass of `torch.Tensor` that was made at import | its name |
 | `torch.Size`, and the tuples that PyTorch's functions return | its name |
 | any other | the object that the state had in the same place at `join` |
 """
@@ -47,6 +48,7 @@ class Classes:
         self._at_join: dict[str, Any] = {}
         """By description: an empty dict or list to copy, or the class of a tuple, a string or an array."""
         self._modules = set(sys.modules)
+        self._tensors_at_join: set[str] = set()
 
     def describe(self, value: Any, name: str) -> str:
         """The JSON that describes the class of the entry `name`. Raises if a later worker could not make one."""
@@ -66,6 +68,27 @@ class Classes:
                 "The default of a defaultdict may come from a function at the top level of a module"
             )
         return text
+
+    def describe_tensor(self, tensor: Any, name: str) -> str | None:
+        """Like `describe`. A tensor that was there at `join` is refilled, and so keeps its class and attributes."""
+        torch = sys.modules["torch"]
+        if not self.has_joined:
+            self._tensors_at_join.add(name)
+        if name in self._tensors_at_join:
+            return None
+        if lost := [key for key in vars(tensor) if not key.startswith("_")]:
+            raise UnsupportedType(
+                f'"{name}" in the state is a new tensor with the attribute `{lost[0]}`, which a load would lose\n'
+                "hint: keep that value in the state, beside the tensor"
+            )
+        if type(tensor) in (torch.Tensor, torch.nn.Parameter):
+            return None
+        if path := name_of(type(tensor), self._modules):
+            return json.dumps({"tensor": path})
+        raise UnsupportedType(
+            f'"{name}" in the state is a new {type(tensor).__name__}, which a worker that loads the state can\'t make\n'
+            "hint: define that class at the top level of a module that is imported before join()"
+        )
 
     def empty(self, description: Description) -> Any:
         """An empty dict or list of that class."""
@@ -95,6 +118,8 @@ class Classes:
         """The class, or for a dict or a list of the program's own class, an empty one."""
         if "fields" in description:
             return _namedtuple(description)
+        if "tensor" in description:
+            return find_named(description["tensor"])
         found = self._at_join.get(json.dumps(description)) if "at" in description else _standard(description["name"])
         if found is None:
             where = f' as "{description["at"]}"' if "at" in description else ""

@@ -28,6 +28,7 @@ class Entry:
     """How strong its claim to the old memory is: see `Origins.priority`."""
     may_keep_memory: bool = True
     array_class: type = np.ndarray
+    """For a tensor, the default stands for a plain one."""
     device: Any = "cpu"
     """Where a new tensor goes."""
 
@@ -35,6 +36,8 @@ class Entry:
         """Where the old value lies, if it is of the saved kind, type and shape, and may be kept."""
         old_class = np.ndarray if type(self.old) is np.memmap else type(self.old)
         is_array = is_torch(self.old) if self.kind == "torch" else old_class is self.array_class
+        if self.array_class is not np.ndarray and old_class is not self.array_class:
+            return None
         if (
             is_array
             and self.may_keep_memory
@@ -72,7 +75,8 @@ class Entry:
     def wrap(self, array: Array) -> Any:
         """A new value of this entry's kind."""
         if self.kind == "torch":
-            return to_torch(array, self.device)
+            tensor = to_torch(array, self.device)
+            return tensor if self.array_class is np.ndarray else tensor.as_subclass(self.array_class)
         return array if self.array_class is np.ndarray else array.view(self.array_class)
 
 

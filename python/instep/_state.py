@@ -29,6 +29,8 @@ def portable(value: Any, name: str, classes: Classes) -> tuple[str, Array, Array
     if is_torch(value):
         kind, array = "torch", from_torch(value, name)
         original = array if value.is_cpu else Layout.of(value)
+        if description := classes.describe_tensor(value, name):
+            subclass = f',"class":{description}'
     elif isinstance(value, np.ndarray):
         check_not_masked(value, f'"{name}" in the state')
         kind, array, original = "numpy", np.asarray(value), value

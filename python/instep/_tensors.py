@@ -137,7 +137,7 @@ def from_torch(tensor: Any, name: str) -> Array:
             bits = tensor.detach().view(getattr(torch, _INTEGER_OF_SIZE[tensor.itemsize]))
             return bits.numpy(force=True).view(numpy_dtype(tensor.dtype))  # type: ignore[no-any-return]
         return tensor.numpy(force=True)  # type: ignore[no-any-return]
-    except (TypeError, NotImplementedError) as error:
+    except (TypeError, RuntimeError) as error:
         raise UnsupportedType(f'"{name}" is not a dense tensor with data: {error}') from None
 
 

@@ -30,6 +30,10 @@ _OTHER_PARAMETERS = (
     "on_apply has changed which parameters an optimizer has, but only those that it had at join() get gradients\n"
     "hint: give it all of them from the start, and freeze or thaw them with requires_grad_() in on_apply="
 )
+_OTHER_STRUCTURE = (
+    "on_apply has added, removed or renamed {name} in the model, so no worker could load the state any more\n"
+    "hint: register parametrizations, pruning masks and buffers before join(), and remove them after the job is closed"
+)
 
 
 class Training:
@@ -59,6 +63,7 @@ class Training:
         self.grad_norm: float | None = None
         self.skipped = False
         self.model = model
+        self._names = _names_in(model)
         self._instep_owners = [model, *optimizers]
         self._instep_has_guard = True
         self._optimizers = optimizers
@@ -137,6 +142,8 @@ class Training:
                 self.buffers.reset()
                 with self.freezing.watching(update.step):
                     self._on_apply(update)
+                if odd := self._names ^ _names_in(self.model):
+                    raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))
                 self.buffers.adopt()
                 self.buffers.reset()
                 if self._read_stepped() != self.stepped:
@@ -249,6 +256,16 @@ def _needs_arguments(method: Callable[..., object]) -> bool:
     except TypeError:
         return True
     return False
+
+
+def _names_in(model: torch.nn.Module) -> set[str]:
+    """Those of the parameters and buffers that its `state_dict` has."""
+    return {
+        f"{path}.{name}".lstrip(".")
+        for path, module in model.named_modules()
+        for name, tensor in (module._parameters | module._buffers).items()
+        if tensor is not None and name not in module._non_persistent_buffers_set
+    }
 
 
 def _by_name(kind: str, parts: Sequence[T]) -> dict[str, T]:
