@@ -12,6 +12,7 @@ from .._errors import MismatchError, Refused, StateMismatch, UsageError
 from .._records import Membership, Receipt
 from .._replica import Stateful, Update
 from ._arithmetic import ADVICE
+from ._averages import Averages
 from ._gradients import Gradients
 from ._training import Training
 
@@ -108,6 +109,7 @@ class Job:
         self._job = job
         self._training = training
         self._gradients = gradients
+        self._averages = Averages(training)
         self._in_loop = False
         self._offered: Step | None = None
         self._loop_end: int | None = 0
@@ -149,6 +151,7 @@ class Job:
         if self._offered is None or self._offered._submitted:
             self._training.buffers.carry_over()
         self._training.freezing.begin_loop(self.applied if self._loop_end is None else self._loop_end)
+        self._averages.begin_loop()
         self._loop_end = None
         self._in_loop = True
         with _with_advice():
@@ -186,6 +189,7 @@ class Job:
                 raise UsageError(_TOO_LATE)
             self._training.buffers.carry_over()
             self._training.freezing.check_between_steps()
+            self._averages.check()
         elif step.refusal is None and self._gradients.has_any():
             # Once is a second try, as after an exception. A loop that accumulates over its turns does so in every step.
             if step.number <= self._last_dropped + 1:

@@ -1,0 +1,96 @@
+"""An average of the weights that the state leaves out is refused. Copies of the weights are not."""
+
+import copy
+import gc
+import types
+
+import pytest
+import torch
+from torch import nn
+from torch.optim import swa_utils
+
+import instep
+import instep.torch
+
+STEPS = 8
+
+
+def stock(model):
+    average = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.999))
+    return average.state_dict, lambda: average.update_parameters(model)
+
+
+def replacing(model):
+    shadow = {name: each.detach().clone() for name, each in model.named_parameters()}
+
+    def update():
+        for name, each in model.named_parameters():
+            shadow[name] = 0.99 * shadow[name] + 0.01 * each.detach()
+
+    return lambda: copy.deepcopy(shadow), update
+
+
+def late(model):
+    updates = []
+
+    def update():
+        if not updates:
+            updates.append(stock(model)[1])
+        updates[0]()
+
+    return None, update
+
+
+def flattened(model):
+    state_dict, update = replacing(model)
+    return lambda: torch.cat([each.flatten() for each in state_dict().values()]), update
+
+
+def copying(model):
+    best = copy.deepcopy(model).bfloat16()
+    return None, lambda: best.load_state_dict(model.state_dict())
+
+
+def one_step_behind(model):
+    older, newer = copy.deepcopy(model), copy.deepcopy(model)
+    return None, lambda: (older.load_state_dict(newer.state_dict()), newer.load_state_dict(model.state_dict()))
+
+
+def train(keep, where, *, is_saved=False):
+    # An earlier test's tensors would cause further searches when they are freed.
+    gc.collect()
+    torch.manual_seed(0)
+    model = nn.Linear(6, 6)
+    state_dict, update = keep(model)
+    extra_state = {"average": types.SimpleNamespace(state_dict=state_dict, load_state_dict=id)} if is_saved else {}
+    on_apply = (lambda _: update()) if where == "on_apply" else None
+    optimizer = torch.optim.AdamW(model.parameters())
+    with instep.torch.join(model, optimizer, batch=1, extra_state=extra_state, on_apply=on_apply) as job:
+        for step in job.steps(STEPS):
+            model(torch.randn(4, 6)).square().mean().backward()
+            if where == "before":
+                update()
+            step.advance()
+            if where == "after":
+                update()
+    assert job.applied == STEPS
+
+
+@pytest.mark.parametrize("where", ["before", "on_apply", "after"])
+@pytest.mark.parametrize(
+    "keep", [stock, replacing, pytest.param(late, marks=pytest.mark.xfail(reason="it is made after the search"))]
+)
+def test_an_average_outside_the_state_is_refused(keep, where):
+    with pytest.raises(instep.UsageError, match="an average of weight that is not in the state"):
+        train(keep, where)
+
+
+@pytest.mark.parametrize("keep", [stock, replacing, flattened])
+def test_an_average_in_the_state_is_not_refused_in_whatever_form_it_is_saved(keep):
+    train(keep, "on_apply", is_saved=True)
+
+
+@pytest.mark.parametrize("where", ["before", "after"])
+@pytest.mark.parametrize("keep", [copying, one_step_behind])
+def test_a_copy_is_not_refused(keep, where):
+    train(keep, where)
