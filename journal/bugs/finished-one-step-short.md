@@ -6,7 +6,7 @@
 with 41 steps committed, and was run again with `until=40`. The workers ended as `"finished"` with the state of step 40, the run exited with 0, and
 `instep export` wrote the untrained state of step 0. That breaks D22, and the sentence in docs/api.md that such a loop replays to the newest step.
 
-It is the likeliest `until`, since the export's warning names it: "steps up to 40 are committed, but only as a log". Running the same command again changes nothing.
+It is the likeliest `until`, since the export's warning names it: "steps up to 40 are committed, but only as a log". Under `advance` it also happened with the step of the last receipt, on three hosts with a store.
 
 **Cause.** `must_catch_up` in `crates/protocol/src/host/workers/ending.rs` let a loop go beyond its end only if the result of the first step there has a saved
 hash. The newest step of a killed job has none, as a rule. The worker was then released at `until`, and only a worker at the newest step can save a snapshot.
