@@ -17,7 +17,8 @@ the fix. Scenario 106 passes.
 **Cost.** One more empty file in each directory.
 
 **Review.** An independent review refused locks on files with `ENOLCK`, as NFS does without its lock service. The host started, could never write, and
-the job waited for workers that were "on their way". Such a host now exits with the error, as a coordinator did already (the last test of
-`tests/test_bad_disks.py`). By reading, a host that could not create `lock` would later have written over what another machine had saved there
-meanwhile. It now refuses to write if that file has appeared (the last test in `ownership`). Both tests fail without these changes. No real NFS server
-was used.
+the job waited for workers that were "on their way". Such a host now exits with the error, as a coordinator did already
+(`test_a_host_on_a_share_without_a_lock_service_says_so_and_exits`). By reading, a host that could not create `lock` would later have written over
+what another machine had saved there meanwhile. It now refuses to write if that file has appeared
+(`a_host_that_could_not_create_the_lock_file_writes_nothing_after_another_machine_has`). Both tests fail without these changes. No real NFS server was
+used.

@@ -17,4 +17,4 @@ change for which somebody forgets to raise the version.
 **Review.** An independent review built 17b4704. Its `status`, `stop`, `timeline`, `export`, `recover` and `run` were turned away by a new
 coordinator, and the other way round. But its Python package was accepted by a new agent, which then could not decode its messages, since that link
 compared only the package's version, which had not changed. The link now has a number of its own, and the old worker fails with "the agent is of
-another version". The last test of `tests/test_other_version.py` fails without that.
+another version". `test_an_agent_is_not_of_the_version_that_an_older_worker_accepts` fails without that.

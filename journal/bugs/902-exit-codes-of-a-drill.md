@@ -11,7 +11,7 @@ violations.
 machines that record may be of the drill's own job, so each machine that may create the job first puts an empty object
 that is named for `--start-at`. A job without that object is refused (`crates/drill/src/unused_store.rs`).
 
-**Test.** The last three tests of `tests/test_commands_in_scripts.py`, which fail without the fix. Scenario 902 passes.
+**Test.** The three tests of a drill's store in `tests/test_commands_in_scripts.py`, which fail without the fix. Scenario 902 passes.
 
 **Cost.** One empty object in the store. A control machine that can't use the store for 10 s before the drill exits with 2.
 
