@@ -117,7 +117,38 @@ def change_what_only_the_dead_have_hashed():
                 state["frozen"][4_000_000] = 1
 
 
-@pytest.mark.xfail(reason="nobody has a hash of that block: see journal/bugs/303-503-loop-changes-the-state.md")
 def test_a_change_is_found_although_both_hashers_of_its_block_have_died_in_apply(cluster):
     cluster.host(change_what_only_the_dead_have_hashed, 6, dir=cluster.dir / "job", restarts=0, patience=60).wait()
     assert not cluster.events("committed with the change")
+
+
+def change_a_large_state_as_its_hashers_die(dying_in_apply):
+    """Of six members, ranks 1 and 4 hash the state's last third, and die. The others then change it, once."""
+    state = {"frozen": np.zeros(64 << 20, np.uint8)}
+    dies_in_apply = has_changed = False
+
+    def apply(update):
+        if dies_in_apply and not update.replayed:
+            os._exit(0)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            membership = step.membership
+            is_due = len(membership.members) == 6 and step.number % 3 == 0 and step.number % 256 < 200
+            dies_in_apply = is_due and membership.rank in dying_in_apply
+            if not step.commit():
+                continue
+            if has_changed:
+                log("went on")
+                break
+            if is_due and membership.rank in (1, 4):
+                os._exit(0)
+            if is_due:
+                state["frozen"][-1], has_changed = 1, True
+
+
+@pytest.mark.parametrize("dying_in_apply", [(), (1,), (1, 4)])
+def test_a_change_that_no_survivor_has_in_its_share_is_an_error_too(cluster, dying_in_apply):
+    args = {"dying_in_apply": dying_in_apply}
+    host = cluster.host(change_a_large_state_as_its_hashers_die, 6, args, dir=cluster.dir / "job", patience=60)
+    assert host.wait() == 3 and not cluster.events("went on")

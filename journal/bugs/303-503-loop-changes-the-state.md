@@ -1,6 +1,6 @@
 # 303, 503: A change that every loop made got receipts, and could never be replayed
 
-**Status:** fixed, but for the gap below.
+**Status:** fixed.
 
 **How it showed.** Every worker's loop halved a learning rate in the state, or wrote to a few weights through `.data`. Nothing was said. After the next crash no
 replay had the saved hashes, every worker failed with `StateMismatch`, and the steps since the change were lost.
@@ -15,9 +15,12 @@ members only two hash a changed element.
 If some veteran still has the result, the others load the state again, as after any drift. Otherwise every member that has the changed state gets a `UsageError`, and
 is [not restarted](501-restart-hides-a-usage-error.md), since it would train on without the change.
 
-One gap is inherent. If both members that were to hash a block are lost inside `apply`, nobody has a hash of it, and a change to only that block between these very two
-steps goes unseen. `test_a_change_is_found_although_both_hashers_of_its_block_have_died_in_apply` shows that, and is expected to fail. Only a replay
-could close it, which would cost a restore amid a wave of preemptions.
+The members that hash a changed block may die, so that no survivor sees the change in its own share. Two rules cover that.
+- `advance` and `commit` return only once the leader has a hash of every block of the result, and has sent the sum to the hosts, which repeat it to a new leader. A member
+  that has waited for 250 ms, or as long as hashing everything would take, hashes the whole result itself. So the wait is bounded, and needs no leader.
+- If all veterans then have one state, and that is not the reported one, they get the error. They used to load the state again, and so dropped the change in silence.
+
+A replay of the step was considered in place of the wait. It would cost a restore amid a wave of preemptions, when the saved data may be out of reach.
 
 **Test.** `tests/test_changed_state.py`, which fails without the fix. Scenarios 303 and 503 pass.
 
@@ -25,6 +28,9 @@ could close it, which would cost a restore amid a wave of preemptions.
 15.8 GB that is 46 ms a step among 256 members, and 4 s for a lone worker. A step after a change of membership takes up to three hashes more. A newcomer's hash of
 the whole state (2 s) now follows its first computation. A state on an accelerator is copied twice in each step. Each host sends the leader one more message a step.
 `borrows_state` is still accepted, and has no effect. The messages have new fields, and nothing that is saved has changed.
+
+From four members on, the loop also waits in every step for the quicker hasher of each block, and for one round trip to the leader. If both hashers are lost, that
+takes 4 s at 15.8 GB, and the next step up to two whole hashes more. A sole survivor that has drifted where only lost members had hashed gets the error too, and the job then needs `--mended`.
 
 **Review.** An independent review tried PyTorch models with batch norm, spectral norm, weight norm, extra state, buffers that the forward pass replaces, and
 autocast, and none was refused. It found that a member which had replayed a disputed step took no hash before its next one, so a change within that step was

@@ -11,16 +11,16 @@ took the state for the only copy.
 
 **Fix.** Every result is [hashed right after `apply`](303-503-loop-changes-the-state.md), and a snapshot must have that hash. The rule that took one on trust is gone, and
 so is its limit in docs/promises.md. If members were lost before they had reported, one report for each block is enough to prove a snapshot, but not to call
-anybody drifted.
+anybody drifted. If some block has none, each member hashes the whole result before its loop gets it. Without that, `close` waited for its whole `timeout` with a sound
+state that nothing could prove (`close_saves_the_only_copy_although_the_other_members_were_lost_with_their_hashes`).
 
 This also ends the other case of that rule, in which a job without a store gave a sound snapshot up as unprovable while the hosts with the log were leaving.
 
 **Test.** `a_state_that_is_borrowed_at_a_break_is_not_saved_although_commits_wait_for_a_snapshot` in `crates/sim/tests/scripts/result_hashes.rs`, and
 `tests/test_snapshots.py::test_a_snapshot_after_a_break_needs_a_hash_from_before_it`. Both fail without the fix. Scenarios 703 and 711 pass.
 
-**Cost.** That of the hashes. If the saved data is lost and every loop has left with a changed state, the job now waits for the data or its operator. So it does if every loop has left and the
-members that hashed some block were lost before they had reported, since nothing then tells a sound state from a changed one. A loop that is only in a `flush`
+**Cost.** That of the hashes. If the saved data is lost and every loop has left with a changed state, the job now waits for the data or its operator. A loop that is only in a `flush`
 [gets `False`](802-flush-waits-for-its-own-snapshot.md), and the snapshot is proved when it asks for a step.
 
-**Review.** An independent review read the proof of a snapshot, and had a member leave by `break` while the others were lost with their hashes. No snapshot was saved, and
-the state was copied only once.
+**Review.** An independent review read the proof of a snapshot, and had a member leave by `break` while the others were lost with their hashes. The state was
+copied only once.

@@ -14,11 +14,11 @@ It also returns `False`, and keeps its state, if the commit waits for a snapshot
 snapshot is then taken right after the next `apply`. If no worker at all has the result's hash during a flush, they are not called drifted the first time, since
 theirs may be the only copies and the loops may put them right.
 
-`close` still waits for its commit until `timeout`, since its loop will not come back. If it has the only copy and nothing can prove that, it waits in
-vain: see the script `known_issue_close_waits_in_vain_with_an_only_copy_that_nothing_can_prove`.
+`close` still waits for its commit until `timeout`, since its loop will not come back. A sound state can be
+[proved even if the other members are lost](703-711-snapshot-after-a-break.md). With a changed one, only the saved data's return or an operator can help.
 
 **Test.** `members_that_must_load_the_state_again_do_not_stay_in_a_flush_that_waits_for_their_snapshot` in `crates/sim/tests/scripts/result_hashes.rs`, which fails
-without the fix. The script after it, and two in `crates/protocol/src/worker/tests/advance.rs`, have the other cases. Scenario 802 passes.
+without the fix. Two tests in `crates/protocol/src/worker/tests/advance.rs`, have the other cases. Scenario 802 passes.
 
 **Cost.** `flush` can return `False` although no step was given up. There is one new message.
 

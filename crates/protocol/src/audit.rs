@@ -134,6 +134,10 @@ impl Hashes {
         Self { state_bytes, window: hash, share: Share::WHOLE, share_hash: hash, is_changed: false }
     }
 
+    pub fn state_bytes(&self) -> u64 {
+        self.state_bytes
+    }
+
     /// The hash of the whole state, if the member's share is all of it.
     pub fn whole(&self) -> Option<u64> {
         (self.share == Share::WHOLE).then_some(self.share_hash)
@@ -157,6 +161,23 @@ pub enum Finding {
     Changed(Vec<WorkerId>),
     /// The members differ, and nothing says who is right. With each member's hash of its whole state.
     Tied(Vec<(WorkerId, u64)>),
+}
+
+/// The shares that have been hashed. It tells whether [`Audit::sum`] is worth computing, without a look at every member.
+#[derive(Clone, Debug, Default)]
+pub struct Coverage {
+    shares: BTreeSet<Share>,
+}
+
+impl Coverage {
+    pub fn add(&mut self, audit: &Audit) {
+        self.shares.extend(audit.by_worker.values().map(|hashes| hashes.share));
+    }
+
+    /// Whether the state takes several shares, and each of them has been hashed.
+    pub fn is_complete(&self) -> bool {
+        self.shares.first().is_some_and(|first| first.count > 1 && self.shares.len() >= first.count as usize)
+    }
 }
 
 /// A hash of the whole state that no member contradicts.
@@ -274,6 +295,20 @@ impl Audit {
     /// Judges the hashes of all members of the open attempt.
     pub fn judge(&self, record: &Record) -> Finding {
         self.judge_against(record, record.hash_after(record.agreed))
+    }
+
+    /// Finds a change that no member has seen in its own share, because those who hashed that part of the result have
+    /// gone. `reported` is the sum of the hashes that were taken right after `apply`.
+    ///
+    /// If all veterans have one other state, they may also have drifted alike. But loading the state again would drop a
+    /// change in silence, so they get the error.
+    pub fn find_unseen_change(&self, record: &Record, reported: u64) -> Option<Finding> {
+        let common = self.of_veterans(record).sum().filter(|common| *common != reported)?;
+        if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
+            return Some(Finding::Disputed);
+        }
+        let culprits = self.by_worker.iter().filter(|(_, hashes)| hashes.share_hash == common);
+        Some(Finding::Changed(culprits.map(|(worker, _)| *worker).collect()))
     }
 
     /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.

@@ -231,6 +231,8 @@ pub enum ToWorker<B> {
     StateChanged {
         after: Step,
     },
+    /// The job has a hash of all of this attempt's result, so the loop may have the state.
+    ResultCovered(AttemptId),
     /// See [`crate::message::ToHost::SnapshotFailed`].
     SnapshotFailed {
         is_unproved: bool,
@@ -307,6 +309,7 @@ impl<B> ToWorker<B> {
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
+            Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
             Self::Drifted => ToWorker::Drifted,
             Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },
             Self::StateChanged { after } => ToWorker::StateChanged { after },

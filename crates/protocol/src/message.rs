@@ -204,6 +204,8 @@ pub enum ToLeader {
         audit: Audit,
         /// The whole hashes of spares that have replayed it, after they had passed the saved hash before it.
         replays: BTreeSet<u64>,
+        /// What a leader has said in [`ToHost::ResultCovered`].
+        sum: Option<u64>,
     },
 }
 
@@ -636,6 +638,11 @@ pub enum ToHost {
     },
     /// These workers' loops have changed the state outside `apply`, so they get an error.
     StateChanged(Vec<Serial>),
+    /// Every block of this attempt's result has been hashed, and this is the sum.
+    ResultCovered {
+        attempt: AttemptId,
+        sum: u64,
+    },
     /// Commits wait for a snapshot, and the last was given up for a reason that a loop in `flush` may be. It was copied
     /// but `is_unproved`, or else some workers did not answer.
     SnapshotFailed {

@@ -264,11 +264,26 @@ impl<R: Replica> Job<R> {
             // The poll comes first, so that the other members never wait for the user's callback.
             let polled = poll(&mut job.machine, &mut job.process)?;
             if polled.is_ready() {
+                job.await_coverage()?;
                 job.process.state.lend()?;
             }
             job.hand_out_receipts()?;
             Ok(polled)
         })
+    }
+
+    /// Keeps the result of a step from the loop until all of it has been hashed. This takes seconds at most.
+    pub(crate) fn await_coverage(&mut self) -> Result<(), Error> {
+        let Some(longest) = self.machine.wait_for_coverage() else { return Ok(()) };
+        let deadline = Instant::now() + longest;
+        loop {
+            let left = deadline.saturating_duration_since(Instant::now());
+            // The step is applied whatever becomes of the link, and the next call reports that.
+            let is_linked = self.process.link.receive(&mut self.machine, left).is_ok();
+            if !is_linked || left.is_zero() || self.machine.wait_for_coverage().is_none() {
+                return self.machine.hash_uncovered_result(&mut self.process);
+            }
+        }
     }
 
     fn wait_for<T>(

@@ -145,6 +145,7 @@ impl<R: Replica> Job<R> {
 
     /// Ends a step that the user has walked away from.
     pub(crate) fn abandon(&mut self) -> Result<(), Error> {
-        self.wait_until("the verdict on its step", Worker::poll_abandon)
+        self.wait_until("the verdict on its step", Worker::poll_abandon)?;
+        self.await_coverage()
     }
 }

@@ -169,8 +169,8 @@ impl Leader {
                 self.durability.handle_message(cx, host, message);
             }
             ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
-            ToLeader::Hashed { attempt, audit, replays } => {
-                self.result_hashes.handle_hashed(cx, attempt, audit, replays)
+            ToLeader::Hashed { attempt, audit, replays, sum } => {
+                self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
             }
         }
     }

@@ -149,7 +149,7 @@ impl Negotiation {
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
             self.trace.closed.push((host, cx.now));
             if self.closed == self.seats.len() {
-                self.finding = Some(self.audit.judge_against(&cx.record, results.known(cx)));
+                self.finding = Some(results.judge(cx, &self.audit));
             }
         }
         if news {

@@ -3,6 +3,7 @@
 //!
 //! | the reports | what follows |
 //! | --- | --- |
+//! | cover every block | the members are told, and let their loops have the state |
 //! | agree, two on each block | the hash is known |
 //! | of two members differ | a dispute goes into the ledger: see [`Record::must_replay`] |
 //! | of the only veteran | it is known, unless there is a dispute |
@@ -15,9 +16,10 @@ use std::time::Duration;
 use super::Context;
 use super::durability::Protection;
 use super::liveness::Liveness;
-use crate::audit::Audit;
+use crate::audit::{Audit, Coverage, Finding};
 use crate::clock::ms;
 use crate::commit::ResultHash;
+use crate::message::ToHost;
 use crate::record::{Cause, Dispute, Record};
 use crate::{AttemptId, Time};
 
@@ -32,6 +34,9 @@ pub struct ResultHashes {
     since: Time,
     /// Of those who took part in the step, and may have gone since.
     audit: Audit,
+    coverage: Coverage,
+    /// The sum of the first reports that covered every block. The hosts are sent it, and repeat it to a new leader.
+    first_sum: Option<u64>,
     /// Of spares.
     replays: BTreeSet<u64>,
     /// The attempt that was open when they were last added up, unless some have arrived since.
@@ -43,7 +48,14 @@ pub struct ResultHashes {
 }
 
 impl ResultHashes {
-    pub fn handle_hashed(&mut self, cx: &Context, attempt: AttemptId, audit: Audit, replays: BTreeSet<u64>) {
+    pub fn handle_hashed(
+        &mut self,
+        cx: &mut Context,
+        attempt: AttemptId,
+        audit: Audit,
+        replays: BTreeSet<u64>,
+        sum: Option<u64>,
+    ) {
         if attempt != cx.record.last_agreed {
             return;
         }
@@ -53,9 +65,29 @@ impl ResultHashes {
         if self.audit.is_empty() {
             self.since = cx.now;
         }
+        let was_complete = self.coverage.is_complete();
+        self.coverage.add(&audit);
         self.audit.merge(audit);
         self.replays.extend(replays);
         self.added_in = None;
+        self.first_sum = self.first_sum.or(sum);
+        if !was_complete
+            && self.coverage.is_complete()
+            && let Some(sum) = self.audit.sum()
+        {
+            self.first_sum = Some(sum);
+            // Members that have left with this step wait for it too.
+            cx.send_to_all(ToHost::ResultCovered { attempt, sum });
+        }
+    }
+
+    /// Judges the hashes with which all members have ended the open attempt.
+    pub fn judge(&mut self, cx: &Context, audit: &Audit) -> Finding {
+        let (known, record) = (self.known(cx), &cx.record);
+        let finding = audit.judge_against(record, known);
+        let reported = known.or_else(|| self.unconfirmed(record)).filter(|_| record.dispute == Dispute::None);
+        let unseen = reported.filter(|hash| finding != Finding::Agreed(*hash));
+        unseen.and_then(|hash| audit.find_unseen_change(record, hash)).unwrap_or(finding)
     }
 
     /// The members' whole hashes in the open attempt have shown which result is right.
@@ -126,7 +158,8 @@ impl ResultHashes {
     /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.
     pub fn unconfirmed(&self, record: &Record) -> Option<u64> {
         let is_usable = self.is_wanted(record) && !record.must_replay();
-        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(record).sum()))?
+        let first_sum = || self.first_sum.filter(|_| record.dispute == Dispute::None && !self.audit.is_contradictory());
+        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(record).sum()).or_else(first_sum))?
     }
 
     /// The hash to save, if that is due. `is_in_snapshot`: a snapshot of the newest step is being taken.

@@ -310,6 +310,12 @@ impl Host {
                 let after = self.cx.record.agreed;
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged { after }));
             }
+            ToHost::ResultCovered { attempt, sum } => {
+                self.result_hashes.handle_covered(&self.cx, attempt, sum);
+                for (serial, _) in self.workers.iter().filter(|(_, worker)| worker.has_taken_part_in(attempt)) {
+                    self.cx.tell(*serial, ToWorker::ResultCovered(attempt));
+                }
+            }
             ToHost::SnapshotFailed { is_unproved } => {
                 self.pass_on(&ToWorker::SnapshotFailed { is_unproved }, Worker::waits_for_commit)
             }

@@ -13,6 +13,8 @@ pub struct ResultHashes {
     attempt: AttemptId,
     audit: Audit,
     replays: BTreeSet<u64>,
+    /// The leader's sum of all hosts' reports.
+    sum: Option<u64>,
     is_sent: bool,
 }
 
@@ -26,6 +28,14 @@ impl ResultHashes {
     pub fn handle_replayed(&mut self, cx: &Context, attempt: AttemptId, hash: u64) {
         if self.accepts(cx, attempt) {
             self.replays.insert(hash);
+        }
+    }
+
+    /// The leader has the sum already, so only a successor is sent it.
+    pub fn handle_covered(&mut self, cx: &Context, attempt: AttemptId, sum: u64) {
+        let was_sent = self.is_sent || attempt != self.attempt;
+        if self.accepts(cx, attempt) {
+            (self.sum, self.is_sent) = (Some(sum), was_sent);
         }
     }
 
@@ -67,6 +77,7 @@ impl ResultHashes {
                 attempt: self.attempt,
                 audit: self.audit.clone(),
                 replays: self.replays.clone(),
+                sum: self.sum,
             });
         }
     }

@@ -20,6 +20,7 @@ mod timeout;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 pub use self::attempt::{LocalAttempt, Outcome};
 pub use self::error::{Error, Refusal};
@@ -138,6 +139,7 @@ impl<B> Worker<B> {
             ToWorker::Committed(step) => self.receipts.handle_committed(step),
             ToWorker::GivenUp(kept) => self.give_up_after(kept),
             ToWorker::Progress => self.transfer_reports += 1,
+            ToWorker::ResultCovered(attempt) => self.replica.handle_covered(attempt),
             ToWorker::StopWaiting => self.has_stopped_waiting = true,
             message => self.inbox.push_back(message),
         }
@@ -162,6 +164,17 @@ impl<B> Worker<B> {
             ToWorker::Chore(_) | ToWorker::MissedEnd(_) | ToWorker::End(Ending::Finished | Ending::Stopped) => false,
             _ => true,
         });
+    }
+
+    /// How long to wait for [`ToWorker::ResultCovered`], if a step has just been applied and that has not come yet. The
+    /// loop must not get the state before it has, or before [`Self::hash_uncovered_result`] is called.
+    pub fn wait_for_coverage(&self) -> Option<Duration> {
+        self.replica.wait_for_coverage()
+    }
+
+    /// Ends that wait. The other members may have died with their hashes, so this one hashes all of the result.
+    pub fn hash_uncovered_result<P: Process<Buffer = B>>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        self.replica.hash_uncovered_result(process)
     }
 
     /// The last step that the worker knows to be committed.

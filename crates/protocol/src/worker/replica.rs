@@ -1,10 +1,18 @@
 //! The rules for the worker's copy of the state: loading it, replaying the log onto it, and when to distrust it.
 
+use std::time::Duration;
+
 use super::baseline::Baseline;
 use super::{Process, Snapshot, StepResults};
-use crate::Step;
 use crate::audit::{Duty, Hashes, SavedHash};
+use crate::clock::ms;
 use crate::local::{AttemptStart, Chore, ToAgent};
+use crate::{AttemptId, Step};
+
+/// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
+const HASHED_BYTES_PER_MS: u64 = 8 << 20;
+/// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
+const SHORTEST_WAIT: Duration = ms(250);
 
 /// Where the state has come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -32,6 +40,10 @@ pub(super) struct Replica {
     unflushed: Step,
     origin: Origin,
     baseline: Baseline,
+    /// The attempt whose result this is, while the worker has hashed only a share of it.
+    partly_hashed: Option<AttemptId>,
+    /// The last attempt of whose result the job has a whole hash.
+    covered: Option<AttemptId>,
     /// The loop has had the present state, and has not given it back by asking for a step.
     may_be_borrowed: bool,
     /// Snapshot tasks for steps that have not been applied yet.
@@ -159,13 +171,31 @@ impl Replica {
         self.move_to(step);
         let hashes = self.baseline.extend(process, step.next(), duty)?;
         process.send(ToAgent::Hashed { attempt, hashes })?;
+        self.partly_hashed = hashes.whole().is_none().then_some(attempt);
         self.start_due_chores(process, false)
+    }
+
+    pub fn handle_covered(&mut self, attempt: AttemptId) {
+        self.covered = Some(attempt);
+    }
+
+    pub fn wait_for_coverage(&self) -> Option<Duration> {
+        self.partly_hashed.filter(|attempt| self.covered != Some(*attempt))?;
+        Some(ms(self.baseline.newest()?.state_bytes() / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT))
+    }
+
+    pub fn hash_uncovered_result<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
+        if self.partly_hashed.take().is_some_and(|attempt| self.covered != Some(attempt)) {
+            self.baseline.extend(process, self.applied.next(), Duty::Whole)?;
+        }
+        Ok(())
     }
 
     /// The state is now that after `step`.
     fn move_to(&mut self, step: Step) {
         (self.applied, self.unflushed) = (step, self.unflushed.max(step));
         (self.baseline, self.may_be_borrowed) = (Baseline::default(), false);
+        self.partly_hashed = None;
     }
 
     fn advance<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {

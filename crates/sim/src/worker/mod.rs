@@ -76,6 +76,8 @@ pub struct Worker {
     pub flush: Option<Flush>,
     pub in_loop: Loop,
     resting: bool,
+    /// It has applied a step, and until this time waits for the job to have a hash of all of the result.
+    coverage_deadline: Option<Time>,
     /// Whether it failed, once it has exited.
     pub exit: Option<bool>,
 }
@@ -236,7 +238,16 @@ impl Worker {
             deserted_after: None,
         };
         let in_loop = if world.scenario.first_loop.is_some() { Loop::First } else { Loop::Last };
-        Self { machine: worker::Worker::default(), id, user, in_loop, flush: None, resting: false, exit: None }
+        Self {
+            machine: worker::Worker::default(),
+            id,
+            user,
+            in_loop,
+            flush: None,
+            resting: false,
+            coverage_deadline: None,
+            exit: None,
+        }
     }
 
     pub fn agent(&self) -> Pid {
@@ -264,6 +275,9 @@ impl Worker {
                 if matches!(message, ToWorker::Load { .. }) {
                     self.user.note_load(world);
                 }
+                if matches!(message, ToWorker::ResultCovered(_)) {
+                    world.count("results hashed by all members together");
+                }
                 self.user.is_called_drifted |= matches!(message, ToWorker::Drifted);
                 if let (ToWorker::SnapshotFailed { is_unproved: true }, Some(flush)) = (&message, &mut self.flush) {
                     flush.failed_snapshots += 1;
@@ -287,6 +301,7 @@ impl Worker {
         while !self.user.busy && self.exit.is_none() {
             let polled = match self.machine.attempt() {
                 Some(_) => self.play(world),
+                None if self.coverage_deadline.is_some() => self.await_coverage(world),
                 None if self.resting => self.await_release(world),
                 None if self.flush.is_some() => self.poll_flush(world),
                 None => self.next_step(world),
@@ -473,18 +488,35 @@ impl Worker {
         if polled.is_pending() {
             process.user.step.script.push_front(next);
         } else if machine.attempt().is_none() {
-            if process.world.scenario.borrows {
-                process.borrow_state();
+            let wait = machine.wait_for_coverage().unwrap_or_default();
+            self.coverage_deadline = Some(world.now + wait);
+            if !wait.is_zero() {
+                world.after(wait, Event::Worker(self.user.pid, Input::Poke));
             }
-            let then = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_) | Whim::Leave));
-            if matches!(then, Some(Whim::Leave)) && process.user.leaves_borrowed {
-                process.user.state.0[0] ^= 4;
-            }
-            let is_told_to = process.user.whim.take_if(|whim| matches!(whim, Whim::Flush)).is_some();
-            if then.is_some() || is_told_to || world.finishing.flushes_now() {
-                self.flush = Some(Flush { since: world.now, then, failed_snapshots: 0 });
-            }
+            return self.await_coverage(world);
         }
         Ok(polled)
+    }
+
+    /// The end of the call that has ended a step, and what the loop does right after it.
+    fn await_coverage(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
+        if self.machine.wait_for_coverage().is_some() && Some(world.now) < self.coverage_deadline {
+            return Ok(Poll::Pending);
+        }
+        self.coverage_deadline = None;
+        let process = &mut Simulated::new(self.id, &mut self.user, world);
+        self.machine.hash_uncovered_result(process)?;
+        if process.world.scenario.borrows {
+            process.borrow_state();
+        }
+        let then = process.user.whim.take_if(|whim| matches!(whim, Whim::Aside(_) | Whim::Leave));
+        if matches!(then, Some(Whim::Leave)) && process.user.leaves_borrowed {
+            process.user.state.0[0] ^= 4;
+        }
+        let is_told_to = process.user.whim.take_if(|whim| matches!(whim, Whim::Flush)).is_some();
+        if then.is_some() || is_told_to || world.finishing.flushes_now() {
+            self.flush = Some(Flush { since: world.now, then, failed_snapshots: 0 });
+        }
+        Ok(Poll::Ready(()))
     }
 }

@@ -108,6 +108,11 @@ impl Worker {
         Some(now.saturating_sub(self.heard)).filter(|silence| *silence >= SILENT)
     }
 
+    /// Whether it has the result of this agreed attempt from taking part in it, or is about to.
+    pub fn has_taken_part_in(&self, attempt: AttemptId) -> bool {
+        [self.computed, self.opened].contains(&Some(attempt))
+    }
+
     pub fn heal(&mut self) {
         if !std::mem::replace(&mut self.healing, true) {
             self.checks.handle_drifted();

@@ -46,7 +46,7 @@ impl Host {
         }
         let after = record.last_agreed;
         let is_exempt = |worker: &Worker| {
-            let has_own_result = [worker.computed, worker.opened].contains(&Some(after));
+            let has_own_result = worker.has_taken_part_in(after);
             (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(record.agreed)
         };
         let workers = self.workers.iter().filter(|(_, worker)| is_exempt(worker));
