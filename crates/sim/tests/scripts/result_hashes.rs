@@ -196,10 +196,8 @@ fn members_that_must_load_the_state_again_do_not_stay_in_a_flush_that_waits_for_
     });
 }
 
-/// See journal/bugs/802-flush-waits-for-its-own-snapshot.md. Nothing tells this sound state from one that its loop has changed.
 #[test]
-#[should_panic(expected = "until the only copy is saved")]
-fn known_issue_close_waits_in_vain_with_an_only_copy_that_nothing_can_prove() {
+fn close_saves_the_only_copy_although_the_other_members_were_lost_with_their_hashes() {
     advancing(4).play(|job| {
         let puts = hold_the_log(job);
         job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
@@ -210,13 +208,12 @@ fn known_issue_close_waits_in_vain_with_an_only_copy_that_nothing_can_prove() {
         job.run_for(ms(200));
         lose_the_snapshot(job);
         job.release(puts);
-        job.run_until("its snapshot fails", |job| job.has_logged("gave up the snapshot"));
         job.expect_within(secs(10), "the only copy is saved", |job| job.snapshot() > Some(0));
     });
 }
 
 #[test]
-fn a_flush_ends_and_keeps_the_state_if_nothing_can_prove_the_snapshot_that_it_waits_for() {
+fn a_flush_succeeds_and_keeps_the_state_although_the_other_members_were_lost_with_their_hashes() {
     advancing(4).play(|job| {
         let puts = hold_the_log(job);
         job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
@@ -225,7 +222,29 @@ fn a_flush_ends_and_keeps_the_state_if_nothing_can_prove_the_snapshot_that_it_wa
         job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
         (1..4).for_each(|host| job.kill_host(host));
         let before = loads(job);
-        expect_repair_during_a_flush(job, puts);
-        assert_eq!(loads(job), before);
+        job.run_for(ms(200));
+        lose_the_snapshot(job);
+        job.release(puts);
+        job.expect_within(secs(10), "the store is repaired", |job| job.snapshot() > Some(0));
+        job.run_steps(3);
+        assert_eq!((loads(job), job.count("flushes that failed")), (before, 0));
+    });
+}
+
+#[test]
+fn a_host_tells_a_new_leader_the_hash_that_proves_the_only_copy() {
+    advancing(4).play(|job| {
+        let puts = hold_the_log(job);
+        job.make_leave(0, 0);
+        let hashed = |job: &Script| job.count("results hashed by all members together");
+        let (agreed, before) = (job.ledger().agreed, hashed(job));
+        job.run_until("the next result is hashed", |job| job.applied_on(0)[0] > agreed && hashed(job) >= before + 4);
+        job.kill_coordinator(0);
+        (1..4).for_each(|host| job.kill_host(host));
+        job.start_coordinator(0);
+        job.run_for(ms(200));
+        lose_the_snapshot(job);
+        job.release(puts);
+        job.expect_within(secs(10), "the only copy is saved", |job| job.snapshot() > Some(0));
     });
 }

@@ -355,19 +355,31 @@ fn a_large_state_is_copied_once_at_a_break_and_proved() {
     });
 }
 
+/// One member leaves, and the others are lost with their hashes of the result. Returns whether that step has a snapshot
+/// afterwards, and how many were ordered.
+fn leave_as_the_others_are_lost(job: &mut Script, leave: fn(&mut Script, usize, usize)) -> (bool, usize) {
+    job.run_steps(5);
+    job.run_for(ms(10));
+    let (ordered, agreed) = (watch_orders(job), job.ledger().agreed);
+    job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
+    leave(job, 0, 0);
+    job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
+    (1..4).for_each(|host| job.kill_host(host));
+    job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
+    (job.snapshot() != Some(0), ordered.borrow().len())
+}
+
 #[test]
 fn a_state_that_cannot_be_proved_at_a_break_is_copied_only_once() {
     Setup { hosts: 4, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
-        job.run_steps(5);
-        job.run_for(ms(10));
-        let (ordered, agreed) = (watch_orders(job), job.ledger().agreed);
-        // The others are lost with their hashes of the result, so only half of it has one.
-        job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
-        job.make_leave(0, 0);
-        job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
-        (1..4).for_each(|host| job.kill_host(host));
-        job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
-        assert_eq!((job.snapshot(), ordered.borrow().len()), (Some(0), 1));
+        assert_eq!(leave_as_the_others_are_lost(job, Script::make_leave_with_borrowed_state), (false, 1));
+    });
+}
+
+#[test]
+fn a_break_has_a_snapshot_although_the_other_members_were_lost_with_their_hashes() {
+    Setup { hosts: 4, store: true, state_bytes: LARGE, steady: true, ..Setup::default() }.play(|job| {
+        assert_eq!(leave_as_the_others_are_lost(job, Script::make_leave), (true, 1));
     });
 }
 
