@@ -4,7 +4,7 @@
 
 **A step that a rival has agreed is given up although hosts hold it.** These were the seeds 161039549, 161216475 and 181264987 on `17b4704`. A leader on a second ledger agrees a step, while the first leader writes the
 closing record of `instep store`. The next leader on the first ledger goes on from that record, since it is of a later generation. Its lineage lacks the rival's fence, so the rival's step is on another history.
-The workers that have applied it reload. To keep it, a fence would have to continue two lineages.
+The workers that have applied it reload. To keep it, a fence would have to continue two lineages. The same happens if the store has lost records, so that the first leader's next record lands above the rival's fence.
 
 **A worker that hangs reloads although it has applied nothing that was given up.** These were the seeds 123759360 and 161115717. Its host sends it the next steps while it hangs, and a new leader gives those up.
 The host can't know that they are still unread, and has it load the state. It is no member by then, so nobody waits for it. A host could send nothing to a worker that was removed in the middle of a step,

@@ -324,3 +324,26 @@ fn epochs_skip_past_an_accepted_loss_that_only_the_hosts_promises_tell_of() {
         assert!(job.ledger().next_epoch.0 >= epoch.0 + 200, "{epoch} is used again");
     });
 }
+
+#[test]
+fn workers_on_one_machine_do_not_wait_for_one_that_waits_for_their_snapshot() {
+    let setup = Setup { hosts: 1, workers_per_host: 4, embedded: true, store: true, ..Setup::default() };
+    Setup { mixes_finishes: true, steady: true, ..setup }.play(|job| {
+        job.run_steps(3);
+        let new = job.new_store();
+        job.decide(DecisionKind::Store(Some(new.url())), false);
+        job.run_steps(1);
+        let lookup = job.intercept("the lookup of a step's objects", |request| {
+            matches!(request, Request::Store { request: StoreRequest::FindObjects(_), .. })
+        });
+        job.run_until("the step is agreed", |job| job.ledger().agreed.0 > job.committed());
+        let (step, term) = (job.ledger().agreed.0, job.ledger().term);
+        job.damage_store(|store| store.objects.clear());
+        job.damage_record(job.ledger().commit.lineage.current().sequence);
+        job.run_until("a term begins", |job| job.ledger().term > term && !job.ledger().recovering);
+        assert!(job.ledger().membership.is_empty());
+        job.release(lookup);
+        job.expect_within(secs(10), "the step is committed", |job| job.committed() >= step);
+        job.settle();
+    });
+}

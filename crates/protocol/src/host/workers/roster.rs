@@ -76,8 +76,9 @@ impl Host {
         let waking = self.workers.iter().filter(|(serial, worker)| {
             !crew.contains(serial) && worker.silence(cx.now).is_some_and(|silence| silence < 2 * SILENT)
         });
-        let coming =
-            self.starting + (learners().filter(|(_, worker)| !worker.candidate).count() + waking.count()) as u32;
+        // The commit that a worker waits for may need a snapshot from the others, once those are admitted.
+        let catching_up = learners().filter(|(_, worker)| !worker.candidate && worker.awaited.is_none());
+        let coming = self.starting + (catching_up.count() + waking.count()) as u32;
         self.gathering = (!candidates.is_empty()).then(|| self.gathering.unwrap_or(cx.now));
         let gathering = coming > 0 && self.gathering.is_some_and(|since| cx.since(since) < GATHERING);
         let is_held = self.changed_state_at.is_some_and(|at| cx.since(at) < CHANGED_STATE_HOLD);
