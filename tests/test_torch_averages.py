@@ -94,3 +94,12 @@ def test_an_average_in_the_state_is_not_refused_in_whatever_form_it_is_saved(kee
 @pytest.mark.parametrize("keep", [copying, one_step_behind])
 def test_a_copy_is_not_refused(keep, where):
     train(keep, where)
+
+
+def train_with_a_stock_average():
+    train(stock, "after")
+
+
+def test_a_restart_does_not_hide_the_error(cluster):
+    host = cluster.host(train_with_a_stock_average, restarts=3)
+    assert host.wait() == 3 and "an average of weight" in host.output()

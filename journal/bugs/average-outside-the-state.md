@@ -10,9 +10,9 @@ or on a joiner, the average began again from the untrained weights, and nothing 
 
 **Fix.** When the first loop begins, `torch/_averages.py` lists the process's tensors that have the shape of one chosen parameter. After
 each step it compares up to 128 of their elements. If they have twice moved part of the way straight towards the parameter, and the state
-does not have their values, the worker raises `UsageError`. Refusing every second model would have refused teachers and copies for evaluation.
+does not have their values, the worker raises `UsageError`, and is [not restarted](501-restart-hides-a-usage-error.md). Refusing every second model would have refused teachers and copies for evaluation.
 
 **Test.** `tests/test_torch_averages.py`, whose first test fails without the fix. The case `late` shows what is left, and is expected to fail.
 
 **Cost.** The list of the process's objects is read once, and up to three more times if a watched tensor is freed. The steps
-before the error are committed. They are right, but their part of the average is lost.
+before the error are committed. They are right, but their part of the average is lost. A job's state can't gain a part, so the mended program needs a new job.

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from .._errors import UsageError
+from .._errors import changed_state
 from ._guard import leaves
 from ._optimizers import parameters_of
 from ._training import Training
@@ -74,10 +74,11 @@ class Averages:
                 self._moves += 1
             self._watched.append((weakref.ref(tensor), sample))
         if self._moves >= _MOVES_NEEDED:
-            raise UsageError(
+            raise changed_state(
                 f"the program keeps an average of {self._name} that is not in the state, so it would begin again on "
                 "every worker that joins or is restarted\n"
-                "hint: pass an object that has it in its state_dict in extra_state=, and update it in on_apply="
+                "hint: pass an object that has it in its state_dict in extra_state=, and update it in on_apply=. "
+                "That takes a new job, which may begin with this one's exported weights"
             )
 
     def _search(self, name: str) -> list[torch.Tensor]:
