@@ -33,6 +33,7 @@ class Job:
         self._callbacks = callbacks
         self._outcome: Outcome | None = None
         replica.applied = native.applied()
+        replica.note_joined()
         atexit.register(self._at_exit)
         os.environ[_WORKER_VARIABLE] = native.worker
 
@@ -77,6 +78,7 @@ class Job:
         return self._steps(None if until is None else whole_number("until", until))
 
     def _steps(self, until: int | None) -> Iterator[Step]:
+        self._replica.check_as_joined()
         while True:
             self._outcome = None
             offer = self._native.next_step(until)

@@ -7,8 +7,9 @@ from typing import Any, Protocol
 from . import _native, _state
 from ._classes import Classes
 from ._context import ApplyContext
-from ._errors import StateMismatch, UnsupportedType
+from ._errors import StateMismatch, UnsupportedType, changed_state
 from ._origins import Origins
+from ._samples import samples
 from ._tensors import Array, Layout, adopt_layouts, is_torch_module
 
 
@@ -53,6 +54,8 @@ class Replica:
         self.applied = 0
         self._classes = Classes()
         self.describe_class = self._classes.describe
+        self._as_joined: set[tuple[str, str]] | None = None
+        """A summary of the state as `join` has returned it, until the first loop, load or step."""
 
     def current(self) -> Any:
         return self._state if isinstance(self._state, dict) else self._state.state_dict()
@@ -68,7 +71,26 @@ class Replica:
             self._origins = Origins(state, follows_apply=not hasattr(self._state, "_instep_owners"))
         return self._origins.kept_json
 
+    def note_joined(self) -> None:
+        self._as_joined = self._summary()
+
+    def _summary(self) -> set[tuple[str, str]]:
+        """A program shows such a change in its first run, so later joins are spared reading the whole state twice."""
+        if self.applied and self.has_own_guard:
+            return set()
+        return set(samples(self.current(), is_complete=not self.applied))
+
+    def check_as_joined(self) -> None:
+        """The hashes would take a change before the first step for a drift, and a new load would undo it."""
+        before, self._as_joined = self._as_joined, None
+        if before is not None and (changed := before ^ self._summary()):
+            raise changed_state(
+                f'"{min(changed)[0]}" in the state was changed after join(), where the job would undo that\n'
+                "hint: load or initialize the state before join(), and change it later only in `apply`"
+            )
+
     def apply(self, update: Update) -> None:
+        self._as_joined = None
         self.applied = update.step - 1
         with self._context.entered(), self._origins.watching(self.current):
             self._apply(update)
@@ -79,6 +101,7 @@ class Replica:
             tree = json.loads(meta)
         except ValueError:
             raise StateMismatch("the job's state was not saved by a Python worker") from None
+        self._as_joined = None
         in_place = isinstance(self._state, dict)
         by_name = dict(zip(names, arrays, strict=True))
         with self._context.entered():

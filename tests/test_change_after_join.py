@@ -1,0 +1,42 @@
+"""A program that loads its weights after `join` gets an error, and doesn't train on without them."""
+
+import numpy as np
+import pytest
+
+import instep
+from harness import log
+
+
+def train(change, until=2):
+    state = {"w": np.zeros((100, 100)), "rate": 1.0}
+    with instep.join(state, lambda _: None, batch=1) as job:
+        if change == "rate":
+            state["rate"] = 0.5
+        elif change == "one element":
+            state["w"][0, 1] = 1
+        elif change is not None:
+            state["w"] += 1
+        if change == "borrowed":
+            state["w"] = state["w"] - 1
+        for step in job.steps(until):
+            step.commit()
+    log("ended")
+
+
+@pytest.mark.parametrize("change", ["w", "rate", "one element"])
+def test_a_change_between_join_and_the_first_step_is_an_error(cluster, change):
+    host = cluster.host(train, 2, {"change": change}, restarts=3)
+    assert host.wait() == 3 and "in the state was changed after join()" in host.output()
+    assert not cluster.events("ended")
+
+
+@pytest.mark.parametrize(
+    "change", ["w", pytest.param("one element", marks=pytest.mark.xfail(reason="a later join compares only samples"))]
+)
+def test_such_a_change_is_an_error_in_a_resumed_job_too(cluster, change):
+    cluster.finish(cluster.host(train, args={"change": None}, dir=cluster.dir / "job"))
+    assert cluster.host(train, args={"change": change, "until": 4}, dir=cluster.dir / "job").wait() == 3
+
+
+def test_the_state_may_be_borrowed_there(cluster):
+    cluster.finish(cluster.host(train, 2, {"change": "borrowed"}))
