@@ -20,7 +20,7 @@ DOWNLOAD_BEGINS_AGAIN = [
 # An error in place of an answer counts as a sign that the piece is lost.
 ERROR_SHOWS_LOSS = [Edit("protocol/src/transfer/failure.rs", "&& self.error.is_none() ", "")]
 # One slow request is enough for `status` to advise accepting a loss.
-HASTY_ADVICE = [Edit(MOVING, "any(moves_bytes) => writes(cx),", "any(moves_bytes) => IF_STORE_IS_GONE.into(),")]
+HASTY_ADVICE = [Edit(MOVING, "(cx) => writes(cx),", "(cx) => IF_STORE_IS_GONE.into(),")]
 # A store that answers slowly counts as one that doesn't answer.
 SLOW_IS_SILENT = [Edit(STORE_CALLS, "(call.heard) > self.usual.patience()", "(call.since) > SLOW")]
 # SlowDown is answered with another request at once.
