@@ -16,7 +16,7 @@ fn host(disk: u32) -> HostInfo {
     HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() }
 }
 
-/// The ledger has step 1 as agreed by host 1. Only host 2 has answered, which doesn't hold it.
+/// The ledger has step 1 as agreed by host 1. Only host 2 has answered, which doesn't hold it, and has the committed state.
 fn recovery(is_trusted: bool) -> (Context, Recovery) {
     let mut cx = Coordinator::new(Config::default()).cx;
     let job = JobId(1);
@@ -38,7 +38,7 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
     let mut recovery = Recovery::begin(&mut cx, None, is_trusted);
     let ballot = recovery.ballot;
     let answer = Inventory { promised: ballot, asked: ballot, promise: Promise::Synced, ..Inventory::default() };
-    recovery.handle_inventory(&mut cx, host(2).id, answer);
+    recovery.handle_inventory(&mut cx, host(2).id, Inventory { applied: Some(Step(0)), ..answer });
     (cx, recovery)
 }
 
