@@ -470,12 +470,11 @@ impl Durability {
 }
 
 /// Whether absent workers that have applied agreed steps may have the only copy of the committed ones. They would drop it if
-/// those steps were given up. Nothing is gained by that until a worker that is here has the committed state.
+/// those steps were given up. Only a worker that is here and has the committed state shows that what is saved can be read, and
+/// nothing is gained by giving steps up before there is one.
 fn may_be_last_copy(cx: &Context) -> bool {
-    let commit = &cx.record.commit;
-    (commit.releases_before().is_none() || !cx.store_health.damaged.is_empty())
-        && cx.record.pending.iter().any(|step| step.finishes.advance)
-        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(commit.step))
+    cx.record.pending.iter().any(|step| step.finishes.advance)
+        && cx.fleet.heard(cx.now).all(|peer| peer.beat.applied < Some(cx.record.commit.step))
 }
 
 #[cfg(test)]

@@ -73,13 +73,12 @@ impl Recovery {
         steps
     }
 
-    /// Until a change of the store or a loss is followed by a snapshot, only workers may have the state. Those that have
-    /// applied agreed steps would drop it if the term began without those steps.
+    /// What is saved may be gone without anybody knowing, until a worker that is here has the committed state. Absent workers
+    /// that have applied agreed steps would drop their copy of it if the term began without those steps.
     fn may_absent_workers_have_last_copy(&self, cx: &Context, known: &Record, commit: &CommitRecord) -> bool {
         let members = known.membership.crews.iter().map(|crew| crew.host.id.disk);
         let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
-        commit.releases_before().is_none()
-            && self.answers.values().all(|answer| answer.applied < Some(commit.step))
+        self.answers.values().all(|answer| answer.applied < Some(commit.step))
             && !members.chain(other_holders(&cx.record, Some(known), commit)).all(is_back)
     }
 

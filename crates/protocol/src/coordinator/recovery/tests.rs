@@ -51,6 +51,14 @@ fn a_coordinator_that_has_just_started_waits_for_hosts_to_dial_it_again() {
     assert_eq!(recovery.advance(&mut cx).unwrap().agreed, Step(0));
 }
 
+#[test]
+fn it_keeps_applied_steps_while_no_worker_that_is_here_has_the_committed_state() {
+    let (mut cx, mut recovery) = recovery(false);
+    recovery.answers.values_mut().for_each(|answer| answer.applied = None);
+    cx.now = ms(4_000);
+    assert_eq!(recovery.advance(&mut cx).unwrap().agreed, Step(1));
+}
+
 /// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
 #[test]
 #[should_panic(expected = "both go on from the same epoch")]
