@@ -265,15 +265,19 @@ impl StoreCalls {
     /// outage is not enough. Nor is any failure while objects are still being copied out of it, which may fill the line.
     pub fn is_lost(&self, now: Time, url: &str) -> bool {
         let is_copy = |call: &&Call| matches!(&call.request, StoreRequest::CopyObject { from, .. } if from == url);
-        // Writes to a full store may have failed for long. That says nothing about reads that have only begun to fail.
-        let is_undecided = |call: &Call| {
+        self.calls.values().any(|call| call.url == url && call.is_hopeless(now))
+            && !self.has_read_begun_to_fail(now, url)
+            && self.calls.values().filter(is_copy).all(|copy| copy.is_hopeless_copy(now))
+    }
+
+    /// Whether a read has failed, but not for long. Writes to a full store may have failed for much longer, which says
+    /// nothing about it.
+    pub fn has_read_begun_to_fail(&self, now: Time, url: &str) -> bool {
+        self.calls.values().filter(|call| call.url == url).any(|call| {
             matches!(call.request, StoreRequest::ListObjects | StoreRequest::ListRecords | StoreRequest::GetRecord(_))
                 && call.failure.is_some()
                 && !call.is_hopeless(now)
-        };
-        self.calls.values().any(|call| call.url == url && call.is_hopeless(now))
-            && !self.calls.values().any(|call| call.url == url && is_undecided(call))
-            && self.calls.values().filter(is_copy).all(|copy| copy.is_hopeless_copy(now))
+        })
     }
 
     /// Whether the store is there and answers reads and listings, as one that is full or read-only does.

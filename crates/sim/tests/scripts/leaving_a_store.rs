@@ -106,9 +106,8 @@ fn so_they_do_when_the_store_has_only_lost_its_objects() {
     });
 }
 
-/// An open bug: a starting leader doesn't know that the store has lost objects, so it gives the agreed steps up.
+/// A starting leader doesn't know that the store has lost objects.
 #[test]
-#[should_panic(expected = "If it is gone, run `instep recover`")]
 fn so_they_do_when_the_leader_restarts_as_well() {
     two_members_and_a_newcomer().play(|job| {
         let pauses = lose_objects_and_pause_members(job, true);
@@ -267,9 +266,29 @@ fn a_full_store_that_is_away_for_some_seconds_is_not_given_up_for_an_empty_one()
     });
 }
 
-/// An open bug: the leader gives the agreed steps up during the outage, before it can know what the store has lost.
 #[test]
-#[should_panic(expected = "If it is gone, run `instep recover`")]
+fn nor_is_it_by_a_leader_that_is_still_starting() {
+    with_a_store().play(|job| {
+        job.run_steps(5);
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(3));
+        let empty = job.new_store();
+        job.limit_store(0, false);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(30));
+        let outage = job.stop_store();
+        job.run_for(secs(4));
+        job.begin_decision(DecisionKind::Store(Some(empty.url())), true);
+        job.run_for(secs(2));
+        job.end(outage);
+        let answer = job.await_decision();
+        assert!(job.ledger().commit.step.0 >= 5, "{answer:?}");
+    });
+}
+
+/// During the outage, the leader can't know what the store has lost.
+#[test]
 fn paused_members_keep_the_only_state_when_the_store_comes_back_without_its_objects() {
     Setup { timings: 2, ..two_members_and_a_newcomer() }.play(|job| {
         job.run_steps(3);

@@ -18,7 +18,10 @@ impl Recovery {
         let own_scan = self.scan.as_ref().filter(|scan| Some(&scan.url) == cx.config.store.as_ref());
         let is_empty = own_scan.and_then(|scan| scan.result()).is_some_and(|listing| listing.record.is_none());
         let is_lost = self.scan.as_ref().is_some_and(|scan| cx.store_calls.is_lost(cx.now, &scan.url));
-        let is_failing = is_lost || self.fence_failures.as_ref().is_some_and(|it| *it.end() >= *it.start() + STALL);
+        let refuses_fences = self.fence_failures.as_ref().is_some_and(|it| *it.end() >= *it.start() + STALL);
+        let may_return =
+            self.scan.as_ref().is_some_and(|scan| cx.store_calls.has_read_begun_to_fail(cx.now, &scan.url));
+        let is_failing = is_lost || (refuses_fences && !may_return);
         // A store that the job is just moving to rightly has no record yet.
         if let Some(Decision { kind: DecisionKind::Store(url), .. }) = cx.decisions.current()
             && self.is_moving_to(cx, url.as_deref())
