@@ -1,7 +1,6 @@
 # 104, 105, 311, 708: Snapshots that nobody needed filled the disk for good
 
-**Status:** partly fixed. It is fixed except while the job has no snapshot since an accepted loss or a change of store. Slices are then still kept, since an
-operator's next decision may rest on them. The script `so_is_the_first_snapshot_after_an_accepted_loss` shows that, as an expected failure.
+**Status:** fixed.
 
 **How it showed.** A job on a disk with the documented room stopped for ever after a kill (105) or a notice (311) in the middle of a snapshot.
 Each such death added to the disk (708). With a small state it needed no fault at all (104).
@@ -14,10 +13,13 @@ answers with those that no record will ever name, and the host deletes them and 
 itself, since a record that names one may be on its way. The leader answers only once its fence is committed. Snapshots before the
 recorded one, which learners and exports may hold, are left to the trim.
 
+Until an accepted loss or a change of store is followed by a snapshot, an operator's next decision may rest on any snapshot from before, so those stay. At first
+all did, and each failed try added to the disk. A snapshot's id now shows its generation, so those that were begun since the decision are deleted as usual.
+
 **Test.** `abandoned_snapshots.rs` among the simulator's scripts, and `full_disk::snapshots_that_were_replaced_take_no_room_from_the_next` in
 `crates/storage`, which fail without the fix. Unit tests cover what must be kept. Scenarios 104, 105, 311 and 708 pass.
 
-**Cost.** A field in the heartbeat, and a new message. A snapshot begins a new file, which is usually one that was let go.
+**Cost.** A field in the heartbeat, and a new message. Twelve bits of a snapshot's id are no longer random. A snapshot begins a new file, which is usually one that was let go.
 
 **Review.** An independent review read the fix, looking for a snapshot that is deleted although a record in flight, a reserve, a learner or a later leader needs it, and found none.
 It did find that `test_a_disk_of_another_job_is_turned_away_and_left_as_it_is` now failed at times. A short job leaves an empty file of slices behind, and a

@@ -13,7 +13,7 @@ use crate::local::Finish;
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
 };
-use crate::{AttemptId, Epoch, Step};
+use crate::{AttemptId, Epoch, Generation, Step};
 
 const PAGE: u64 = 4096;
 /// Segments and snapshots are placed in at most this many parts, which keeps commit records small at any model size.
@@ -21,6 +21,8 @@ pub const MOST_PARTS: u32 = 128;
 /// The limits of one step. Both are far beyond what a worker's arena can hold.
 const MOST_STEP_BYTES: u64 = 1 << 40;
 const MOST_STEP_SHARDS: u64 = 1 << 20;
+/// The lower bits of a snapshot's id are random, and the others are those of its generation.
+const RANDOM_ID_BITS: u32 = 52;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
@@ -236,6 +238,16 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// The id of a new snapshot. It shows the generation, since a disk knows no more of a snapshot than its id and step.
+    pub fn new_id(generation: Generation, random: u64) -> u64 {
+        (u64::from(generation.0) << RANDOM_ID_BITS) | (random & ((1 << RANDOM_ID_BITS) - 1))
+    }
+
+    /// Whether the snapshot with this id was begun in that generation.
+    pub fn is_id_of(generation: Generation, id: u64) -> bool {
+        Self::new_id(generation, id) == id
+    }
+
     pub fn slice_key(step: Step, id: u64, index: u32) -> PieceKey {
         PieceKey { step, kind: PieceKind::Slice, origin: id, index }
     }

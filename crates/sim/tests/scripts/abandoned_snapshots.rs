@@ -44,9 +44,7 @@ fn a_snapshot_that_a_blackout_has_cut_short_is_deleted_before_the_next_is_writte
     }
 }
 
-/// An open bug: until a loss has been followed by a snapshot, no slice is deleted, so a tight disk can still fill.
 #[test]
-#[should_panic(expected = "a later snapshot has had to fit beside them")]
 fn so_is_the_first_snapshot_after_an_accepted_loss() {
     Setup { hosts: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
         job.run_steps(5);

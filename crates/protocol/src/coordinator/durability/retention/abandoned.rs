@@ -5,6 +5,7 @@
 //! that no record ever will. The host can't tell by itself, since a record may be on its way.
 
 use crate::coordinator::Context;
+use crate::saved::Manifest;
 use crate::{Generation, HostId};
 
 /// The ids of the snapshots that this host may delete. `wanted` has those that are being saved, or are in a record in flight.
@@ -12,15 +13,17 @@ pub fn abandoned_snapshots(cx: &Context, host: HostId, wanted: &[u64]) -> Vec<u6
     let commit = &cx.record.commit;
     // Until this term's fence is committed, a successor may go on from a record that this leader hasn't seen.
     let is_fenced = cx.committed.id.term == commit.id.term && cx.committed.job == commit.job;
-    // After a loss or a change of store, an operator's next decision may rest on any older snapshot.
-    let is_founding = commit.snapshot.is_none() && commit.id.generation == Generation(1);
-    if !is_fenced || !(is_founding || cx.committed.releases_before().is_some()) {
+    if !is_fenced {
         return Vec::new();
     }
+    // Until a loss or a change of store is followed by a snapshot, an operator's next decision may rest on any from before.
+    let is_founding = commit.snapshot.is_none() && commit.id.generation == Generation(1);
+    let keeps_older = !is_founding && cx.committed.releases_before().is_none();
     let is_kept = |id: u64| {
         let mut named = commit.snapshot.iter().chain(&cx.committed.snapshot).chain(cx.holds.replaced());
         let is_reserve = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == id);
-        wanted.contains(&id) || is_reserve || named.any(|snapshot| snapshot.id == id)
+        let is_fallback = keeps_older && !Manifest::is_id_of(commit.id.generation, id);
+        wanted.contains(&id) || is_reserve || is_fallback || named.any(|snapshot| snapshot.id == id)
     };
     let listed = cx.fleet.get(host).into_iter().flat_map(|peer| &peer.beat.unrecorded_snapshots);
     listed.copied().filter(|id| !is_kept(*id)).collect()
@@ -35,7 +38,6 @@ mod tests {
     use crate::coordinator::{Config, Coordinator};
     use crate::membership::HostInfo;
     use crate::message::Hello;
-    use crate::saved::Manifest;
     use crate::{JobId, Term};
 
     fn record(term: u64, generation: u32, snapshot: Option<u64>) -> Arc<CommitRecord> {

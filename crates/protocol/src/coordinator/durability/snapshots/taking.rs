@@ -93,8 +93,9 @@ impl Taking {
     /// Sends the orders. With `hold`, the user's loop waits until the slices are copied.
     pub fn begin(cx: &mut Context, sources: Sources, state_bytes: u64, hold: bool) -> Self {
         let Sources { step, copiers, hashers, comparison } = sources;
-        let (id, required) = (cx.random(), cx.sink());
-        let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), id);
+        let (random, required) = (cx.random(), cx.sink());
+        let id = Manifest::new_id(cx.record.commit.id.generation, random);
+        let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
         let slice_bytes = (state_bytes / ring.len() as u64).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
         let count = state_bytes.div_ceil(slice_bytes).clamp(1, MOST_SLICES) as u32;
         // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
