@@ -25,3 +25,27 @@ def test_the_last_host_is_killed_while_it_waits_for_a_second_and_no_step_is_lost
     assert cluster.status()["committed"] >= confirmed
     step_on(cluster, members=2)
     stop_and_check(cluster, last, new)
+
+
+def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_the_wave(cluster):
+    coordinator = cluster.coordinator(copies=2)
+    last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
+    step_on(cluster, members=5)
+    first = newest_receipt(cluster)
+    cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
+
+    # Steps end a moment before the coordinator does, so that the last host has heard of every commit.
+    for host in others:
+        host.pause()
+    cluster.status()
+    kill(coordinator, *others)
+    coordinator.start()
+    wait_until(lambda: "host has saved a snapshot" in coordinator.output(), "the last host's snapshot")
+    confirmed = newest_receipt(cluster)
+    kill(last)
+    last.start()
+    new = cluster.host(train, 1, ARGS)
+    cluster.operate("recover", "--accept-data-loss")
+    assert cluster.status()["committed"] >= confirmed
+    step_on(cluster, members=2)
+    stop_and_check(cluster, last, new)

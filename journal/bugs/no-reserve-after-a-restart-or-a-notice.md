@@ -1,6 +1,6 @@
-# The last host saves no reserve after a restart of the leader, or if it is a spare with a notice
+# The last host saved no reserve after a restart of the leader, or if it was a spare with a notice
 
-**Status:** open. No fix has been tried.
+**Status:** partly fixed. The job is no longer lost, but its newest step can be, and a fix for that is left to try.
 
 **How it showed.** In the simulator, during an independent review of [the reserve](no-reserve-in-four-cases.md). In a job without a store, all hosts but one were lost with their disks.
 
@@ -9,7 +9,19 @@
 
 In both cases `instep recover` gave up every committed step.
 
-**Cause.** A leader that is still recovering orders no snapshot, and it waits for the absent hosts. A spare's worker leaves without waiting for anything to be saved.
+**Cause.** A leader that is still recovering orders no snapshot, and it waits for the absent hosts. A spare's worker left without waiting for anything to be saved.
+
+**Fix.** A leader that has been starting for 3.5 s, and whose hosts' disks lack a piece, asks one host for a reserve (`coordinator/recovery/reserve.rs`). The host saves and proves it by itself, so that handovers
+don't interrupt it (`host/own_reserve.rs`), and whichever coordinator leads then puts it in the ledger. A worker that waits in the middle of a step may have the state borrowed, so it is refused that step first.
+
+A spare whose disk lacks a piece stays after its notice until a later step shows that the members are alive, or its state is saved (`host/workers/last_copy.rs`). The leader orders a snapshot from such
+workers if the members are gone.
 
 **Test.** `the_last_host_saves_a_reserve_although_the_leader_restarts_with_the_wave` and `a_spare_that_is_left_alone_saves_a_reserve_before_it_obeys_its_own_notice` in
-`crates/sim/tests/scripts/reserve.rs`, which are expected to fail.
+`crates/sim/tests/scripts/reserve.rs`, which fail without the fix. The scripts after them vary the moment and the loop. `tests/test_lone_host.py` restarts a real coordinator.
+
+**Cost.** A message, and a field in a host's answer. Without a store, a spare leaves two steps after its notice. If no step runs, that takes 6 s or six steps' time, and as long as a snapshot is being written.
+
+**What is left.** The reserve is of the step that the worker has. If the others were told of one more commit just as they died, `instep recover` gives that step up.
+`the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of` shows that, as an expected failure. The host usually has that step's results in memory, and could write them to its disk beside the reserve.
+That has not been tried.

@@ -11,7 +11,7 @@ use twox_hash::XxHash3_64;
 
 use crate::cursor::Cursor;
 use crate::lineage::{Ballot, Fence, Lineage, Shared};
-use crate::piece::{Location, Owner};
+use crate::piece::{Location, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
 use crate::{AttemptId, DiskId, Epoch, Generation, JobId, Step, Term, encode};
 
@@ -197,6 +197,13 @@ impl CommitRecord {
         let log = self.log_since_snapshot().flat_map(|segment| segment.locations());
         let slices = self.snapshot.iter().flat_map(|snapshot| snapshot.locations());
         slices.chain(log.filter(move |location| location.key.step > covered))
+    }
+
+    /// The hosts of each part of those pieces.
+    pub fn needed_replicas(&self) -> impl Iterator<Item = &Replicas> {
+        // A part without shards has no replica hosts.
+        let log = self.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
+        self.snapshot.iter().flat_map(|snapshot| &snapshot.replicas).chain(log)
     }
 
     pub fn position(&self) -> Position {

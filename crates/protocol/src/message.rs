@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Duty, Hashes};
-use crate::commit::{CommitRecord, RecordId};
+use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::cursor::{Cursor, Pace};
 use crate::demand::Demand;
 use crate::lineage::Ballot;
@@ -20,6 +20,7 @@ use crate::mismatch::Conduct;
 use crate::piece::{ObjectName, Owner, PieceKey, PieceKind};
 use crate::plan::{Plan, StepProfile};
 use crate::record::{Entry, Record};
+use crate::reserve::Reserve;
 use crate::saved::{Extent, Finishes, Segment};
 use crate::tensor::{Key, Signature};
 use crate::transfer::{Failure, FetchFailure, Moved, Progress as TransferProgress};
@@ -449,6 +450,18 @@ pub struct Inventory {
     pub has_workers: bool,
     /// As in [`Roster`].
     pub is_resuming: bool,
+    pub reserve: ReserveStatus,
+}
+
+/// Whether a host can save a [`Reserve`] for a starting leader, and how far it has got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ReserveStatus {
+    #[default]
+    Unable,
+    /// It could save the state after this step.
+    Able(Step),
+    Saving,
+    Saved(Reserve),
 }
 
 /// How far a host has got with writing its promise.
@@ -666,6 +679,10 @@ pub enum ToHost {
     SkipSnapshot(Step),
     /// The newest committed record, while the one after it waits for a second host.
     LastCommitted(Arc<CommitRecord>),
+    /// A starting leader asks the host to save a [`Reserve`], as the snapshot with this id.
+    SaveReserve(u64),
+    /// The members' hash of the newest result, which is not saved. They are gone, so learners are compared with it.
+    ResultHash(ResultHash),
     /// From a starting leader that waits for the hosts of a finished job, to a host that has missed that end.
     Finished(LastStep),
     /// The job has ended, and no host has left with its state. Repeated twice a second.

@@ -35,13 +35,16 @@ impl Reserve {
     ///
     /// | the snapshot's step is | the record then |
     /// | --- | --- |
-    /// | in the log of `chosen` | has the rest of that log |
+    /// | in the log of `chosen`, or that of its snapshot | has the rest of that log |
     /// | later, and follows from the last step of `chosen` | ends at that step. The steps between never get receipts |
     pub fn in_place_of(&self, chosen: &CommitRecord) -> Option<CommitRecord> {
         let Manifest { owner, step, attempt, state_hash, .. } = *self.snapshot;
         let is_ours = (owner.job, owner.generation) == (chosen.job, chosen.id.generation) && chosen.snapshot.is_some();
         let is_on_history = match chosen.logged(step) {
             Some(logged) => logged.attempt == attempt,
+            None if let Some(last) = chosen.snapshot.as_ref().filter(|last| last.step == step) => {
+                last.attempt == attempt
+            }
             None => step > chosen.step && self.earlier.contains(&chosen.position().attempt),
         };
         if !is_ours || !is_on_history {

@@ -1,7 +1,7 @@
 //! Descriptions of what is saved: steps, the segments of the log that hold them, and snapshots.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use serde::de::Error;
@@ -13,6 +13,7 @@ use crate::local::Finish;
 use crate::piece::{
     Buffer, Location, ObjectName, Owner, PIECE_HEADER_BYTES, PieceKey, PieceKind, Replicas, SHARD_BYTES,
 };
+use crate::record::Record;
 use crate::{AttemptId, Epoch, Generation, Step};
 
 const PAGE: u64 = 4096;
@@ -21,6 +22,9 @@ pub const MOST_PARTS: u32 = 128;
 /// The limits of one step. Both are far beyond what a worker's arena can hold.
 const MOST_STEP_BYTES: u64 = 1 << 40;
 const MOST_STEP_SHARDS: u64 = 1 << 20;
+const SLICE_BYTES: RangeInclusive<u64> = (512 << 10)..=(16 << 20);
+/// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
+const MOST_SLICES: u64 = 4096;
 /// The lower bits of a snapshot's id are random, and the others are those of its generation.
 const RANDOM_ID_BITS: u32 = 52;
 
@@ -238,6 +242,19 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// What is known of a snapshot of `step` before its slices are copied.
+    pub fn begin(record: &Record, id: u64, step: Step) -> Self {
+        let (attempt, cursor) = match (record.step(step), &record.commit.snapshot) {
+            (Some(earlier), _) if step < record.agreed => (earlier.attempt, earlier.cursor.clone()),
+            // The log no longer has the step of the present snapshot.
+            (None, Some(present)) if step < record.agreed && present.step == step => {
+                (present.attempt, present.cursor.clone())
+            }
+            _ => (record.last_agreed, record.cursor.clone()),
+        };
+        Self { owner: record.commit.owner(), id, step, attempt, cursor, pace: record.pace, ..Self::default() }
+    }
+
     /// The id of a new snapshot. It shows the generation, since a disk knows no more of a snapshot than its id and step.
     pub fn new_id(generation: Generation, random: u64) -> u64 {
         (u64::from(generation.0) << RANDOM_ID_BITS) | (random & ((1 << RANDOM_ID_BITS) - 1))
@@ -273,6 +290,12 @@ impl Manifest {
             offset: 0,
         })
     }
+}
+
+/// How many slices a state is cut in, if this many hosts save it.
+pub fn slice_count(state_bytes: u64, hosts: u64) -> u32 {
+    let slice_bytes = (state_bytes / hosts).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
+    state_bytes.div_ceil(slice_bytes).clamp(1, MOST_SLICES) as u32
 }
 
 /// The bytes of slice `index`, of a state that is cut in `count` slices. Each consists of whole blocks of the audit.

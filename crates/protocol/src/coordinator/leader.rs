@@ -240,6 +240,9 @@ impl Leader {
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
+            if !Self::has_state(cx) {
+                self.result_hashes.announce(cx);
+            }
             // Repairs usually wait for a commit, so that workers copy while they compute. A finished job needs none,
             // unless members have begun another loop.
             let no_commit_soon = !cx.record.can_step()
@@ -255,6 +258,8 @@ impl Leader {
                 self.snapshots.order_repair(cx, Protection::of(cx));
             } else if !cx.record.can_step() && awaits_last_snapshot(cx) {
                 self.snapshots.order_final(cx);
+            } else if cx.fleet.awake(cx.now).any(|(_, roster)| !roster.flushing.is_empty()) {
+                self.snapshots.order_from_spares(cx);
             }
             let members = cx.record.membership.len();
             let is_awaited = (members > 0 && self.census.resting == members) || awaits_last_snapshot(cx);
@@ -530,6 +535,9 @@ impl Leader {
 
     /// Our entry is in the ledger and in the record.
     pub fn enact(&mut self, cx: &mut Context, entry: Entry) {
+        if cx.record.veteran_count() == 0 {
+            self.result_hashes.announce(cx);
+        }
         if let Some(proposal) = entry.body.proposal() {
             let (epoch, members) = (cx.record.epoch(), cx.record.membership.len());
             cx.note(format!(

@@ -49,7 +49,7 @@ use self::recovery::{Recovery, Start};
 use crate::clock::{AwakeClock, ms};
 use crate::commit::RecordId;
 use crate::message::{Answer, Command, Hello, ToHost, ToLeader};
-use crate::record::{Entry, Item, Record};
+use crate::record::{Body, Entry, Item, Record};
 use crate::transfer::FailureKind;
 use crate::{HostId, Time};
 
@@ -343,6 +343,10 @@ impl Coordinator {
                 self.cx.has_seen_stop |= self.cx.record.stopped;
                 leader.enact(&mut self.cx, entry);
             }
+            Role::Recovering(_) if let Body::Reserve(reserve) = &entry.body => self.cx.note(format!(
+                "a host has saved a snapshot of step {}, from which `instep recover` can go on if the workers die",
+                reserve.snapshot.step
+            )),
             Role::Standby(_) | Role::Recovering(_) => {}
         }
     }

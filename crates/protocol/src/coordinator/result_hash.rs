@@ -45,6 +45,8 @@ pub struct ResultHashes {
     confirmed: Option<u64>,
     /// Two differ, and the ledger has yet to say so.
     is_dispute_due: bool,
+    /// The hosts have been sent the confirmed hash.
+    is_announced: bool,
 }
 
 impl ResultHashes {
@@ -153,6 +155,16 @@ impl ResultHashes {
         }
         self.add_up(cx);
         self.confirmed
+    }
+
+    /// Sends the hash to the hosts, once no member with the state is left. A spare that nothing can check would drop its state,
+    /// which may be the only copy, and no commit record may be possible that would save the hash.
+    pub fn announce(&mut self, cx: &mut Context) {
+        let is_due = !self.is_announced && self.is_wanted(&cx.record) && cx.record.dispute == Dispute::None;
+        if let Some(hash) = self.confirmed.filter(|_| is_due) {
+            self.is_announced = true;
+            cx.send_to_all(ToHost::ResultHash(ResultHash { attempt: self.attempt, hash }));
+        }
     }
 
     /// The sum of the reports, even if some block has only one. It can prove a snapshot, but not that anybody has drifted.

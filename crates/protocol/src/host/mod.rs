@@ -15,6 +15,7 @@ mod disk;
 mod disk_snapshots;
 mod failed_replays;
 mod missed_end;
+mod own_reserve;
 mod refusals;
 mod result_hashes;
 mod saving;
@@ -35,6 +36,7 @@ pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
 use self::copying::Copying;
+use self::own_reserve::OwnReserve;
 use self::result_hashes::ResultHashes;
 use self::saving::Saving;
 use self::supply::Supply;
@@ -93,6 +95,7 @@ pub struct Host {
     supply: Supply,
     result_hashes: ResultHashes,
     saving: Option<Saving>,
+    own_reserve: OwnReserve,
     copying: Copying,
     write_failures: WriteFailures,
     witness: Witness,
@@ -141,6 +144,7 @@ impl Host {
             supply: Supply::default(),
             result_hashes: ResultHashes::default(),
             saving: None,
+            own_reserve: OwnReserve::None,
             copying: Copying::default(),
             write_failures: WriteFailures::default(),
             witness: Witness::new(disk),
@@ -204,6 +208,7 @@ impl Host {
                 self.last_holdup = self.cx.now;
                 self.pass_on(&ToWorker::Holdup(holdup), |_| true);
             }
+            ToHost::SaveReserve(id) => self.begin_reserve(id),
             ToHost::Finished(last) => self.cx.reported_finish = (!self.has_live_leader()).then_some(last),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
@@ -270,6 +275,7 @@ impl Host {
                 let known = keys.iter().filter_map(|key| self.catalogue.get(*key));
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
+            ToHost::ResultHash(result) => self.check_learners(result),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Progress => {
                 self.workers.values_mut().for_each(Worker::keep_waiting);
@@ -364,6 +370,7 @@ impl Host {
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_workers: self.starting > 0 || self.workers.values().any(|worker| !worker.given_up),
             is_resuming: self.workers.values().any(Worker::is_resuming),
+            reserve: self.reserve_status(),
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));
@@ -389,6 +396,7 @@ impl Host {
         if let Some(saving) = self.saving.take_if(|saving| saving.is_orphaned(&self.cx)) {
             saving.end(&mut self.cx);
         }
+        self.own_reserve = OwnReserve::None;
         if !shared.includes(self.cx.committed.state()) {
             self.cx.committed = Arc::default();
         }
@@ -586,6 +594,7 @@ impl Host {
             attempt.report(&mut self.cx);
         }
         self.tend_workers();
+        self.advance_reserve();
         if self.cx.since(self.last_heartbeat) + self.tick_every() / 2 >= self.cx.cadence().heartbeat {
             self.send_heartbeat();
         }

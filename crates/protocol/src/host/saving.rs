@@ -26,6 +26,10 @@ pub struct Saving {
     started: BTreeSet<u32>,
     /// All that the leader has been told, to be repeated after a lost link.
     reports: Vec<SnapshotReport>,
+    /// The slices whose writes to the disk have not ended, if those count.
+    writing: BTreeSet<u32>,
+    /// No leader has ordered it. See [`super::own_reserve`].
+    pub is_own: bool,
 }
 
 impl Saving {
@@ -81,6 +85,8 @@ impl Saving {
             copied: BTreeMap::new(),
             started: BTreeSet::new(),
             reports: Vec::new(),
+            writing: BTreeSet::new(),
+            is_own: false,
         };
         chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::Chore(chore)));
         refusals.into_iter().for_each(|report| saving.report(cx, report));
@@ -91,9 +97,40 @@ impl Saving {
         self.order.snapshot == snapshot
     }
 
-    /// Whether it was ordered by a leader that has since been replaced.
+    /// Whether a worker has yet to hash or copy, or the disk to take a slice.
+    pub fn is_under_way(&self) -> bool {
+        !(self.hashing.is_empty() && self.copying.is_empty() && self.writing.is_empty())
+    }
+
+    /// A worker's hash of the whole state, which its loop can't have had borrowed.
+    pub fn whole_hash(&self) -> Option<u64> {
+        self.reports.iter().find_map(|report| match report {
+            SnapshotReport::Hashed { hashes, may_be_borrowed: false, .. } => hashes.as_ref()?.whole(),
+            _ => None,
+        })
+    }
+
+    /// The manifest, if one worker has copied every slice and this host's disk has taken them all.
+    pub fn completed(&self, cx: &Context, begun: &Manifest) -> Option<Manifest> {
+        let is_saved = |report: &&SnapshotReport| matches!(report, SnapshotReport::Written { error: None, .. });
+        let count = self.order.count as usize;
+        let copied = self.reports.iter().find_map(|report| match report {
+            SnapshotReport::Copied(copied) if copied.slices.len() == count => Some(copied),
+            _ => None,
+        })?;
+        (self.reports.iter().filter(is_saved).count() == count).then(|| Manifest {
+            model: copied.model,
+            bytes: copied.state_bytes,
+            state_hash: copied.slices.iter().map(|slice| slice.blocks).fold(0, u64::wrapping_add),
+            hashes: copied.slices.iter().map(|slice| slice.checksum).collect(),
+            replicas: vec![[cx.id()].into_iter().collect()],
+            ..begun.clone()
+        })
+    }
+
+    /// Whether it was begun without a leader, or was ordered by one that has since been replaced.
     pub fn is_orphaned(&self, cx: &Context) -> bool {
-        self.order.owner.term != cx.record.commit.owner().term
+        self.is_own || self.order.owner.term != cx.record.commit.owner().term
     }
 
     pub fn handle_hashed(&mut self, cx: &mut Context, serial: Serial, hashes: Option<Hashes>, may_be_borrowed: bool) {
@@ -118,6 +155,9 @@ impl Saving {
                 cx.out.push_back(Action::KeepSlice(self.key(slice.index), source.clone()));
             }
             self.copied.insert(slice.index, (source, len));
+            if self.order.required == Sink::Disk {
+                self.writing.insert(slice.index);
+            }
             // With a store, the disk is only a cache.
             if self.order.required == Sink::Disk || cx.disk.can_cache(cx.now) {
                 self.write(cx, slice.index, Sink::Disk);
@@ -153,6 +193,7 @@ impl Saving {
 
     pub fn handle_written(&mut self, cx: &mut Context, number: u32, sink: Sink, error: Option<Failure>) {
         if sink == self.order.required {
+            self.writing.remove(&number);
             self.report(cx, SnapshotReport::Written { number, error });
         }
     }
@@ -164,7 +205,7 @@ impl Saving {
         let is_judged = cx.record.commit.snapshot.is_some() && cx.record.agreed >= step;
         let is_lost = |serial: &Serial| {
             workers.get(serial).is_none_or(|worker| {
-                let is_in_place = crew.contains(serial) || worker.waits_at(cx) == Some(step);
+                let is_in_place = self.is_own || crew.contains(serial) || worker.waits_at(cx) == Some(step);
                 (is_judged && !(is_in_place && worker.applied().is_some())) || worker.stops_before(step)
             })
         };

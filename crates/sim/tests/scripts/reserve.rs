@@ -1,7 +1,11 @@
 //! The snapshot that the last host of a wave saves while it waits for a second, in a job without a store.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
+use instep_protocol::piece::PieceKind;
 use instep_protocol::record::{Body, Item};
 use instep_sim::script::{Request, Script, Setup, ms, secs};
 
@@ -104,9 +108,7 @@ fn workers_that_mix_commit_and_advance_leave_a_reserve_although_a_record_waits()
     }
 }
 
-/// An open bug: a leader that is still recovering orders no snapshot.
 #[test]
-#[should_panic(expected = "are given up")]
 fn the_last_host_saves_a_reserve_although_the_leader_restarts_with_the_wave() {
     six_hosts(Finish::Commit).play(|job| {
         job.run_for(secs(5));
@@ -118,9 +120,7 @@ fn the_last_host_saves_a_reserve_although_the_leader_restarts_with_the_wave() {
     });
 }
 
-/// An open bug: the worker of a spare obeys its notice at once, although it has the only whole state.
 #[test]
-#[should_panic(expected = "are given up")]
 fn a_spare_that_is_left_alone_saves_a_reserve_before_it_obeys_its_own_notice() {
     Setup { spares: 1, ..six_hosts(Finish::Commit) }.play(|job| {
         job.run_for(secs(5));
@@ -128,5 +128,158 @@ fn a_spare_that_is_left_alone_saves_a_reserve_before_it_obeys_its_own_notice() {
         job.give_notice(6);
         job.run_for(secs(15));
         expect_recovery(job, 6);
+    });
+}
+
+/// The wave comes at this moment of a step, so that the last worker is found in every phase.
+fn moments() -> impl Iterator<Item = Duration> {
+    (0..6).map(|turn| secs(5) + ms(27 * turn))
+}
+
+#[test]
+fn a_reserve_is_saved_for_a_starting_leader_whatever_the_loop_is_doing() {
+    let (commit, advance) = (six_hosts(Finish::Commit), six_hosts(Finish::Advance));
+    let setups = [
+        Setup { borrows: true, ..commit.clone() },
+        Setup { borrows: true, workers_per_host: 2, ..advance.clone() },
+        Setup { mixes_finishes: true, ..advance },
+    ];
+    for (setup, moment) in setups.iter().flat_map(|setup| moments().map(move |moment| (setup, moment))) {
+        setup.play(|job| {
+            job.run_for(moment);
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.run_for(secs(10));
+            expect_recovery(job, 0);
+        });
+    }
+}
+
+#[test]
+fn a_slow_reserve_outlasts_handovers_and_is_saved_by_only_one_of_two_hosts() {
+    Setup { coordinators: 2, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_for(secs(5));
+        (2..6).for_each(|host| job.lose_disk(host));
+        (0..2).for_each(|coordinator| job.kill_coordinator(coordinator));
+        (0..2).for_each(|coordinator| job.start_coordinator(coordinator));
+        job.run_for(secs(1));
+        let snapshots = |job: &Script| -> BTreeSet<u64> {
+            let keys = (0..2).flat_map(|host| job.disk(host).pieces.keys());
+            keys.filter(|key| key.kind == PieceKind::Slice).map(|key| key.origin).collect()
+        };
+        let (before, writes) = (snapshots(job), job.hold(|request| matches!(request, Request::WritePieces { .. })));
+        job.run_until("slices are being written", |job| job.is_holding(writes));
+        let term = job.ledger().term;
+        job.run_until("another coordinator leads", |job| job.ledger().term > term);
+        job.release(writes);
+        job.run_for(secs(40));
+        assert_eq!(snapshots(job).difference(&before).count(), 1);
+        job.kill_host(1);
+        expect_recovery(job, 0);
+    });
+}
+
+#[test]
+fn a_spare_with_a_notice_saves_a_reserve_however_the_others_go() {
+    for (finish, are_silent) in [(Finish::Commit, true), (Finish::Advance, false), (Finish::Advance, true)] {
+        for moment in moments() {
+            Setup { spares: 1, ..six_hosts(finish) }.play(|job| {
+                job.run_for(moment);
+                for host in (0..6).filter(|_| are_silent) {
+                    job.power_off_host(host);
+                }
+                (0..6).for_each(|host| job.lose_disk(host));
+                job.give_notice(6);
+                job.expect_within(secs(25), "the host has left", |job| !job.is_running(6));
+                expect_recovery(job, 6);
+            });
+        }
+    }
+}
+
+#[test]
+fn a_spare_of_a_running_job_obeys_its_notice_within_a_few_steps() {
+    Setup { spares: 1, steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_for(secs(5));
+        job.give_notice(6);
+        job.expect_within(secs(2), "the host has left", |job| !job.is_running(6));
+        job.settle();
+    });
+}
+
+/// The last host is killed before its disk has taken any slice of the reserve.
+fn kill_the_last_host_while_it_saves(job: &mut Script) {
+    job.run_steps(6);
+    (1..6).for_each(|host| job.lose_disk(host));
+    let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
+    job.run_for(secs(2));
+    job.kill_host(0);
+    job.discard(writes);
+    expect_recovery(job, 0);
+}
+
+/// No fix is possible: journal/bugs/lone-host-is-killed-while-it-waits.md.
+#[test]
+#[should_panic(expected = "are given up")]
+fn no_step_is_lost_if_the_last_host_is_killed_while_it_saves_the_reserve() {
+    six_hosts(Finish::Commit).play(kill_the_last_host_while_it_saves);
+}
+
+#[test]
+fn nor_is_one_if_every_host_keeps_a_copy() {
+    Setup { copies: 6, ..six_hosts(Finish::Commit) }.play(kill_the_last_host_while_it_saves);
+}
+
+/// A spare can afford to hash a state of the real size only now and then.
+#[test]
+fn a_spare_that_is_left_alone_with_a_large_state_saves_a_reserve() {
+    for has_notice in [false, true] {
+        Setup { spares: 1, state_bytes: 1 << 30, ..six_hosts(Finish::Commit) }.play(|job| {
+            job.run_steps(30);
+            job.run_for(ms(50));
+            (0..6).for_each(|host| job.lose_disk(host));
+            if has_notice {
+                job.give_notice(6);
+            }
+            job.run_for(secs(25));
+            expect_recovery(job, 6);
+        });
+    }
+}
+
+/// An open bug: journal/bugs/spare-drops-an-unchecked-state.md.
+#[test]
+#[should_panic(expected = "are given up")]
+fn so_does_one_whose_members_never_reported_the_hash_of_their_last_result() {
+    Setup { spares: 1, state_bytes: 1 << 30, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(30);
+        let hashes =
+            job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Hashed { .. }, .. }));
+        job.run_for(ms(50));
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.discard(hashes);
+        job.run_for(secs(25));
+        expect_recovery(job, 6);
+    });
+}
+
+/// An open bug: journal/bugs/no-reserve-after-a-restart-or-a-notice.md.
+#[test]
+#[should_panic(expected = "are given up")]
+fn the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of() {
+    six_hosts(Finish::Commit).play(|job| {
+        job.run_steps(6);
+        job.run_for(ms(20));
+        let news =
+            job.hold(|request| matches!(request, Request::ToHost { host: 0, message: ToHost::Committed(_), .. }));
+        job.run_until("a commit is announced", |job| job.is_holding(news));
+        job.run_for(ms(20));
+        (1..6).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.discard(news);
+        job.start_coordinator(0);
+        job.run_for(secs(10));
+        expect_recovery(job, 0);
     });
 }

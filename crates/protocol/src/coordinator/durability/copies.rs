@@ -135,9 +135,7 @@ pub fn awaited_holder(cx: &Context, synced: &[HostId], waited: Duration) -> Opti
 
 /// The hosts of each part of the snapshot and of the log after it.
 pub fn needed_replicas(commit: &CommitRecord) -> impl Iterator<Item = &Replicas> {
-    // A part without shards has no replica hosts.
-    let log = commit.log_since_snapshot().flat_map(|segment| &segment.replicas).filter(|it| !it.is_empty());
-    commit.snapshot.iter().flat_map(|snapshot| &snapshot.replicas).chain(log)
+    commit.needed_replicas()
 }
 
 /// How well the committed steps are protected.

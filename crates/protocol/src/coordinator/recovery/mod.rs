@@ -13,6 +13,7 @@ mod history;
 mod job;
 mod plan;
 pub mod quorum;
+mod reserve;
 mod resume;
 mod salvage;
 mod search;
@@ -119,6 +120,8 @@ pub struct Recovery {
     fence_failures: Option<RangeInclusive<Time>>,
     /// When hosts that have missed the job's end were last told of it.
     finish_reported: Time,
+    /// When it was last considered whether a host must save a reserve.
+    reserve_asked: Time,
 }
 
 impl Recovery {
@@ -153,6 +156,7 @@ impl Recovery {
             lacks_access: false,
             fence_failures: None,
             finish_reported: Time::ZERO,
+            reserve_asked: Time::ZERO,
         };
         if cx.record.job.is_some() {
             recovery.sightings.add(&cx.record.commit, None, "the ledger");
@@ -356,6 +360,7 @@ impl Recovery {
         match self.plan(cx) {
             Err(holdup) => {
                 self.holdup = holdup;
+                self.ask_for_reserve(cx);
                 self.scan.iter_mut().for_each(|scan| scan.watch(cx));
                 None
             }
@@ -377,12 +382,12 @@ impl Recovery {
         }
     }
 
-    /// Returns the entry to append while the leader waits: a sign of later steps, or the forecast of `instep recover`.
+    /// Returns the entry to append while the leader waits: a sign of later steps, a reserve, or the forecast of `instep recover`.
     pub fn take_entry(&mut self, cx: &Context) -> Option<Body> {
         if self.later_pieces != cx.record.later_pieces {
             return Some(Body::LaterPieces(self.later_pieces.clone()));
         }
-        self.forecast.take().map(Body::Forecast)
+        self.due_reserve(cx).map(Body::Reserve).or_else(|| self.forecast.take().map(Body::Forecast))
     }
 
     /// Our checkpoint is in the ledger. Returns how the term begins, if it was the one that begins it.

@@ -65,6 +65,7 @@ pub struct Attempt {
     /// The step that this host has voted for.
     voted: Option<Arc<AgreedStep>>,
     severed: bool,
+    is_refused: bool,
     complaints: Vec<Trouble>,
 }
 
@@ -126,6 +127,7 @@ impl Attempt {
             prepared: None,
             voted: None,
             severed: false,
+            is_refused: false,
             complaints: Vec::new(),
         })
     }
@@ -265,7 +267,7 @@ impl Attempt {
     }
 
     pub fn handle_prepare(&mut self, cx: &mut Context, state_hash: u64) {
-        if self.closed && self.tally.is_all_in_rounds() {
+        if self.closed && self.tally.is_all_in_rounds() && !self.is_refused {
             self.prepared = Some(state_hash);
         }
         self.vote(cx);
@@ -327,6 +329,16 @@ impl Attempt {
             tenure: tenure(*serial),
         };
         self.seats.iter().enumerate().map(conduct).collect()
+    }
+
+    /// The hashes with which this member has ended the step, if it has.
+    pub fn closing_hashes(&self, cx: &Context, serial: Serial) -> Option<Hashes> {
+        self.audit.get(WorkerId { host: cx.id(), serial }).copied()
+    }
+
+    /// A member has been told that the attempt is void, so this host must never vote for it.
+    pub fn refuse(&mut self) {
+        (self.is_refused, self.severed) = (true, true);
     }
 
     pub fn busy(&self) -> Vec<Serial> {

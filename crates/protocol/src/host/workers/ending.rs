@@ -2,6 +2,7 @@
 
 use super::Worker;
 use crate::host::missed_end::{self, MissedEnd};
+use crate::host::saving::Saving;
 use crate::host::state_checks::LastCheck;
 use crate::host::{Context, Host};
 use crate::local::{Ending, ToWorker};
@@ -47,7 +48,7 @@ impl Worker {
     fn poll_last_check(&mut self, cx: &mut Context, serial: Serial) -> bool {
         let has_result = self.has_result && self.sent.is_some();
         match LastCheck::of(&cx.record, self.reached) {
-            _ if self.stays_for_snapshot(cx) => false,
+            _ if self.stays_for_snapshot(cx) || self.stay.is_some() => false,
             LastCheck::Compare(hash) if has_result => self.checks.verify(cx, serial, self.reached, hash),
             LastCheck::Wait if has_result => self.going,
             _ => true,
@@ -70,7 +71,7 @@ impl Worker {
     pub(super) fn stop_resting(&mut self) {
         if self.rest.take().is_some() {
             (self.released, self.ended, self.finished_by) = (false, false, None);
-            self.skips_snapshot = false;
+            (self.skips_snapshot, self.stay) = (false, None);
         }
     }
 
@@ -93,7 +94,7 @@ impl Worker {
     pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
         let is_detained = self.going && self.waits_for_commit();
         self.flush_stalled_since = is_detained.then(|| self.flush_stalled_since.unwrap_or(cx.now));
-        if self.flush_stalled_since.is_some_and(|since| cx.since(since) >= crate::notice::patience(&cx.record)) {
+        if self.flush_stalled_since.is_some_and(|since| cx.since(since) >= self.flush_patience(cx)) {
             self.is_flushing = false;
             cx.tell(serial, ToWorker::StopWaiting);
         }
@@ -129,6 +130,8 @@ impl Host {
 
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
+        let is_saving = self.saving.as_ref().is_some_and(Saving::is_under_way);
+        worker.update_stay(cx, is_saving);
         let current = worker.sent == Some(cx.record.agreed);
         if cx.leader.is_some() {
             worker.agreed_at_start.get_or_insert(cx.record.agreed);

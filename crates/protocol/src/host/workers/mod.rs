@@ -1,16 +1,18 @@
 //! The host's workers: what it knows of each, and what each has said.
 //!
 //! [`Host::tend_workers`] passes over them after every event. `verdicts` tells them what became of their attempts,
-//! `feeding` gives them their steps, `ending` ends their loops, and `roster` describes them to the leader.
+//! `feeding` gives them their steps, `ending` ends their loops, `last_copy` keeps a spare that may have the only state, and `roster` describes them to the leader.
 
 mod ending;
 mod feeding;
+mod last_copy;
 mod roster;
 mod verdicts;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::last_copy::Stay;
 use super::aborts::Aborts;
 use super::attempt::{Attempt, Scribble};
 use super::catch_up::CatchUp;
@@ -19,6 +21,7 @@ use super::refusals::Dropped;
 use super::state_checks::StateChecks;
 use super::{Context, Host};
 use crate::clock::ms;
+use crate::commit::ResultHash;
 use crate::local::{Introduction, ToAgent, ToWorker};
 use crate::message::{Rest, ToLeader, Trouble};
 use crate::mismatch::Tenure;
@@ -55,6 +58,8 @@ pub struct Worker {
     awaited: Option<Awaited>,
     /// A new leader has dropped that attempt, and the worker may not be told so yet.
     dropped: Option<Dropped>,
+    /// It has been told that this attempt is void before any leader said so.
+    refused: Option<AttemptId>,
     /// The newest step that it has been given, even if its state has since been found wrong.
     given: Option<Step>,
     /// The last step that it has been told is committed.
@@ -78,6 +83,8 @@ pub struct Worker {
     detained_since: Option<Time>,
     /// Since when it has been due to leave, and in a flush in which nothing has been committed or saved.
     flush_stalled_since: Option<Time>,
+    /// It is a spare that has obeyed its notice, and is kept in case it has the only whole state.
+    stay: Option<Stay>,
     missed_end: MissedEnd,
     /// Steps could run at some time since it attached.
     has_seen_job_run: bool,
@@ -149,7 +156,7 @@ impl Worker {
 
     /// The last step in its state, if it waits for the commit or the snapshot of that. It applies nothing meanwhile.
     pub fn waits_at(&self, cx: &Context) -> Option<Step> {
-        let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx);
+        let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx) || self.stay.is_some();
         // It may have stopped before the step that checks its replay. A saved hash then tests the snapshot itself.
         let has_saved_hash = self.sent.is_some() && cx.record.hash_after(self.reached).is_some();
         (is_waiting && (has_saved_hash || self.is_sound())).then_some(self.reached)
@@ -165,7 +172,18 @@ impl Worker {
         self.waits_for_commit() || self.awaited.is_some()
     }
 
-    fn is_sound(&self) -> bool {
+    /// The last step in its state, if it has handled all that it was sent, and is there to copy that state.
+    pub(super) fn steady_step(&self, cx: &Context) -> Option<Step> {
+        let is_there = (self.present || self.waits_at(cx).is_some()) && self.silence(cx.now).is_none();
+        self.sent.filter(|sent| *sent == self.reached && is_there)
+    }
+
+    /// Whether it has been offered this attempt, and has had no verdict on it.
+    pub(super) fn has_opened(&self, attempt: AttemptId) -> bool {
+        self.opened == Some(attempt) && self.refused != Some(attempt)
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
         self.sent.is_some() && self.checks.is_checked_at(self.reached)
     }
 }
@@ -305,6 +323,7 @@ impl Host {
                 if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
                     worker.finished_by = Some(cx.record.last_agreed);
                 }
+                worker.stay = Stay::begin(cx, worker, rest, applied).filter(|_| !self.crew.0.contains(&serial));
                 worker.aborts = Aborts::default();
                 worker.checks.handle_rest();
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
@@ -328,6 +347,18 @@ impl Host {
                 && (!busy.contains(serial) || worker.awaited.is_some() || worker.is_flushing)
             {
                 self.cx.tell(*serial, news.clone());
+            }
+        }
+    }
+
+    /// Has the workers that replayed the newest step without hashing compared with its result.
+    pub(super) fn check_learners(&mut self, result: ResultHash) {
+        let (is_newest, step) = (self.cx.record.last_agreed == result.attempt, self.cx.record.agreed);
+        for (serial, worker) in self.workers.iter_mut().filter(|_| is_newest) {
+            let is_there = !worker.is_done() || worker.stay.is_some();
+            if worker.sent == Some(step) && !worker.checks.is_checked_at(step) && is_there && !worker.stops_before(step)
+            {
+                worker.checks.verify(&mut self.cx, *serial, step, result.hash);
             }
         }
     }

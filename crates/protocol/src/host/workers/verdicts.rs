@@ -66,6 +66,15 @@ impl Host {
         }
     }
 
+    /// Tells a member that has not ended the open attempt that it is void, so that its loop puts the state back. No step is
+    /// agreed without this host's vote. The attempt stays its `opened` one, and so is not offered again.
+    pub(in crate::host) fn refuse_open_attempt(&mut self, serial: Serial) {
+        let Some((attempt, worker)) = self.attempt.as_mut().zip(self.workers.get_mut(&serial)) else { return };
+        attempt.refuse();
+        (worker.refused, worker.present) = (Some(attempt.id), false);
+        self.cx.tell(serial, ToWorker::Void { attempt: attempt.id, mismatch: None });
+    }
+
     /// Tells the worker what became of an attempt that a new leader dropped, once that is certain.
     pub(super) fn settle_dropped(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let Some((dropped, outcome)) = worker.dropped.and_then(|it| Some((it, it.outcome(&self.cx, &self.witness)?)))

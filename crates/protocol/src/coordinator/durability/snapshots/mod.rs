@@ -193,6 +193,17 @@ impl Snapshots {
         self.order(cx, if self.must_find_drift { Comparison::Whole } else { Comparison::of(cx) });
     }
 
+    /// Orders a snapshot from workers outside the membership, if the members are gone and the disks that are left lack a piece.
+    pub fn order_from_spares(&mut self, cx: &mut Context) {
+        if self.may_order(cx)
+            && cx.config.store.is_none()
+            && sources::members(cx).is_empty()
+            && let Some(sources) = Sources::of_last_copies(cx)
+        {
+            self.begin(cx, sources);
+        }
+    }
+
     /// No further step can be committed as things are. With a store that may only be because it isn't listed yet.
     pub fn order_repair(&mut self, cx: &mut Context, protection: Protection) {
         if cx.record.commit.store.is_none() || self.needs_repair(cx, protection) {

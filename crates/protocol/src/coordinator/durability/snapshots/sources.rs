@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::super::proof::Comparison;
-use super::super::{MEMBER_SILENT, lone_disk};
+use super::super::{MEMBER_SILENT, copies, lone_disk};
 use crate::audit::Duty;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::Sink;
+use crate::piece::Replicas;
 use crate::{HostId, Serial, Step, WorkerId};
 
 /// A host that is no member counts as lost after this much silence. A member is usually removed well before
@@ -59,10 +60,22 @@ impl Sources {
     /// And when a job is run again after its last step, nobody ever becomes a member.
     fn of_waiting_workers(cx: &Context) -> Option<Self> {
         let record = &cx.record;
-        let able = || cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
-        let is_wanted = |step: &Step| *step > record.commit.step || (*step == record.agreed && lacks_newest(cx));
-        let steps = able().flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
-        let step = steps.filter(|step| *step <= record.agreed).filter(is_wanted).max()?;
+        Self::of_newest_waiting(cx, |step| *step > record.commit.step || (*step == record.agreed && lacks_newest(cx)))
+    }
+
+    /// The workers whose state the disks that are here can't rebuild. Even one from before the newest step is better than none.
+    pub fn of_last_copies(cx: &Context) -> Option<Self> {
+        let commit = &cx.record.commit;
+        let snapshot = commit.snapshot.as_ref()?;
+        let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| copies::counts(cx, *host));
+        let oldest = if snapshot.replicas.iter().any(is_lost) { snapshot.step } else { snapshot.step.next() };
+        commit.needed_replicas().any(is_lost).then(|| Self::of_newest_waiting(cx, |step| *step >= oldest))?
+    }
+
+    fn of_newest_waiting(cx: &Context, is_wanted: impl Fn(&Step) -> bool) -> Option<Self> {
+        let able = cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()));
+        let steps = able.flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
+        let step = steps.filter(|step| *step <= cx.record.agreed).filter(is_wanted).max()?;
 
         let copiers = waiting_at(cx, step).filter(|(peer, _)| peer.can_write(cx.sink()));
         let copiers = copiers.map(|(peer, serials)| (peer.info().clone(), serials)).collect();

@@ -16,13 +16,10 @@ use crate::coordinator::fleet::StoreAccess;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
-use crate::saved::{MOST_PARTS, Manifest, slice_range};
+use crate::saved::{MOST_PARTS, Manifest, slice_count, slice_range};
 use crate::transfer::{STALL, is_straggler};
 use crate::{HostId, Time, WorkerId};
 
-const SLICE_BYTES: std::ops::RangeInclusive<u64> = (512 << 10)..=(16 << 20);
-/// Bounds a manifest, whatever size a worker gives for its state. Beyond 64 GiB, slices grow instead.
-const MOST_SLICES: u64 = 4096;
 /// The pause after a put has failed, before any slice is given to another writer.
 const RETRY_AFTER: Duration = ms(200);
 /// Once every slice is saved, further copies are waited for only until none has come for this long.
@@ -96,8 +93,7 @@ impl Taking {
         let (random, required) = (cx.random(), cx.sink());
         let id = Manifest::new_id(cx.record.commit.id.generation, random);
         let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
-        let slice_bytes = (state_bytes / ring.len() as u64).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end());
-        let count = state_bytes.div_ceil(slice_bytes).clamp(1, MOST_SLICES) as u32;
+        let count = slice_count(state_bytes, ring.len() as u64);
         // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
         let holders = if required == Sink::Store { cx.config.copies.max(2) } else { cx.config.copies };
         let placed: Vec<Replicas> = (0..count.min(MOST_PARTS)).map(|_| ring.place(holders)).collect();
@@ -113,17 +109,8 @@ impl Taking {
             orders.entry(worker.host).or_insert_with(|| blank.clone()).hashers.push((worker.serial, *duty));
         }
 
-        let record = &cx.record;
-        let (attempt, cursor) = match (record.step(step), &record.commit.snapshot) {
-            (Some(earlier), _) if step < record.agreed => (earlier.attempt, earlier.cursor.clone()),
-            // The log no longer has the step of the present snapshot.
-            (None, Some(present)) if step < record.agreed && present.step == step => {
-                (present.attempt, present.cursor.clone())
-            }
-            _ => (record.last_agreed, record.cursor.clone()),
-        };
         let mut taking = Self {
-            manifest: Manifest { owner, id, step, attempt, cursor, pace: record.pace, ..Manifest::default() },
+            manifest: Manifest::begin(&cx.record, id, step),
             saved: None,
             unsent: orders.keys().copied().collect(),
             orders,

@@ -1,0 +1,79 @@
+//! The [reserve](crate::reserve), while a starting leader of a job without a store waits for absent hosts.
+//!
+//! If the disks that are here lack a piece, their hosts' workers have the only whole state, and an operator may come only
+//! after those have gone. So one host is asked to save it, and the ledger is told. That decides nothing about the job.
+
+use std::cmp::Reverse;
+
+use super::{ASK_EVERY, REDIAL, Recovery};
+use crate::coordinator::Context;
+use crate::coordinator::fleet::GONE;
+use crate::message::{ReserveStatus, ToHost};
+use crate::piece::Replicas;
+use crate::reserve::Reserve;
+use crate::saved::Manifest;
+use crate::{HostId, Step};
+
+impl Recovery {
+    /// The hosts that are alive, and what each has said about a reserve.
+    fn reserve_statuses<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (HostId, &'a ReserveStatus)> {
+        let is_alive = |host: &HostId| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < GONE);
+        self.answers.iter().filter(move |(host, _)| is_alive(host)).map(|(host, answer)| (*host, &answer.reserve))
+    }
+
+    fn has_a_copy(&self, cx: &Context, replicas: &Replicas) -> bool {
+        let is_here = |host: &HostId| cx.fleet.on_disk_of(*host).any(|peer| cx.since(peer.heard) < GONE);
+        replicas.iter().any(is_here)
+    }
+
+    /// The step of the ledger's reserve, if its disk is here.
+    fn reserved_step(&self, cx: &Context) -> Option<Step> {
+        let snapshot = &cx.record.reserve.as_ref()?.snapshot;
+        snapshot.replicas.iter().all(|replicas| self.has_a_copy(cx, replicas)).then_some(snapshot.step)
+    }
+
+    /// Asks a host for a reserve, or how far it has got. Hosts that are only dialling again are given the time for that.
+    pub(super) fn ask_for_reserve(&mut self, cx: &mut Context) {
+        if cx.record.commit.store.is_some() || cx.since(self.began) < REDIAL || cx.since(self.reserve_asked) < ASK_EVERY
+        {
+            return;
+        }
+        self.reserve_asked = cx.now;
+        let saving = self.reserve_statuses(cx).find(|(_, status)| **status == ReserveStatus::Saving);
+        if let Some((host, _)) = saving {
+            return self.ask(cx, vec![host]);
+        }
+        let has_saved = self.reserve_statuses(cx).any(|(_, status)| matches!(status, ReserveStatus::Saved(_)));
+        if has_saved || cx.record.commit.needed_replicas().all(|replicas| self.has_a_copy(cx, replicas)) {
+            return;
+        }
+        let able = self.reserve_statuses(cx).filter_map(|(host, status)| match status {
+            ReserveStatus::Able(step) => Some((*step, Reverse(host))),
+            _ => None,
+        });
+        let is_ours = |(step, Reverse(host)): &(Step, Reverse<HostId>)| {
+            *step <= cx.record.agreed && self.is_on_history(cx, &self.answers[host], &cx.record.commit, Some(*step))
+        };
+        let best = able.filter(is_ours).max().filter(|(step, _)| Some(*step) > self.reserved_step(cx));
+        if let Some((_, Reverse(host))) = best {
+            let id = Manifest::new_id(cx.record.commit.id.generation, cx.random());
+            cx.send(host, ToHost::SaveReserve(id));
+            self.ask(cx, vec![host]);
+        }
+    }
+
+    /// A host's reserve that the ledger should name: one of the ledger's own history, and newer than any that it has.
+    pub(super) fn due_reserve(&self, cx: &Context) -> Option<Reserve> {
+        let record = &cx.record;
+        let saved = self.reserve_statuses(cx).filter_map(|(_, status)| match status {
+            ReserveStatus::Saved(reserve) => Some(reserve),
+            _ => None,
+        });
+        let is_due = |reserve: &&Reserve| {
+            let Manifest { step, attempt, .. } = *reserve.snapshot;
+            let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
+            Some(step) > self.reserved_step(cx) && is_agreed && reserve.in_place_of(&record.commit).is_some()
+        };
+        saved.filter(is_due).max_by_key(|reserve| reserve.snapshot.step).cloned()
+    }
+}

@@ -1,0 +1,139 @@
+//! The [reserve](crate::reserve) that a host saves by itself, while a starting leader waits for absent hosts.
+//!
+//! Such a leader can order no snapshot, and may hand over to another every few seconds. So it only asks for one. The host
+//! sees it through, and tells of it in every answer until it follows a leader again.
+//!
+//! | the hash of the step's result | the worker | the copy must have |
+//! | --- | --- | --- |
+//! | is saved | waits in any call | that hash |
+//! | is not | waits between steps | the hash that the worker takes of its whole state |
+//! | is not | has ended the next step, and has seen no change to the state | nothing: the loop has put the state back, and waits |
+//! | is not | waits within the next step, and may have borrowed the state | that of the second row, once the step is refused |
+
+use std::sync::Arc;
+
+use super::saving::Saving;
+use super::workers::Worker;
+use super::{Host, disk_snapshots};
+use crate::audit::Duty;
+use crate::message::{Order, ReserveStatus, Sink};
+use crate::record::Dispute;
+use crate::reserve::Reserve;
+use crate::saved::{Manifest, slice_count};
+use crate::{Serial, Step};
+
+/// How far the host has got since it last followed a leader.
+#[derive(Clone, Debug, Default)]
+pub enum OwnReserve {
+    #[default]
+    None,
+    /// The manifest lacks what the slices will show.
+    Saving(Box<Manifest>, Proof),
+    Saved(Reserve),
+    /// A second try would write the same bytes.
+    Failed,
+}
+
+/// The rows of the table above.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proof {
+    SavedHash(u64),
+    WorkersHash,
+    EndedStep,
+    AfterRefusal,
+}
+
+impl Host {
+    pub(super) fn reserve_status(&self) -> ReserveStatus {
+        match &self.own_reserve {
+            OwnReserve::None => {
+                self.reserve_source().map_or(ReserveStatus::Unable, |(_, step, _)| ReserveStatus::Able(step))
+            }
+            OwnReserve::Saving(..) => ReserveStatus::Saving,
+            OwnReserve::Saved(reserve) => ReserveStatus::Saved(reserve.clone()),
+            OwnReserve::Failed => ReserveStatus::Unable,
+        }
+    }
+
+    /// The worker with the newest state that can be proved.
+    fn reserve_source(&self) -> Option<(Serial, Step, Proof)> {
+        let cx = &self.cx;
+        let snapshot = cx.record.commit.snapshot.as_ref().filter(|_| cx.record.commit.store.is_none())?;
+        if cx.leader.is_some() || cx.disk.is_failing(cx.now) || cx.disk.room.is_some_and(|room| room < snapshot.bytes) {
+            return None;
+        }
+        let sources = self.workers.iter().filter_map(|(serial, worker)| {
+            let step = worker.steady_step(cx).filter(|step| *step >= snapshot.step)?;
+            Some((*serial, step, self.reserve_proof(*serial, worker, step)?))
+        });
+        sources.max_by_key(|(_, step, _)| *step)
+    }
+
+    fn reserve_proof(&self, serial: Serial, worker: &Worker, step: Step) -> Option<Proof> {
+        let record = &self.cx.record;
+        let attempt = self.attempt.as_ref().filter(|attempt| worker.has_opened(attempt.id));
+        if attempt.is_some_and(|attempt| attempt.busy().contains(&serial)) {
+            return None;
+        }
+        if let Some(hash) = record.hash_after(step) {
+            return Some(Proof::SavedHash(hash));
+        }
+        if !worker.is_sound() || record.dispute != Dispute::None {
+            return None;
+        }
+        match attempt {
+            None => Some(Proof::WorkersHash),
+            Some(attempt) => match attempt.closing_hashes(&self.cx, serial) {
+                None => Some(Proof::AfterRefusal),
+                Some(hashes) => (!hashes.is_changed).then_some(Proof::EndedStep),
+            },
+        }
+    }
+
+    /// A starting leader asks for a reserve with this id. It asks again for as long as the host says that it could save one.
+    pub(super) fn begin_reserve(&mut self, id: u64) {
+        let is_first = matches!(self.own_reserve, OwnReserve::None);
+        let Some((serial, step, proof)) = self.reserve_source().filter(|_| is_first) else { return };
+        if proof == Proof::AfterRefusal {
+            return self.refuse_open_attempt(serial);
+        }
+        let manifest = Manifest::begin(&self.cx.record, id, step);
+        let count = slice_count(self.cx.record.commit.snapshot.as_ref().map_or(0, |last| last.bytes), 1);
+        let order = Order {
+            owner: manifest.owner,
+            snapshot: id,
+            step,
+            count,
+            slices: (0..count).collect(),
+            puts: Vec::new(),
+            from: vec![serial],
+            hashers: Vec::from_iter((proof == Proof::WorkersHash).then_some((serial, Duty::Whole))),
+            hold: true,
+            required: Sink::Disk,
+        };
+        let mut saving = Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order);
+        saving.is_own = true;
+        self.saving = Some(saving);
+        self.own_reserve = OwnReserve::Saving(Box::new(manifest), proof);
+    }
+
+    /// Ends the saving once it has nothing more to wait for.
+    pub(super) fn advance_reserve(&mut self) {
+        let OwnReserve::Saving(begun, proof) = &self.own_reserve else { return };
+        let Some(saving) = self.saving.take_if(|saving| saving.is_own && !saving.is_under_way()) else { return };
+        let is_proved = |manifest: &Manifest| match proof {
+            Proof::SavedHash(hash) => manifest.state_hash == *hash,
+            Proof::WorkersHash => saving.whole_hash() == Some(manifest.state_hash),
+            Proof::EndedStep => true,
+            Proof::AfterRefusal => false,
+        };
+        self.own_reserve = match saving.completed(&self.cx, begun).filter(is_proved) {
+            Some(manifest) => OwnReserve::Saved(Reserve::new(&self.cx.record, Arc::new(manifest))),
+            None => {
+                disk_snapshots::discard(&mut self.cx, self.witness.synced_snapshot(), &[begun.id]);
+                OwnReserve::Failed
+            }
+        };
+        saving.end(&mut self.cx);
+    }
+}
