@@ -1,6 +1,7 @@
 # L6, K26: A ledger from before the first host began the job again
 
-**Status:** partly fixed. It is open for a coordinator that was paused from before the first host until after the restore. For a second `instep init`, [no fix is possible](l5-l9-l10-l12-l15-no-evidence-is-left.md).
+**Status:** fixed, at the cost of a wait that can't be avoided. For a second `instep init`, and for a paused coordinator whose clock stood still,
+[no fix is possible](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** Without a store, the ledger is restored to just after `instep init`, while the hosts that have committed steps are away. A new host arrives, and step 1 is committed again.
 
@@ -9,15 +10,20 @@
 **Fix.** A ledger that names no host is believed only by a process that has led the job or stood by while another did, or while the `init` that created it is still running
 (`check_job_is_new`). Any other waits for the job's hosts or for `instep recover`, and hands over to a standby meanwhile. So a failover before the first host still needs no operator.
 
-A coordinator that was paused all along has seen the job led, and still believes the ledger. It could forget that whenever it is out of touch for half a second, which is as long as a takeover takes.
-That was not built: any stall of etcd or of the machine before the first host would then need an operator.
+A coordinator that was paused all along had seen the job led, and at first still believed the ledger. On etcd it now forgets that after a gap in which hosts could have committed steps
+(`coordinator/new_job.rs`). For a standby that is half a second, and seeing a live leader restores the belief. For the leader it is 2.5 s, since a successor commits nothing for 3.5 s.
 
 **Test.** `a_ledger_from_before_the_first_host_does_not_begin_the_job_again` in `crates/sim/tests/scripts/new_job.rs`, which fails without the fix.
-`a_leader_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_again` in `limits.rs` shows the open case, and is expected to fail.
+So do `a_standby_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_again` there, and the same for a leader in `limits.rs`.
 
 **Cost.** A job without a store whose coordinators all restart between `instep init` and its first host waits for `instep recover --accept-data-loss`, which costs nothing.
+So does one on etcd whose leader is out of touch for 2.5 s in that time, unless a standby was not. After a takeover in that time, the first step comes up to 3.5 s later.
 Starting the hosts before `init` avoids that. It breaks the promise that coordinators may be restarted freely, so the script that tested this,
 `a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives` in `open_waits.rs`, is kept unchanged as an expected failure.
+
+**Why no fix can give both.** Take two runs. In one, the coordinator is restarted after `init`, and a new host arrives. In the other, hosts commit steps and go away, everything that the coordinator keeps is restored
+to just after `init`, and the same new host arrives. The coordinator and that host see the same bytes in both, so they begin in both or wait in both. A mark of a clean shutdown is in the backup too. A file beside the ledger,
+or the ledger's inode, comes back with a snapshot of the machine. Only a process that has run throughout can tell the runs apart, and an `init` that ran until the first host would hang every script that starts the hosts after it.
 
 **Review.** An independent review tried real processes: a fleet started as the README says, a coordinator killed after a host had connected but before its workers joined,
 and `instep run` on one machine killed 2 to 300 ms after its start and run again. None needed an operator, nor did scripts of a rolling restart and of a long pause.

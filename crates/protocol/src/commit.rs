@@ -206,6 +206,11 @@ impl CommitRecord {
         self.snapshot.iter().flat_map(|snapshot| &snapshot.replicas).chain(log)
     }
 
+    /// Whether any host has taken part in the job.
+    pub fn has_had_hosts(&self) -> bool {
+        self.snapshot.is_some() || self.quorums.sets().next().is_some()
+    }
+
     pub fn position(&self) -> Position {
         match (self.logged(self.step), &self.snapshot) {
             (Some(last), _) => Position { step: last.step, attempt: last.attempt, cursor: last.cursor.clone() },

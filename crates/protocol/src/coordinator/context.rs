@@ -40,8 +40,11 @@ pub struct Context {
     /// This process has led the stopped job, or stood by while another did. A stop is lifted only by starting all the
     /// coordinators again.
     pub has_seen_stop: bool,
-    /// This process has led the job, or stood by while another did, and has not seen the ledger go back since.
+    /// This process has led the job, or stood by while another did, and has not seen the ledger go back since. See
+    /// [`super::new_job`].
     pub has_seen_job_led: bool,
+    /// This term begins no commit record before then.
+    pub earliest_record: Time,
     pub fleet: Fleet,
     /// Set by any part of the leader that finds that this term can't go on.
     pub restart: Option<Restart>,

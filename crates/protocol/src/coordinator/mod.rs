@@ -26,6 +26,7 @@ mod leader;
 mod liveness;
 mod moving;
 mod negotiation;
+mod new_job;
 mod patience;
 mod planner;
 mod reading;
@@ -104,6 +105,8 @@ pub struct Coordinator {
     handover: Handover,
     /// The nonce of the last claim that this process made.
     own_claim: Option<u64>,
+    /// How many more pages must be read before a change in the ledger shows a live leader.
+    stale_pages: u32,
 }
 
 impl Coordinator {
@@ -127,6 +130,7 @@ impl Coordinator {
             last_contact: None,
             handover: Handover::default(),
             own_claim: None,
+            stale_pages: 0,
         }
     }
 
@@ -217,6 +221,7 @@ impl Coordinator {
                 Role::Standby(_) | Role::Claiming => {}
             }
         }
+        self.doubt_new_job(gap);
         if !self.cx.config.shared_ledger {
             self.note_contact();
         }
@@ -357,6 +362,7 @@ impl Coordinator {
         cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
         cx.fleet.begin_term(cx.now);
         cx.has_seen_job_led = true;
+        cx.earliest_record = new_job::earliest_record(cx, start, began);
         cx.lone_disk = Default::default();
         cx.lone_disk.is_accepted = start.outcome.is_some();
         cx.config.store.clone_from(&start.store);

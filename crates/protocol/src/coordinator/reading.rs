@@ -91,11 +91,13 @@ impl Coordinator {
         }
 
         let seen = watch.pulse.replace(page.pulse);
+        let is_fresh = seen.is_some() && self.stale_pages == 0;
+        self.stale_pages = self.stale_pages.saturating_sub(1);
         if seen != Some(page.pulse) || !page.items.is_empty() {
             (watch.moved, watch.quiet_reads) = (self.cx.now, 0);
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
             self.cx.has_seen_stop |= from > 0 && self.cx.record.stopped && !self.cx.record.recovering;
-            self.cx.has_seen_job_led |= seen.is_some() && self.cx.record.job.is_some() && !self.cx.record.recovering;
+            self.cx.has_seen_job_led |= is_fresh && self.cx.record.job.is_some() && !self.cx.record.recovering;
         } else {
             watch.quiet_reads += 1;
         }

@@ -83,9 +83,7 @@ fn hosts_that_are_restored_with_the_ledger_do_not_commit_the_steps_of_later_host
     });
 }
 
-/// An open bug: journal/bugs/l6-ledger-from-before-the-first-host.md.
 #[test]
-#[should_panic(expected = "two histories (excused: a ledger rolled back to before any host, and none there)")]
 fn a_leader_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_again() {
     Setup { hosts: 1, late_hosts: 1, coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
         (0..2).for_each(|coordinator| job.start_coordinator(coordinator));

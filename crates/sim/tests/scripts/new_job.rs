@@ -98,3 +98,41 @@ fn a_new_job_with_a_store_needs_no_operator_after_a_restart() {
         job.settle();
     });
 }
+
+#[test]
+fn a_standby_that_slept_through_the_first_hosts_steps_does_not_begin_the_job_again() {
+    Setup { hosts: 1, late_hosts: 1, coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        job.start_coordinator(1);
+        job.run_for(secs(1));
+        let pause = job.pause_coordinator(1);
+        job.run_for(secs(1));
+        let created = job.back_up_ledger();
+        job.start_host(0);
+        job.run_steps(10);
+        job.kill_coordinator(0);
+        job.kill_host(0);
+        job.restore_ledger(created);
+        job.end(pause);
+        job.start_host(1);
+        job.run_for(secs(30));
+        assert!(job.waiting_for().contains(WAIT));
+        job.settle();
+    });
+}
+
+#[test]
+fn a_new_job_begins_by_itself_after_a_short_outage_of_the_ledger() {
+    for coordinators in [1, 3] {
+        Setup { coordinators, etcd: true, cold: true, ..Setup::default() }.play(|job| {
+            create(job);
+            (1..coordinators).for_each(|coordinator| job.start_coordinator(coordinator));
+            job.run_for(secs(1));
+            let outage = job.stop_ledger();
+            job.run_for(secs(2));
+            job.end(outage);
+            job.start_all();
+            job.run_steps(3);
+        });
+    }
+}

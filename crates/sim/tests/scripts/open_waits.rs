@@ -106,7 +106,7 @@ fn a_new_leader_has_the_timeline_of_the_last_steps() {
     });
 }
 
-/// An open bug, which the fix of a worse one has caused: journal/bugs/l6-ledger-from-before-the-first-host.md.
+/// The cost of fixing a worse bug, which no fix can avoid: journal/bugs/l6-ledger-from-before-the-first-host.md.
 #[test]
 #[should_panic(expected = "in vain until")]
 fn a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives() {

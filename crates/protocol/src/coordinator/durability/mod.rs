@@ -356,7 +356,7 @@ impl Durability {
 
     /// The entry of the next commit record, if one is due.
     pub fn decide(&mut self, cx: &mut Context, snapshots: &Snapshots) -> Option<Body> {
-        if !self.records.has_read_back(cx) {
+        if !self.records.has_read_back(cx) || cx.now < cx.earliest_record {
             return None;
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
