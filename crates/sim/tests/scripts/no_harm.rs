@@ -34,7 +34,7 @@ fn a_new_jobs_leader_that_wakes_to_a_restored_ledger_and_a_new_host_is_a_known_l
     Setup { coordinators: 2, cold: true, hosts: 1, ..Setup::default() }.play(|job| {
         job.start_coordinator(0);
         job.decide(DecisionKind::Init, false);
-        let (created, pause) = (job.back_up_ledger(), job.pause_coordinator(0));
+        let (created, pause, since) = (job.back_up_ledger(), job.pause_coordinator(0), job.now());
         job.start_coordinator(1);
         job.repeat_init(1);
         job.start_host(0);
@@ -43,6 +43,7 @@ fn a_new_jobs_leader_that_wakes_to_a_restored_ledger_and_a_new_host_is_a_known_l
         job.lose_disk(0);
         job.restore_ledger(created);
         job.allow_excused_fork();
+        job.hide_pause(0, job.now() - since);
         job.end(pause);
         job.start_host(0);
         job.run_until("the first step is committed again", |job| job.excuse().is_some());
@@ -147,7 +148,7 @@ fn a_flush_fails_for_an_initial_state_that_a_deposed_leader_saved_after_its_succ
         job.make_all_flush();
         job.start_coordinator(0);
         job.decide(DecisionKind::Init, false);
-        let first = job.pause_coordinator(0);
+        let (first, since) = (job.pause_coordinator(0), job.now());
         job.run_for(ms(10));
         let created = job.back_up_ledger();
         job.start_coordinator(1);
@@ -162,6 +163,7 @@ fn a_flush_fails_for_an_initial_state_that_a_deposed_leader_saved_after_its_succ
         job.run_for(ms(10));
         job.allow_excused_fork();
         job.restore_ledger(created);
+        job.hide_pause(0, job.now() - since);
         job.end(first);
         job.start_host(1);
         job.run_until("the new host has computed a step from a state of its own", |job| job.is_holding(steps));
