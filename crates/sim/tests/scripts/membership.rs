@@ -1,8 +1,8 @@
 //! Hosts that leave and come back.
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::Command;
-use instep_sim::script::{Script, Setup, ms, secs};
+use instep_protocol::message::{Command, ToLeader};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 #[test]
 fn a_paused_host_is_left_behind_and_rejoins() {
@@ -231,13 +231,22 @@ fn a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchec
 
 #[test]
 fn a_sound_learner_succeeds_the_last_members_without_a_reload_if_it_has_just_hashed() {
-    for (state_bytes, reloads) in [(2 << 20, 0), (15 << 30, 1)] {
+    for (state_bytes, is_reported, reloads) in [(2 << 20, false, 0), (15 << 30, false, 1), (15 << 30, true, 0)] {
         Setup { hosts: 2, spares: 1, store: true, state_bytes, ..Setup::default() }.play(|job| {
             job.run_until_committed(20);
+            let hashes =
+                job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Hashed { .. }, .. }));
+            if is_reported {
+                job.release(hashes);
+                job.run_for(ms(20));
+            }
             job.run_until("the spare has the last step", |job| job.applied_on(2) == [job.ledger().agreed]);
             let loads = job.count("snapshots loaded");
             job.kill_host(0);
             job.kill_host(1);
+            if !is_reported {
+                job.discard(hashes);
+            }
             job.run_steps(3);
             assert_eq!(job.count("snapshots loaded"), loads + reloads);
             job.settle();
