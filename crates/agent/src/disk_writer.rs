@@ -39,9 +39,18 @@ pub struct DiskWriter {
     /// The machine has one of each in flight at a time.
     witness: mpsc::Sender<WitnessWrite>,
     maintenance: mpsc::SyncSender<Maintenance>,
-    room: Arc<Mutex<Option<u64>>>,
+    room: Arc<Mutex<Room>>,
     gate: Arc<Gate>,
     desk: Desk,
+}
+
+/// The disk's free space, which is measured only now and then.
+#[derive(Default)]
+struct Room {
+    /// The bytes of all pieces that have been written.
+    written: u64,
+    /// By the last measurement, the disk is full when `written` has reached this.
+    limit: Option<u64>,
 }
 
 enum WitnessWrite {
@@ -83,6 +92,7 @@ struct LaneHandle {
 
 impl DiskWriter {
     pub fn new(disk: Arc<Disk>, gate: Arc<Gate>, desk: Desk, traffic: Traffic) -> io::Result<Self> {
+        let room = Arc::<Mutex<Room>>::default();
         let start_lane = |name, work: fn(&mut Lane)| {
             let (sender, tasks) = mpsc::channel();
             let lagging_since = Arc::<Mutex<_>>::default();
@@ -91,6 +101,7 @@ impl DiskWriter {
                 tasks,
                 queue: VecDeque::new(),
                 lagging_since,
+                room: room.clone(),
                 disk: disk.clone(),
                 gate: gate.clone(),
                 desk: desk.clone(),
@@ -107,15 +118,15 @@ impl DiskWriter {
 
         let (maintenance, queue) = mpsc::sync_channel(MAX_MAINTENANCE);
         let (its_disk, its_desk) = (disk.clone(), desk.clone());
-        let room = Arc::<Mutex<_>>::default();
         let its_room = room.clone();
         spawn("instep-disk", move || maintain(&its_disk, &its_desk, &queue, &its_room))?;
         Ok(Self { disk, log, slices, witness, maintenance, room, gate, desk })
     }
 
-    /// The last measurement of [`Disk::room`].
+    /// The last measurement of [`Disk::room`], less what has been written since.
     pub fn room(&self) -> Option<u64> {
-        *lock(&self.room)
+        let room = lock(&self.room);
+        room.limit.map(|limit| limit.saturating_sub(room.written))
     }
 
     pub fn write(&self, id: WriteId, pieces: Vec<Piece>) {
@@ -184,10 +195,11 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
     }
 }
 
-fn maintain(disk: &Disk, desk: &Desk, tasks: &mpsc::Receiver<Maintenance>, room: &Mutex<Option<u64>>) {
+fn maintain(disk: &Disk, desk: &Desk, tasks: &mpsc::Receiver<Maintenance>, room: &Mutex<Room>) {
     loop {
-        let measured = disk.room();
-        *lock(room) = measured;
+        let written = lock(room).written;
+        let limit = disk.room().map(|free| free.saturating_add(written));
+        lock(room).limit = limit;
         let task = match tasks.recv_timeout(MEASURE_EVERY) {
             Ok(task) => task,
             Err(mpsc::RecvTimeoutError::Timeout) => continue,
@@ -210,6 +222,7 @@ struct Lane {
     queue: VecDeque<QueuedWrite>,
     /// When the batch under way last moved.
     lagging_since: Arc<Mutex<Option<Instant>>>,
+    room: Arc<Mutex<Room>>,
     disk: Arc<Disk>,
     gate: Arc<Gate>,
     desk: Desk,
@@ -279,6 +292,7 @@ impl Lane {
         *lock(&self.lagging_since) = Some(Instant::now());
         let outcome = self.disk.write_metered(&pieces, &meter).map_err(Failure::from);
         *lock(&self.lagging_since) = None;
+        lock(&self.room).written += pieces.iter().map(|(_, bytes)| bytes.len() as u64).sum::<u64>();
         if let Err(error) = &outcome {
             tracing::warn!("{error}");
         }
@@ -326,7 +340,8 @@ mod tests {
         [write(1), write(2), LaneTask::DiscardSnapshots(vec![1])].into_iter().for_each(|it| sender.send(it).unwrap());
         drop(sender);
         let (queue, lagging_since, gate, traffic) = Default::default();
-        Lane { tasks, queue, lagging_since, disk: disk.clone(), gate, desk, traffic }.write_slices();
+        Lane { tasks, queue, lagging_since, room: Arc::default(), disk: disk.clone(), gate, desk, traffic }
+            .write_slices();
         assert!(matches!(events.try_recv(), Ok(Event::WriteDropped(WriteId::Slice { snapshot: 1, .. }))));
         assert_eq!(disk.keys().iter().map(|key| key.origin).collect::<Vec<_>>(), [2]);
     }

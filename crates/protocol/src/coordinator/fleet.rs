@@ -12,7 +12,7 @@ use crate::message::{Heartbeat, Hello, Roster, Sink};
 use crate::piece::ObjectName;
 use crate::record::Record;
 use crate::transfer::Activity;
-use crate::{DiskId, Epoch, HostId, Time};
+use crate::{DiskId, Epoch, HostId, Step, Time};
 
 /// A host that has been silent for this long is no longer described as being here.
 pub const GONE: Duration = ms(3_000);
@@ -29,6 +29,8 @@ pub struct Peer {
     pub beat: Heartbeat,
     /// When that came.
     pub beaten: Time,
+    /// The last committed step at that time. The free space in the heartbeat allows for no later one.
+    pub committed_at_beat: Step,
     /// When its heartbeats last showed that it had moved bytes.
     pub activity: Activity,
     /// Pings since its last heartbeat. Only a host that takes us for its leader sends heartbeats.
@@ -124,6 +126,7 @@ impl Fleet {
             in_touch_since: now,
             beat: Heartbeat::default(),
             beaten: now,
+            committed_at_beat: Step(0),
             activity: Activity::default(),
             bare_pings: 0,
             roster: None,

@@ -133,6 +133,7 @@ impl Leader {
                 self.liveness.handle_beat(cx.now, host, &peer.beat, &beat);
                 peer.activity.observe(cx.now, beat.moved);
                 (peer.beat, peer.beaten, peer.bare_pings) = (*beat, cx.now, 0);
+                peer.committed_at_beat = cx.committed.step;
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
             ToLeader::Roster(roster) => {
@@ -438,6 +439,7 @@ impl Leader {
         self.snapshots.state_bytes = negotiation.audit.state_bytes();
         cx.room.handle_state_size(self.snapshots.state_bytes);
         if self.snapshots.needs_remaining_room(cx) {
+            self.snapshots.order_for_room(cx);
             return None;
         }
         if !self.durability.may_agree(cx, &step) || Self::is_short_of_hosts(cx) {

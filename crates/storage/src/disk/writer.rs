@@ -27,6 +27,9 @@ const MIN_SEGMENT: u64 = 4 << 20;
 /// Big batches get segments that hold this many, so that starting one stays rare, up to `MAX_SEGMENT`.
 const BATCHES_PER_SEGMENT: u64 = 16;
 const MAX_SEGMENT: u64 = 256 << 20;
+/// A segment is freed only as a whole, and the one with a snapshot's step outlives that snapshot's trim. So it takes at most
+/// one in this many of the bytes that could be written when it was begun, unless its first batch is larger.
+const SEGMENTS_PER_ROOM: u64 = 16;
 /// A batch of at most `SMALL_BATCH` that makes its file grow adds this many zeros, for the next ones to overwrite.
 const ZEROS_AHEAD: usize = 512 << 10;
 const SMALL_BATCH: u64 = 64 << 10;
@@ -52,6 +55,8 @@ struct OpenSegment {
     end: u64,
     /// The size of the file.
     size: u64,
+    /// See [`SEGMENTS_PER_ROOM`].
+    limit: u64,
 }
 
 impl Writer {
@@ -82,7 +87,7 @@ impl Writer {
         let segment = open.take().filter(is_fit);
         let must_close = self.must_close.swap(false, Ordering::Relaxed);
         let segment = segment.filter(|_| !must_close);
-        let written = segment.map_or_else(|| self.start_segment(job, snapshot), Ok).and_then(|mut segment| {
+        let written = segment.map_or_else(|| self.start_segment(job, snapshot, size), Ok).and_then(|mut segment| {
             let places = segment.write(buffer, pieces, size, meter).inspect_err(|_| segment.abandon(&self.dir));
             let places = places.doing("write", &self.dir.join(&segment.name.file()))?;
             *open = Some(segment);
@@ -112,16 +117,19 @@ impl Writer {
         }
     }
 
-    fn start_segment(&self, job: JobId, snapshot: Option<u64>) -> Result<OpenSegment> {
+    fn start_segment(&self, job: JobId, snapshot: Option<u64>, batch: u64) -> Result<OpenSegment> {
+        let room = self.dir.free_bytes().map_or(u64::MAX, |free| free.saturating_add(self.spare_bytes()));
+        let limit = room / SEGMENTS_PER_ROOM;
         let mut spare = lock(&self.spares).pop_front();
-        self.delete(spare.take_if(|spare| spare.job != job));
+        let is_too_large = |spare: &Name| self.dir.size_of(&spare.file()) > limit.max(batch);
+        self.delete(spare.take_if(|spare| spare.job != job || is_too_large(spare)));
         let name = spare.unwrap_or_else(|| self.new_name(job));
         let path = self.dir.join(&name.file());
         let create = if spare.is_none() { OFlags::CREATE | OFlags::EXCL } else { OFlags::empty() };
         let file = self.dir.open_file(&name.file(), OFlags::WRONLY | create).doing("open", &path)?;
         direct::enable(&file);
         let size = file.metadata().doing("open", &path)?.len();
-        let segment = OpenSegment { name, snapshot, file, end: 0, size };
+        let segment = OpenSegment { name, snapshot, file, end: 0, size, limit };
         if spare.is_none() {
             self.dir.sync().inspect_err(|_| segment.abandon(&self.dir))?;
         }
@@ -180,7 +188,7 @@ impl Writer {
 
 impl OpenSegment {
     fn has_room_for(&self, batch: u64) -> bool {
-        let wanted = (batch * BATCHES_PER_SEGMENT).clamp(MIN_SEGMENT, MAX_SEGMENT);
+        let wanted = (batch * BATCHES_PER_SEGMENT).clamp(MIN_SEGMENT, MAX_SEGMENT).min(self.limit);
         // A recycled segment of a fair size is not grown: the next spare is quicker.
         let overwriting = self.size >= wanted / 2 && self.size > self.end;
         self.end + batch <= if overwriting { self.size } else { wanted }

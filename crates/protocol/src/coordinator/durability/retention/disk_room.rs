@@ -2,26 +2,36 @@
 //!
 //! Only a new snapshot frees the log, so the log must not take the room for one. A snapshot is therefore ordered early once
 //! the log has taken half of the room that is left for it, and steps wait for that snapshot when they have taken the rest.
-//! Steps never wait unless a snapshot that fits is being saved, so a disk that is too small is no worse off for this.
+//! Steps wait only for a snapshot that fits, or for the deletions after the last one, so a disk that is too small is no worse off for this.
 
 use super::room::Demand;
 use crate::Step;
 use crate::coordinator::Context;
+use crate::coordinator::fleet::Peer;
 
-/// The free space is a heartbeat old, so the room for this many steps is kept beside what is known to be needed.
+/// Files are larger than their pieces, so the room for this many steps is kept beside what is known to be needed.
 const RESERVED_STEPS: u64 = 2;
 
-/// How many bytes of further steps fit beside one more snapshot. `None` if that isn't known, or if not even the snapshot fits.
-pub fn room_for_log(cx: &Context) -> Option<u64> {
+/// The bytes that fitted on the disks at their last heartbeats, with all copies.
+pub fn free_bytes(cx: &Context) -> Option<u64> {
     if cx.config.store.is_some() {
         return None;
     }
-    let working = cx.fleet.heard(cx.now).filter(|peer| !peer.beat.disk_failing);
-    let rooms = working.filter_map(|peer| peer.beat.disk_room);
+    let rooms = working_disks(cx).filter_map(|peer| peer.beat.disk_room);
     let (disks, total) = rooms.fold((0, 0), |(disks, total): (u64, u64), room| (disks + 1, total.saturating_add(room)));
-    let free = total.checked_div(disks.min(cx.config.copies.into()))?;
+    total.checked_div(disks.min(cx.config.copies.into()))
+}
+
+fn working_disks(cx: &Context) -> impl Iterator<Item = &Peer> {
+    cx.fleet.heard(cx.now).filter(|peer| !peer.beat.disk_failing && peer.beat.disk_room.is_some())
+}
+
+/// How many bytes of further steps fit beside one more snapshot. `None` if that isn't known, or if not even the snapshot fits.
+pub fn room_for_log(cx: &Context) -> Option<u64> {
+    let free = free_bytes(cx)?;
     let demand = Demand::of(cx);
-    let reserve = demand.next_step.saturating_mul(RESERVED_STEPS).saturating_add(demand.pending);
+    let measured = working_disks(cx).map(|peer| peer.committed_at_beat).min()?;
+    let reserve = demand.next_step.saturating_mul(RESERVED_STEPS).saturating_add(logged_after(cx, measured));
     Some(free.checked_sub(demand.snapshot)?.saturating_sub(reserve))
 }
 

@@ -36,6 +36,8 @@ const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
 const USUAL_SEGMENTS: usize = 512;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
+/// How long the hosts may take to delete what a snapshot has replaced, and to report the room.
+const TRIMMING: Duration = ms(3_000);
 /// The longest that the last snapshot waits for workers that are still replaying, so that they can be compared.
 const GATHERING: Duration = ms(3_000);
 /// How often a snapshot is looked at while nothing is reported of it.
@@ -109,11 +111,28 @@ impl Snapshots {
             || (sources::members(cx).is_empty() && !is_checking_stores(cx))
     }
 
-    /// Whether steps must wait, since another would take room on the disks that the snapshot in progress needs.
+    /// Whether steps must wait, since another would take room on the disks that the next snapshot needs.
     pub fn needs_remaining_room(&self, cx: &Context) -> bool {
-        let Some((taking, room)) = self.taking.as_ref().zip(self.room_for_log) else { return false };
-        let next_step = cx.record.step_bytes().unwrap_or(0);
-        disk_room::logged_after(cx, taking.manifest.step).saturating_add(next_step) > room && !self.is_failing(cx)
+        let room = match &self.taking {
+            Some(taking) => {
+                self.room_for_log.map(|room| room.saturating_sub(disk_room::logged_after(cx, taking.manifest.step)))
+            }
+            None => self.present_room(cx).filter(|_| lacks_newest(cx)),
+        };
+        room.is_some_and(|room| cx.record.step_bytes().unwrap_or(0) > room) && !self.is_failing(cx)
+    }
+
+    /// The room for further steps. A snapshot that doesn't fit may do so once the hosts have deleted what the last one replaced.
+    fn present_room(&self, cx: &Context) -> Option<u64> {
+        let may_grow = cx.since(self.ended) < TRIMMING && disk_room::free_bytes(cx).is_some();
+        disk_room::room_for_log(cx).or(may_grow.then_some(0))
+    }
+
+    /// Orders the snapshot that steps wait for, once it fits.
+    pub fn order_for_room(&mut self, cx: &mut Context) {
+        if !self.is_taking() && disk_room::room_for_log(cx).is_some() {
+            self.order(cx, Comparison::of(cx));
+        }
     }
 
     pub fn needs_repair(&self, cx: &Context, protection: Protection) -> bool {
@@ -239,7 +258,7 @@ impl Snapshots {
     fn begin(&mut self, cx: &mut Context, sources: Sources) {
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
-        self.room_for_log = disk_room::room_for_log(cx);
+        self.room_for_log = self.present_room(cx);
         self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold));
         (self.was_unprovable, self.must_find_drift) = (false, false);
     }
