@@ -18,8 +18,30 @@ def gan_that_freezes_only_its_generator():
     log("ended", outcome=job.outcome)
 
 
-@pytest.mark.xfail(reason="the worker is restarted, and has then forgotten the steps that showed the mistake")
 def test_a_restart_does_not_hide_the_error_for_a_gan_that_does_not_freeze(cluster):
     host = cluster.host(gan_that_freezes_only_its_generator, restarts=3)
     assert host.wait() != 0 and "UsageError" in host.output()
     assert not cluster.events("ended")
+
+
+def loop_that_loses_gradients(how):
+    model = nn.Linear(3, 3)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:
+        begun = {1, 2}
+        for step in job.steps(until=5):
+            model(torch.ones(1, 3)).sum().backward()
+            if how == "accumulates over turns" and step.number not in begun:
+                begun.add(step.number)
+                continue
+            step.commit()
+            log("took", step=step.number)
+            if how == "backward after commit":
+                model(torch.ones(1, 3)).sum().backward()
+    log("ended", outcome=job.outcome)
+
+
+@pytest.mark.parametrize(("how", "steps"), [("accumulates over turns", 3), ("backward after commit", 1)])
+def test_nor_the_error_for_a_loop_that_loses_gradients(cluster, how, steps):
+    host = cluster.host(loop_that_loses_gradients, 1, {"how": how}, restarts=3)
+    assert host.wait() != 0 and "UsageError" in host.output()
+    assert len(cluster.events("took")) == steps

@@ -80,7 +80,10 @@ class UnsupportedType(UsageError, TypeError):
 
 
 def changed_state(message: str) -> UsageError:
-    """The error for a loop that has changed the state. A worker that fails with it is not restarted."""
+    """The error for a loop that has changed the state, or for another mistake that shows only after a step.
+
+    A new process would commit further wrong steps before it saw the mistake, so a worker that fails with this is not restarted.
+    """
     _native.note_changed_state()
     return UsageError(message)
 

@@ -179,9 +179,9 @@ impl<'a> Brood<'a> {
                 Verdict::Done | Verdict::NeverJoined => tracing::debug!("{worker} is done"),
                 Verdict::ChangedState => {
                     tracing::error!(
-                        "{worker} failed because its loop changed the state. Another worker would train on without \
-                         that change, so it is not restarted, and this host leaves the job. Mend the program, and \
-                         start it with `--mended`"
+                        "{worker} failed because its loop changed the state, or made a like mistake. Another worker \
+                         would train on wrongly, so it is not restarted, and this host leaves the job. Mend the \
+                         program, and start it with `--mended STEP`, for the last step that it took"
                     );
                     self.outcome = Outcome::ChangedState;
                     self.leave();

@@ -8,7 +8,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 
 from .. import _job, _step
-from .._errors import MismatchError, Refused, StateMismatch, UsageError
+from .._errors import MismatchError, Refused, StateMismatch, UsageError, changed_state
 from .._records import Membership, Receipt
 from .._replica import Stateful, Update
 from ._arithmetic import ADVICE
@@ -186,14 +186,14 @@ class Job:
         self._training.guard.check()
         if step._submitted:
             if self._gradients.has_late_ones():
-                raise UsageError(_TOO_LATE)
+                raise changed_state(_TOO_LATE)
             self._training.buffers.carry_over()
             self._training.freezing.check_between_steps()
             self._averages.check()
         elif step.refusal is None and self._gradients.has_any():
             # Once is a second try, as after an exception. A loop that accumulates over its turns does so in every step.
             if step.number <= self._last_dropped + 1:
-                raise UsageError(_DROPPED)
+                raise changed_state(_DROPPED)
             self._last_dropped = step.number
         # The loop may have walked away from the step, and `on_commit` must not see what it left.
         self._gradients.discard()

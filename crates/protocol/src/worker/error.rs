@@ -71,8 +71,8 @@ impl fmt::Display for Error {
                 f,
                 "the state was changed outside `apply` after step {after}, where a replay would miss it, so step {} is \
                  refused\nhint: make the change in `apply` (with PyTorch, in `on_apply=`). A loop that only borrows the \
-                 state must put the same bits back before `advance` or `commit`. Then resume with `instep run --mended \
-                 {after}`",
+                 state must put the same bits back before `advance` or `commit`. If the first worker to fail had \
+                 another `UsageError`, mend that instead. Then resume with `instep run --mended {after}`",
                 after.next()
             ),
             Self::KeptGivingUp { times } => write!(
