@@ -30,5 +30,5 @@ def test_the_log_leaves_room_for_the_snapshot_that_frees_it(cluster):
 
 
 def test_so_it_does_on_a_disk_that_fills_between_two_heartbeats(cluster):
-    """Steps have 0.5 MB and the state 1 MB. The disk has room for about ten steps, which take some milliseconds each."""
+    """Steps have 0.5 MB and the state 1 MB. The disk has room for about ten steps, each of a few milliseconds."""
     run_on_a_disk_of(cluster, megabytes=10, until=300, size=62_500)

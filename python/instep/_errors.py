@@ -82,7 +82,7 @@ class UnsupportedType(UsageError, TypeError):
 def changed_state(message: str) -> UsageError:
     """The error for a loop that has changed the state, or for another mistake that shows only after a step.
 
-    A new process would commit further wrong steps before it saw the mistake, so a worker that fails with this is not restarted.
+    A new process would commit further wrong steps before it saw the mistake, so the worker is not restarted.
     """
     _native.note_changed_state()
     return UsageError(message)
