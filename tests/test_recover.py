@@ -148,12 +148,19 @@ def count_unless_the_update_is_bad(bad_step):
     log("counted", count=state["count"])
 
 
-@pytest.mark.xfail(reason="a step counts as unreplayable only after two failed replays on one running host")
 def test_a_step_on_which_apply_always_raises_is_not_offered_to_a_worker_without_restarts(cluster):
     cluster.coordinator(store=cluster.store())
     for _ in range(3):
         assert cluster.host(count_unless_the_update_is_bad, args={"bad_step": 5}, restarts=0).wait() == 1
     assert "Committed steps 5 to 5 would be lost" in cluster.operate("recover")
+
+
+def test_failed_replays_are_counted_across_the_runs_of_a_job_on_one_machine(cluster):
+    job = cluster.dir / "job"
+    # The first run computes the step, and each later one replays it.
+    for is_offered in (False, False, True):
+        assert cluster.host(count_unless_the_update_is_bad, args={"bad_step": 5}, dir=job, restarts=0).wait() == 1
+        assert ("Committed steps 5 to 5 would be lost" in cluster.command("recover", "--dir", job).stdout) == is_offered
 
 
 def test_a_logged_step_on_which_apply_always_raises_can_be_given_up(cluster):

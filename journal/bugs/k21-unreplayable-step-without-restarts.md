@@ -1,13 +1,15 @@
 # K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted
 
-**Status:** open. Run the host once with `--restarts 2`, and `instep recover` offers the step before.
+**Status:** fixed.
 
 **How it showed.** `apply` raises on a committed step. A host with one worker and `--restarts 0` is run three times and fails each time. `instep recover` still says that the job would go on after that step.
 
 **Cause.** One failed replay may be an interrupt, so a host reports a step only after two. It counts them in memory, and exits before the second.
 
-**Fix.** None was tried. The leader should count the failures of one disk across the host's restarts. Believing the first failure would offer to give up sound steps.
+**Fix.** A host reports its first failure too, and that goes into the ledger. A failure at the same step in any other run of a host then counts as the second
+(`coordinator/replays.rs`). Believing the first failure would offer to give up sound steps.
 
-**Test.** `tests/test_recover.py::test_a_step_on_which_apply_always_raises_is_not_offered_to_a_worker_without_restarts`, which is expected to fail.
+**Test.** `test_a_step_on_which_apply_always_raises_is_not_offered_to_a_worker_without_restarts` in `tests/test_recover.py`, which fails without the fix. The test after
+it has a job on one machine, whose leader exits with each run.
 
-**Cost.** None.
+**Cost.** The ledger has a new entry, and the roster a new field.

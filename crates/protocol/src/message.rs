@@ -341,6 +341,8 @@ pub struct Roster {
     pub stalled: Vec<Serial>,
     /// How far a worker got that has been given up, because each of its replays failed a saved hash.
     pub replay_limit: Option<ReplayLimit>,
+    /// How far the last replay got that ended in an error of `apply`, even if no other has.
+    pub failed_replay: Option<ReplayLimit>,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     /// The job's last step, if the host knows that the job has finished or is deserted. Its candidates then have that step.

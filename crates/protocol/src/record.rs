@@ -84,6 +84,8 @@ pub enum Body {
     Reserve(Reserve),
     /// A loop has changed the state after the newest step. See [`Record::has_changed_state`].
     StateChanged,
+    /// See [`Record::failed_replay`].
+    FailedReplay(HostId, ReplayLimit),
 }
 
 /// For each job, the step of the newest piece on any disk that has lost its commit record. Pieces that name no job are
@@ -215,6 +217,8 @@ pub struct Record {
     pub forecast: Option<Forecast>,
     /// It outlives the workers that found it, for `instep recover` to go by.
     pub replay_limit: Option<ReplayLimit>,
+    /// The last replay that ended in an error of `apply`, with its host. Alone it proves nothing.
+    pub failed_replay: Option<(HostId, ReplayLimit)>,
     /// Signs of steps that this ledger lacks. They outlive the hosts and the leader that saw them, until a term begins.
     pub later_pieces: LaterPieces,
     /// It is kept until a commit record names a new snapshot, or one of its steps is agreed anew.
@@ -378,6 +382,7 @@ impl Record {
             Body::Deserted => self.deserted = true,
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
+            Body::FailedReplay(host, limit) => self.failed_replay = Some((*host, *limit)),
         }
         Ok(())
     }
@@ -481,7 +486,7 @@ impl Body {
         match self {
             Self::Propose(proposal) => Some(proposal),
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
-            Self::LaterPieces(_) | Self::Reserve(_) => None,
+            Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
             Self::Closed | Self::Deserted | Self::StateChanged => None,
         }

@@ -305,6 +305,7 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::Deserted => "deserted".into(),
         Body::Reserve(reserve) => format!("a reserve of step {}", reserve.snapshot.step),
         Body::Forecast(forecast) => format!("{forecast:?}"),
+        Body::FailedReplay(_, limit) => format!("a replay fails after step {}", limit.step),
         Body::StateChanged => "a loop has changed the state".into(),
         Body::ReplayLimit(limit) => format!("replays end after {:?}", limit.map(|limit| limit.step)),
     };

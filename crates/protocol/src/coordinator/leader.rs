@@ -315,7 +315,7 @@ impl Leader {
     fn dismiss(&mut self, cx: &mut Context) {
         let departing: Vec<_> = cx.fleet.iter().filter_map(|peer| Some((peer.info().id, peer.goodbye?))).collect();
         // On one machine the ledger goes with the host, and must first have what its replays found.
-        if departing.is_empty() || self.replays.decide(cx).is_some() {
+        if departing.is_empty() || self.replays.has_news(cx) {
             return;
         }
         let protection = Protection::of(cx);
@@ -586,7 +586,7 @@ impl Leader {
                 "the only host has saved a snapshot of step {}, from which `instep recover` can go on if its workers die",
                 reserve.snapshot.step
             )),
-            Body::LaterPieces(_) => {}
+            Body::LaterPieces(_) | Body::FailedReplay(..) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }
         // The workers that a snapshot was ordered from are about to drop their states.

@@ -8,6 +8,8 @@
 //! | a member with the state, or a learner that has caught up | is removed |
 //! | more hosts whose replays have failed than hosts that are still trying | is the furthest that any has got |
 //! | anything else | stays as it is |
+//!
+//! One error of `apply` may be an interrupt. It counts once another run of a host, on any disk, has had one at the same step.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +25,10 @@ use crate::{DiskId, HostId};
 pub struct Replays {
     /// By disk, so that a host in a crash loop is known again.
     failed: BTreeMap<DiskId, ReplayLimit>,
+    /// The last error of `apply` that each disk's host has reported.
+    errors: BTreeMap<DiskId, (HostId, ReplayLimit)>,
+    /// Those that have yet to be compared with the ledger's.
+    new_errors: Vec<(HostId, ReplayLimit)>,
 }
 
 impl Replays {
@@ -30,10 +36,27 @@ impl Replays {
         if let Some(limit) = roster.replay_limit {
             self.failed.insert(host.disk, limit);
         }
+        if let Some(error) = roster.failed_replay.map(|limit| (host, limit))
+            && self.errors.insert(host.disk, error) != Some(error)
+        {
+            self.new_errors.push(error);
+        }
     }
 
-    /// The entry that changes the ledger's limit, if one is due.
+    /// Whether the ledger has yet to hear of something.
+    pub fn has_news(&self, cx: &Context) -> bool {
+        self.clone().decide(cx).is_some()
+    }
+
+    /// The entry that records a first error, or changes the ledger's limit, if one is due.
     pub fn decide(&mut self, cx: &Context) -> Option<Body> {
+        while let Some((host, limit)) = self.new_errors.pop() {
+            match cx.record.failed_replay {
+                Some((other, earlier)) if earlier == limit && other != host => _ = self.failed.insert(host.disk, limit),
+                Some((_, earlier)) if earlier == limit => {}
+                _ => return Some(Body::FailedReplay(host, limit)),
+            }
+        }
         if self.failed.is_empty() && cx.record.replay_limit.is_none() {
             return None;
         }

@@ -1,7 +1,8 @@
 //! A logged step on which `apply` raises an error, as an assertion does on an update that is not finite.
 //!
 //! Each worker that replays it exits, so it is the host that remembers. One failure may be an interrupt. After the second,
-//! the leader is told how far the log can be replayed, and `instep recover` can offer that step.
+//! the leader is told how far the log can be replayed, and `instep recover` can offer that step. A host may exit
+//! before the second, so the leader hears of the first too, and counts across hosts (`coordinator/replays.rs`).
 
 use crate::Step;
 use crate::commit::CommitRecord;
@@ -25,6 +26,11 @@ impl FailedReplays {
     /// A worker has the state after `step`.
     pub fn handle_reached(&mut self, step: Step) {
         self.last.take_if(|limit| limit.step < step);
+    }
+
+    /// The last failure, which may be the only one.
+    pub fn last(&self) -> Option<ReplayLimit> {
+        self.last
     }
 
     pub fn limit(&self) -> Option<ReplayLimit> {

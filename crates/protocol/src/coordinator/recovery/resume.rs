@@ -70,6 +70,7 @@ pub fn resume(
         recovering: true,
         forecast: ledger.forecast.clone(),
         replay_limit: ledger.replay_limit,
+        failed_replay: ledger.failed_replay,
         changed_after: ledger.changed_after.filter(|it| *it == state.last_agreed).or(state.changed_after),
         later_pieces: ledger.later_pieces.clone(),
         pending: steps.into(),

@@ -108,6 +108,7 @@ impl Host {
         };
         Roster {
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
+            failed_replay: self.failed_replays.last(),
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
