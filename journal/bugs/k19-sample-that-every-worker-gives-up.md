@@ -1,15 +1,19 @@
 # K19: A sample that makes every worker give its step up doesn't end the job
 
-**Status:** open. No fix was tried.
+**Status:** fixed.
 
 **How it showed.** In the simulator, whichever of 12 workers is dealt one sample gives its step up. Two minutes later the job had committed some 30 further steps without that sample,
 and had at times a single member. Seven workers had ended with an error, and each was restarted.
 
 **Cause.** Attempts are counted for each worker, never for a sample. The sample is dealt again after each removal, and steps are committed while it is with nobody.
 
-**Fix.** None. The leader should count the attempts that one sample has spoilt on different workers, and raise an error on all. That takes a new message, and a rule that
-doesn't end a job whose data server is only down for a while.
+**Fix.** The leader keeps the unconsumed samples that were in every one of some attempts that workers gave up (`coordinator/failing_samples.rs`). If that has gone on for 60 s, at three
+different steps and on three hosts, or on all if there are fewer, every worker gets a `UsageError` that names them. A data server that is down lets no step through, and a faulty host is only
+one, so neither counts. Workers are restarted as after any error, and fail again at the sample's next try, until `--restarts` is used up or the sample is consumed.
+No error is sent while the saved data can't rebuild the state.
 
-**Test.** `a_sample_that_every_worker_gives_up_ends_the_job_with_an_error` in `crates/sim/tests/scripts/open_waits.rs`, which is expected to fail.
+**Test.** `a_sample_that_every_worker_gives_up_ends_the_job_with_an_error` in `crates/sim/tests/scripts/open_waits.rs`, which fails without the fix. In one run on real processes, three
+hosts with eight workers each and `--restarts 1` all exited with 1.
 
-**Cost.** None.
+**Cost.** If a part of the data is out of reach for over a minute while the rest is consumed, and the loop gives its step up for that, the job ends. It used to limp on. A new leader
+counts afresh. There is one new message.

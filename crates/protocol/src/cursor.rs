@@ -30,6 +30,11 @@ impl Samples {
         self.without(other).len() < self.len()
     }
 
+    #[must_use]
+    pub fn shared_with(&self, other: &Self) -> Self {
+        self.without(&self.without(other))
+    }
+
     /// Adds a range that starts no earlier than the last one.
     fn push(&mut self, range: Range<u64>) {
         match self.0.last_mut() {
@@ -112,6 +117,11 @@ pub struct Cursor {
 impl Cursor {
     pub fn is_exhausted(&self, pace: Pace) -> bool {
         self.owed.is_empty() && pace.limit.is_some_and(|limit| self.next >= limit)
+    }
+
+    /// Those of the `samples` that are not consumed yet.
+    pub fn unconsumed(&self, samples: &Samples) -> Samples {
+        samples.without(&Samples::from_iter(std::iter::once(0..self.next)).without(&self.owed))
     }
 
     /// How many samples are not consumed yet, if the job has a limit.

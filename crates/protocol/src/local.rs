@@ -222,6 +222,8 @@ pub enum ToWorker<B> {
     KeptGivingUp {
         times: u32,
     },
+    /// See [`crate::message::ToHost::FailingSamples`].
+    FailingSamples(Samples),
     /// It is due to leave, and the steps that it has applied can't be committed for now. It waits for them no longer.
     StopWaiting,
     /// In place of `Released`: the job stands at this later step, so the loop goes on and replays up to it. Sent again
@@ -309,6 +311,7 @@ impl<B> ToWorker<B> {
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
+            Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
             Self::Drifted => ToWorker::Drifted,
             Self::SnapshotFailed { is_unproved } => ToWorker::SnapshotFailed { is_unproved },

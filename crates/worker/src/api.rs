@@ -171,6 +171,7 @@ impl From<worker::Error> for Error {
             }
             worker::Error::NoAttempt
             | worker::Error::KeptGivingUp { .. }
+            | worker::Error::FailingSamples(_)
             | worker::Error::AbortedAfterCommit
             | worker::Error::CommitAfterAdvance
             | worker::Error::SubmittedAfterCommit(_)

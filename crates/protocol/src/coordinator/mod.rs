@@ -14,6 +14,7 @@ mod culprits;
 mod decisions;
 mod durability;
 mod explain;
+mod failing_samples;
 mod final_snapshot;
 mod finish;
 mod first_step;

@@ -6,10 +6,12 @@ use std::time::Duration;
 use super::Context;
 use super::aborts::Aborts;
 use super::broken_links::BrokenLinks;
+use super::durability::Protection;
+use super::failing_samples::FailingSamples;
 use super::liveness::Liveness;
 use crate::clock::ms;
 use crate::membership::Proposal;
-use crate::message::Trouble;
+use crate::message::{ToHost, Trouble};
 use crate::record::{Body, Cause};
 use crate::{HostId, Time, WorkerId};
 
@@ -23,6 +25,7 @@ pub struct Troubles {
     /// A member has called `abort` in the open attempt.
     aborted: bool,
     aborts: Aborts,
+    failing_samples: FailingSamples,
     /// A host has complained of a link in the open attempt.
     has_link_failed: bool,
     pub links: BrokenLinks,
@@ -44,11 +47,11 @@ impl Troubles {
         let name = cx.fleet.name(host);
         let why = match trouble {
             Trouble::Abandoned(serial) => {
-                self.aborts.handle_abort(&cx.record, WorkerId { host, serial });
+                self.handle_abort(cx, WorkerId { host, serial });
                 format!("a worker on {name} went on without calling commit")
             }
             Trouble::Aborted(serial) => {
-                self.aborts.handle_abort(&cx.record, WorkerId { host, serial });
+                self.handle_abort(cx, WorkerId { host, serial });
                 self.aborted = true;
                 format!("a worker on {name} called abort")
             }
@@ -62,6 +65,17 @@ impl Troubles {
             }
         };
         self.break_attempt(cx.now, why);
+    }
+
+    fn handle_abort(&mut self, cx: &mut Context, worker: WorkerId) {
+        self.aborts.handle_abort(&cx.record, worker);
+        // The error ends the workers, so the saved data must be able to rebuild their state.
+        if let Some(samples) = self.failing_samples.handle_abort(cx.now, &cx.record, worker)
+            && Protection::of(cx).allows_commit(cx)
+        {
+            cx.note(format!("warning: whoever is dealt the samples {:?} gives its step up", samples.ranges()));
+            cx.send_to_all(ToHost::FailingSamples(samples));
+        }
     }
 
     pub fn why_broken(&self) -> Option<&str> {

@@ -316,6 +316,12 @@ impl Host {
                 let after = self.cx.record.agreed;
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::StateChanged { after }));
             }
+            ToHost::FailingSamples(samples) => {
+                let now = self.cx.now;
+                for (serial, _) in self.workers.iter().filter(|(_, worker)| worker.is_in_a_loop(now)) {
+                    self.cx.tell(*serial, ToWorker::FailingSamples(samples.clone()));
+                }
+            }
             ToHost::ResultCovered { attempt, sum } => {
                 self.result_hashes.handle_covered(&self.cx, attempt, sum);
                 for (serial, _) in self.workers.iter().filter(|(_, worker)| worker.has_taken_part_in(attempt)) {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use crate::cursor::Samples;
 use crate::mismatch::Mismatch;
 use crate::{Rank, Step};
 
@@ -42,6 +43,8 @@ pub enum Error {
     StateChanged { after: Step },
     /// The worker has given up this many attempts in a row.
     KeptGivingUp { times: u32 },
+    /// Whoever is dealt these samples gives its step up.
+    FailingSamples(Samples),
     /// The call needs an attempt, and the worker is in none.
     NoAttempt,
     /// The tensor of this name came too late.
@@ -79,6 +82,12 @@ impl fmt::Display for Error {
                 f,
                 "this worker has given its step up {times} times in a row, by `abort` or by going on without `advance` or \
                  `commit`\nhint: a step that is given up comes again with the same samples. To skip those, submit zeros"
+            ),
+            Self::FailingSamples(samples) => write!(
+                f,
+                "every worker that is dealt the samples {:?} gives its step up, so the job can't consume them\nhint: \
+                 samples that are given up come again. To skip one, submit zeros for it",
+                samples.ranges()
             ),
             Self::NoAttempt => {
                 f.write_str("no step is open: `advance` or `commit` has ended it, or the loop has moved on")

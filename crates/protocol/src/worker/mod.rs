@@ -531,6 +531,7 @@ impl<B> Worker<B> {
             ToWorker::Drifted => (self.has_drifted, self.offer) = (true, None),
             ToWorker::StateChanged { after } => return Err(Error::StateChanged { after }.into()),
             ToWorker::KeptGivingUp { times } => return Err(Error::KeptGivingUp { times }.into()),
+            ToWorker::FailingSamples(samples) => return Err(Error::FailingSamples(samples).into()),
             // The rest concern an attempt that is over, or a state that is wrong.
             _ => {}
         }

@@ -389,6 +389,11 @@ impl Worker {
                 return;
             }
             Error::KeptGivingUp { .. } if self.user.given_up >= 10 => world.count("workers that kept giving up"),
+            // Only a script can make one sample fail again and again.
+            Error::FailingSamples(_) if world.is_steady => {
+                world.count("workers that kept giving up");
+                world.count("errors for a failing sample");
+            }
             Error::Mismatch(_) => world.count("mismatch errors that ended a worker"),
             Error::Incompatible(why) if why.contains("drifted") && self.user.is_wrong_for_the_third_time() => {
                 world.count("workers given up for drifting");

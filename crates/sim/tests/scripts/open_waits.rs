@@ -13,9 +13,8 @@ fn host_with(job: &Script, sample: u64, hosts: usize) -> Option<usize> {
     (0..hosts).find(|host| job.disk_id(*host) == worker.host.disk)
 }
 
-/// An open bug: journal/bugs/k19-sample-that-every-worker-gives-up.md.
+/// This one is fixed: journal/bugs/k19-sample-that-every-worker-gives-up.md.
 #[test]
-#[should_panic(expected = "the job neither consumes the sample nor ends")]
 fn a_sample_that_every_worker_gives_up_ends_the_job_with_an_error() {
     const HOSTS: usize = 12;
     Setup { hosts: HOSTS, samples: Some(1_000_000), compute: ms(300), steady: true, ..Setup::default() }.play(|job| {

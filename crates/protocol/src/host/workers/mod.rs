@@ -120,6 +120,11 @@ impl Worker {
         [self.computed, self.opened].contains(&Some(attempt))
     }
 
+    /// Whether it is awake, and neither rests nor has ended.
+    pub fn is_in_a_loop(&self, now: Time) -> bool {
+        self.rest.is_none() && self.silence(now).is_none()
+    }
+
     pub fn heal(&mut self) {
         if !std::mem::replace(&mut self.healing, true) {
             self.checks.handle_drifted();

@@ -1,0 +1,91 @@
+//! A sample that makes whichever worker is dealt it give its step up. See journal/giving-a-step-up.md.
+//!
+//! Each such worker is removed, and the sample goes to the next. So the job limps on, and few workers ever get the error
+//! for giving up. Here the attempts are counted for the samples, and all workers get an error.
+//!
+//! A faulty host doesn't count, since it takes several hosts. Nor does a data server that is down, since other samples must be
+//! consumed meanwhile. The count stays until the sample is consumed, so restarted workers fail again at its first try.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::clock::ms;
+use crate::cursor::Samples;
+use crate::record::Record;
+use crate::{HostId, Step, Time, WorkerId};
+
+/// The samples must have been given up at this many different steps, and on as many hosts if the job has them.
+const LEAST_HOSTS_AND_STEPS: usize = 3;
+/// It outlasts the restart of a server that has only some of the data.
+const LEAST_TIME: Duration = ms(60_000);
+
+#[derive(Clone, Debug, Default)]
+pub struct FailingSamples {
+    suspects: Vec<Suspect>,
+}
+
+/// Samples that are not consumed, and were in every one of some attempts that workers gave up.
+#[derive(Clone, Debug)]
+struct Suspect {
+    samples: Samples,
+    hosts: BTreeSet<HostId>,
+    steps: BTreeSet<Step>,
+    since: Time,
+}
+
+impl FailingSamples {
+    /// The member has given the open attempt up. Returns the samples that are to blame, if that is now established.
+    pub fn handle_abort(&mut self, now: Time, record: &Record, worker: WorkerId) -> Option<Samples> {
+        let (_, hand) = record.membership.workers().zip(&record.deal.hands).find(|(member, _)| *member == worker)?;
+        self.suspects.retain_mut(|suspect| {
+            suspect.samples = record.cursor.unconsumed(&suspect.samples);
+            !suspect.samples.is_empty()
+        });
+        let index = self.suspects.iter().position(|suspect| suspect.samples.overlaps(hand)).unwrap_or_else(|| {
+            let (hosts, steps) = Default::default();
+            self.suspects.push(Suspect { samples: hand.clone(), hosts, steps, since: now });
+            self.suspects.len() - 1
+        });
+        let suspect = &mut self.suspects[index];
+        suspect.samples = suspect.samples.shared_with(hand);
+        if suspect.hosts.len() < LEAST_HOSTS_AND_STEPS {
+            suspect.hosts.insert(worker.host);
+        }
+        if suspect.steps.len() < LEAST_HOSTS_AND_STEPS {
+            suspect.steps.insert(record.agreed);
+        }
+        let is_widespread = suspect.steps.len() == LEAST_HOSTS_AND_STEPS
+            && suspect.hosts.len() >= record.membership.crews.len().min(LEAST_HOSTS_AND_STEPS);
+        (is_widespread && now.saturating_sub(suspect.since) >= LEAST_TIME).then(|| suspect.samples.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mismatch::tests::record;
+
+    /// Plays a job of three hosts, with one event every 20 s. A digit is an abort by that rank while it has sample 0, `+` an
+    /// agreed step without that sample, and `!` one with it. Returns whether the last abort has blamed the sample.
+    fn is_blamed(events: &str) -> bool {
+        let (mut failing, mut record, mut blamed) = (FailingSamples::default(), record("AAA"), None);
+        let sample = Samples::from_iter(std::iter::once(0..1));
+        (record.cursor.next, record.cursor.owed, record.deal.hands) = (9, sample.clone(), vec![sample; 3]);
+        for (event, turn) in events.chars().zip(0..) {
+            let worker = event.to_digit(10).and_then(|rank| record.membership.workers().nth(rank as usize));
+            match worker {
+                Some(worker) => blamed = failing.handle_abort(ms(turn * 20_000), &record, worker),
+                None => record.agreed = record.agreed.next(),
+            }
+            if event == '!' {
+                record.cursor.owed = Samples::default();
+            }
+        }
+        blamed.is_some()
+    }
+
+    #[test]
+    fn a_sample_is_blamed_only_if_it_fails_on_several_hosts_while_others_are_consumed() {
+        assert_eq!(["0+1+2", "012012", "0+0+1+1", "0+1!2"].map(is_blamed), [true, false, false, false]);
+    }
+}
