@@ -8,7 +8,9 @@ import pytest
 from safetensors import safe_open
 
 import chronicle
+import instep
 from chronicle import kill, start, state_after, stop_and_check, train
+from harness import await_flag, log
 
 BALLAST = 3 << 20
 
@@ -96,3 +98,44 @@ def test_nothing_to_export_is_an_error_and_writes_no_file(cluster, source, why):
     result = cluster.command("export", "--out", cluster.dir / "state.safetensors", source, place)
     assert result.returncode == 1 and why in result.stderr
     assert not (cluster.dir / "state.safetensors").exists()
+
+
+def count_and_linger():
+    state = {"count": np.zeros(1000)}
+
+    def apply(update):
+        state["count"] += 1
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until=3):
+            await_flag("go")
+            step.commit()
+            if step.number == 3:
+                log("lingering")
+                await_flag("end")
+
+
+def test_a_job_that_has_ended_without_its_last_snapshot_is_not_exported_until_it_is_run_again(cluster):
+    cluster.coordinator(max_workers=1)
+    member = cluster.host(count_and_linger)
+    cluster.wait_members(1)
+    spare = cluster.host(count_and_linger)
+    cluster.wait_status(lambda status: status["learners"] and status["copies"] == 2, "a spare with copies")
+    cluster.flag("go")
+    cluster.wait_events("lingering")
+    spare.pause()
+    cluster.flag("end")
+    cluster.finish(member, timeout=120)
+
+    refused = cluster.command("export", "--out", cluster.dir / "state.safetensors", *dirs(member))
+    assert refused.returncode == 1 and "has ended at step 3" in refused.stderr, refused.stderr
+    assert not (cluster.dir / "state.safetensors").exists()
+    older = cluster.command("export", "--out", cluster.dir / "older.safetensors", "--allow-older", *dirs(member))
+    assert older.returncode == 0 and "but only as a log" in older.stderr
+
+    spare.kill()
+    member.start()
+    spare.start()
+    cluster.finish(member, spare)
+    last = cluster.command("export", "--out", cluster.dir / "state.safetensors", *dirs(member, spare))
+    assert last.returncode == 0 and "exported step 3" in last.stderr

@@ -216,11 +216,13 @@ impl<'a> Brood<'a> {
     }
 }
 
+/// Leaves in `stage` what it has last heard of the job.
 pub async fn supervise(
     options: &Options,
     socket: &str,
     desk: &Desk,
     mut tidings: mpsc::UnboundedReceiver<Tiding>,
+    stage: &mut JobStage,
 ) -> Result<Outcome, Error> {
     if matches!(options.source, Source::Absent) {
         desk.post(Event::Starting(0));
@@ -238,7 +240,7 @@ pub async fn supervise(
     }
     let orphaned = orphaned(matches!(options.source, Source::Attach { ephemeral: true, .. }));
     tokio::pin!(orphaned);
-    let (mut stage, mut attached, mut ever_attached) = (JobStage::Other, 0u32, 0);
+    let (mut attached, mut ever_attached) = (0u32, 0);
     let mut hang_checks = interval(HANG_CHECK);
     hang_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -259,7 +261,7 @@ pub async fn supervise(
                     }
                 }
                 Some(Tiding::Job(new_stage)) => {
-                    stage = new_stage;
+                    *stage = new_stage;
                     // The other hosts are about to leave, and take along the state that a restarted worker would load.
                     if matches!(stage, JobStage::Ended(_)) {
                         brood.pending.iter_mut().for_each(|restart| restart.due = Instant::now());
@@ -282,7 +284,7 @@ pub async fn supervise(
                 }
             }
             _ = hang_checks.tick() => {
-                let ending = match stage {
+                let ending = match *stage {
                     _ if brood.is_leaving => Some(HostEnding::Notice),
                     JobStage::Ended(end) => Some(HostEnding::JobEnded(end)),
                     JobStage::WithoutState | JobStage::Other => None,
@@ -305,7 +307,7 @@ pub async fn supervise(
         }
         brood.settle();
         brood.launch_due();
-        if stage == JobStage::WithoutState {
+        if *stage == JobStage::WithoutState {
             brood.leave_if_founder_is_lost();
         }
         let (starting, done) = match options.source {

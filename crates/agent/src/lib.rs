@@ -33,19 +33,20 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use instep_net::{Listener, Security};
-use instep_protocol::HostId;
 use instep_protocol::membership::HostInfo;
+use instep_protocol::{HostId, Step};
 use instep_storage::Disk;
 use instep_worker::heap::Heap;
 use tokio::runtime;
 use tokio::sync::mpsc;
 
 use self::control::Control;
+use self::launcher::JobStage;
 pub use self::launcher::Outcome;
 pub use self::message::{Errand, Purpose, ToPeer};
 pub use self::restarts::RestartPolicy;
 
-/// The longest that the exit waits for the agent's threads to let go of shared memory.
+/// The longest that the exit waits for the disk, and for the agent's threads to let go of shared memory.
 const SHUTDOWN_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Options {
@@ -107,7 +108,7 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     };
     let door = door::open(&socket).map_err(failed_to(format!("listen for workers on {socket}")))?;
     let (tidings, heard) = mpsc::unbounded_channel();
-    let control = Control::new(host, &options, disk, listener, data.handle().clone(), tidings)?;
+    let control = Control::new(host, &options, disk.clone(), listener, data.handle().clone(), tidings)?;
     let (desk, heap) = (control.desk(), control.heap());
     let (coordinators, security) = (options.coordinators.clone(), options.security.clone());
     let thread = std::thread::Builder::new().name("instep-control".into());
@@ -117,7 +118,11 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
         .map_err(failed_to("start threads"))?;
 
     // Children die with the thread that started them, so that is this one, which lasts.
-    let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &desk, heard));
+    let mut stage = JobStage::Other;
+    let outcome = single_threaded()?.block_on(launcher::supervise(&options, &socket, &desk, heard, &mut stage));
+    if let (Ok(Outcome::Succeeded), JobStage::Ended(end)) = (&outcome, stage) {
+        mark_end(disk, end.last);
+    }
     data.shutdown_background();
     let are_workers_gone = matches!(outcome, Ok(Outcome::Succeeded | Outcome::Failed | Outcome::ChangedState));
     if are_workers_gone && matches!(options.source, Source::Launch { .. }) {
@@ -125,6 +130,15 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
         free_shared_memory(heap, &control_thread);
     }
     outcome
+}
+
+/// Notes for `instep export` that the job has ended after `step`. A disk that hangs must not hold up the exit.
+fn mark_end(disk: Arc<Disk>, step: Step) {
+    let (done, saved) = std::sync::mpsc::channel();
+    std::thread::Builder::new().spawn(move || done.send(disk.save_end(step)).ok()).ok();
+    if let Ok(Err(error)) = saved.recv_timeout(SHUTDOWN_WAIT) {
+        tracing::warn!("can't note that the job has ended after step {step}: {error}");
+    }
 }
 
 /// Empties the heap, but only once no thread can read it: a write that is still going on must never save zeros.

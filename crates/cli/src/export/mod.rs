@@ -2,6 +2,7 @@
 //!
 //! Steps after a snapshot are saved as gradients, and only the user's `apply` can turn those into a state. So the
 //! file is of the last step once a job has ended, and of an earlier one otherwise, which the command then says.
+//! If a job has ended and no snapshot of its last step can be read, the command fails.
 
 mod hold;
 
@@ -51,6 +52,9 @@ pub struct Args {
     /// The job's store.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
+    /// If the job has ended and no snapshot of its last step can be read from --dir, write an older one instead of failing.
+    #[arg(long, conflicts_with = "join")]
+    allow_older: bool,
     #[command(flatten)]
     security: SecurityArgs,
 }
@@ -64,6 +68,8 @@ struct Found {
     committed: Step,
     /// The last step in a commit record that not every host may have saved.
     recorded: Step,
+    /// The job's last step, if a host's directory says that it has ended.
+    ended_at: Option<Step>,
     warnings: Vec<String>,
 }
 
@@ -77,6 +83,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     eprintln!("exported step {} to {}", manifest.step, args.out.display());
     if found.committed > manifest.step {
         eprintln!("warning: steps up to {} are committed, but only as a log, so the file lacks them", found.committed);
+    } else if let Some(last) = found.ended_at.filter(|last| *last > manifest.step) {
+        eprintln!("warning: the job has ended at step {last}, so the file lacks its last steps");
     } else if found.recorded > manifest.step {
         eprintln!("warning: step {} may be committed, but only as a log, so the file lacks it", found.recorded);
     } else {
@@ -116,6 +124,13 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
         let Some(manifest) = found.manifests.iter().find(|manifest| !tried.contains(&manifest.id)).cloned() else {
             break;
         };
+        if let Some(last) = found.ended_at.filter(|last| manifest.step < *last && !args.allow_older) {
+            bail!(
+                "the job has ended at step {last}, and no snapshot of that step can be read here\nhint: give the --dir of \
+                 every host that it last ran on, or run it again to save that snapshot. --allow-older exports step {}",
+                manifest.step
+            );
+        }
         match read_held(&found, &manifest).await {
             Ok(state) => return Ok((manifest, state, found)),
             Err(missing) => {
@@ -148,6 +163,7 @@ async fn ask_leader(coordinators: &[String], client: &Client, store: Option<Stor
                 route: Route::Coordinators(coordinators.to_vec(), Box::new(client.clone())),
                 committed: record.step,
                 recorded: record.step,
+                ended_at: None,
                 warnings: Vec::new(),
             })
         }
@@ -191,11 +207,15 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
         record.snapshot.clone().filter(|snapshot| newest.contains(record, Some(snapshot.step)))
     };
     let manifests = records.iter().filter_map(kept_snapshot).collect();
+    let mut ended_at = None;
+    for disk in &disks {
+        ended_at = ended_at.max(disk.last_step(&newest)?);
+    }
     let mut fetcher = Fetcher::new(Security::default(), disks);
     let route = store.clone().map_or(Route::None, Route::Store);
     fetcher.store = store;
     let committed = newest.confirmed.unwrap_or_default();
-    Ok(Found { manifests, fetcher, route, committed, recorded: newest.step, warnings })
+    Ok(Found { manifests, fetcher, route, committed, recorded: newest.step, ended_at, warnings })
 }
 
 /// Reads a snapshot, while a running job is asked to keep it. A job that has ended needs no hold, so the reading never

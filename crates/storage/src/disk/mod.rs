@@ -2,6 +2,7 @@
 //! record that it was told of, and its promise to refuse older leaders.
 
 mod direct;
+mod end;
 mod index;
 mod pins;
 mod reader;
@@ -17,6 +18,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use end::End;
 use index::Index;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
@@ -191,6 +193,27 @@ impl Disk {
     pub fn save_promise(&self, ballot: Ballot) -> Result<()> {
         self.writable()?;
         self.with_all_space(|| lock(&self.promise).save(&ballot))
+    }
+
+    /// Marks that the job of the saved commit record has ended after `step`, in place of any earlier mark.
+    pub fn save_end(&self, step: Step) -> Result<()> {
+        let Some(record) = self.record() else { return Ok(()) };
+        self.writable()?;
+        let end = End { job: record.job, generation: record.id.generation, step };
+        self.save_name(&end.file())?;
+        for earlier in self.ends()?.into_iter().filter(|other| *other != end) {
+            self.dir.remove(&earlier.file()).doing("remove", &self.dir.join(&earlier.file()))?;
+        }
+        Ok(())
+    }
+
+    /// The step after which the job has ended, if that is marked here and `newest` shows nothing since.
+    pub fn last_step(&self, newest: &CommitRecord) -> Result<Option<Step>> {
+        Ok(self.ends()?.into_iter().filter(|end| end.is_current(newest)).map(|end| end.step).max())
+    }
+
+    fn ends(&self) -> Result<Vec<End>> {
+        Ok(self.dir.names()?.iter().filter_map(|name| End::parse(name)).collect())
     }
 
     /// Returns once all of `pieces` would survive a power loss. After an error the caller must count on none of them.
