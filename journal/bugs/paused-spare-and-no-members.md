@@ -1,6 +1,6 @@
 # A paused spare holds up the last snapshot once the members have died
 
-**Status:** open. No fix has been tried.
+**Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [the fix for a paused spare](paused-spare-holds-up-the-last-snapshot.md). After the last step, a spare's worker
 was paused, the members' workers were killed, and the leader restarted. Two new workers replayed the log, but three tries at the last snapshot timed out in 100 s.
@@ -8,4 +8,9 @@ was paused, the members' workers were killed, and the leader restarted. Two new 
 
 **Cause.** With no member, a silent spare is still asked for its hash, even if other workers have the state.
 
-**Test.** `a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died` in `crates/sim/tests/scripts/failed_copies.rs`, which is expected to fail.
+**Fix.** A paused spare is asked neither to hash nor to copy if the state can be checked without it: by members, by a saved hash, or by two other workers.
+If only one other worker has the state and no hash is saved, it is still waited for, since nothing else would check that worker's replay.
+
+**Test.** `a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died` in `crates/sim/tests/scripts/failed_copies.rs`, which fails without the fix.
+
+**Cost.** The paused spare's state is not compared for that snapshot.

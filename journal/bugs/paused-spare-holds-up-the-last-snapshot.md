@@ -7,7 +7,7 @@ end while the pause lasted.
 
 **Cause.** Every worker that waits for the last snapshot is asked to hash the state. A member that stays silent is removed, but nothing removes a spare.
 
-**Fix.** A spare whose process has been silent for 3 s is not asked, if members are. With no member at all it still is, since its replay checks the others'.
+**Fix.** A spare whose process has been silent for 3 s is not asked, if members are. With no member at all, [another rule](paused-spare-and-no-members.md) applies.
 An attempt to reach that case, by running a job again only to save its last snapshot, failed: a worker was admitted, and the snapshot was saved.
 
 **Test.** `a_spare_that_is_paused_after_its_loop_does_not_hold_up_every_try_at_the_last_snapshot` in `crates/sim/tests/scripts/failed_copies.rs`, which fails without the fix.

@@ -123,9 +123,7 @@ fn a_job_ends_without_a_last_snapshot_that_its_spare_cannot_copy() {
     }
 }
 
-/// An open bug: with no member left, the paused spare is asked for its hash in every try.
 #[test]
-#[should_panic(expected = "in vain until the last snapshot is saved")]
 fn a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died() {
     Setup { hosts: 2, spares: 1, last_step: Some(30), timings: 2, ..Setup::default() }.play(|job| {
         job.make_all_wait_for_release();

@@ -77,8 +77,11 @@ impl Sources {
         let steps = able.flat_map(|(_, roster)| &roster.flushing).map(|(_, step)| *step);
         let step = steps.filter(|step| *step <= cx.record.agreed).filter(is_wanted).max()?;
 
-        let copiers = waiting_at(cx, step).filter(|(peer, _)| peer.can_write(cx.sink()));
-        let copiers = copiers.map(|(peer, serials)| (peer.info().clone(), serials)).collect();
+        let copiers = spares_to_ask(cx, step).filter(|(peer, _)| peer.can_write(cx.sink()));
+        let copiers: Copiers = copiers.map(|(peer, serials)| (peer.info().clone(), serials)).collect();
+        if copiers.is_empty() {
+            return None;
+        }
         Some(Self { step, copiers, hashers: hashers(cx, step, Comparison::Whole), comparison: Comparison::Whole })
     }
 }
@@ -90,6 +93,21 @@ fn waiting_at(cx: &Context, step: Step) -> impl Iterator<Item = (&Peer, Vec<Seri
         (peer, Vec::from_iter(waiting.map(|(serial, _)| *serial)))
     });
     hosts.filter(|(_, serials)| !serials.is_empty())
+}
+
+/// The same, without those that are paused, if the state can be checked without them: by members, by a saved hash, or by
+/// two other workers. Nothing removes a paused spare, so every try at a snapshot would wait for it.
+fn spares_to_ask(cx: &Context, step: Step) -> impl Iterator<Item = (&Peer, Vec<Serial>)> {
+    let is_paused =
+        |peer: &Peer, serial: &Serial| peer.beat.silent.iter().any(|(it, time)| it == serial && *time >= MEMBER_SILENT);
+    let running = |(peer, serials): (&Peer, Vec<Serial>)| serials.iter().filter(|it| !is_paused(peer, it)).count();
+    let is_checked = (step == cx.record.agreed && !cx.record.membership.is_empty())
+        || cx.record.hash_after(step).is_some()
+        || waiting_at(cx, step).map(running).sum::<usize>() >= 2;
+    waiting_at(cx, step).filter_map(move |(peer, mut serials)| {
+        serials.retain(|serial| !(is_checked && is_paused(peer, serial)));
+        (!serials.is_empty()).then_some((peer, serials))
+    })
 }
 
 /// Whether the newest step's result is known only from replays, and further workers are about to have replayed it.
@@ -120,12 +138,7 @@ fn hashers(cx: &Context, step: Step, comparison: Comparison) -> BTreeMap<WorkerI
         return members.zip(Duty::of_all(&cx.record)).collect();
     }
     let mut hashers = BTreeMap::from_iter(members.map(|worker| (worker, Duty::Whole)));
-    let has_members = !hashers.is_empty();
-    for (peer, mut serials) in waiting_at(cx, step) {
-        // Nothing removes a spare that is paused, so every try would wait for its hash. The members' hashes are enough.
-        let is_paused =
-            |serial: &Serial| peer.beat.silent.iter().any(|(it, time)| it == serial && *time >= MEMBER_SILENT);
-        serials.retain(|serial| !(has_members && is_paused(serial)));
+    for (peer, serials) in spares_to_ask(cx, step) {
         hashers.extend(serials.into_iter().map(|serial| (WorkerId { host: peer.info().id, serial }, Duty::Whole)));
     }
     hashers
