@@ -1,7 +1,6 @@
 # Links that were just mended count against the healthy hosts
 
-**Status:** partly fixed. Among three hosts, a new cut just as the last host rejoins still leaves the faulty one alone. The script
-`among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_healthy_hosts_out` shows that, and is expected to fail.
+**Status:** fixed.
 
 **How it showed.** In the job `host_without_peers` of the check of the promises, on `1f71001` with seed 20270107. Each of four hosts is cut off
 from the other three in turn, for about 9 s. In the fourth cut the leader removed the three healthy hosts, one a second. The faulty host
@@ -23,6 +22,6 @@ the fix. That job of the check then broke nothing with the same seed, and scenar
 
 **Cost.** None.
 
-**Review.** An independent review cut hosts off in turn in 48 simulator scripts (three to six hosts, with and without a store) and found one case left, which has no test:
-with three hosts, if the next cut begins as soon as the last host is a member again, without waiting for a step, the faulty host is still the only member 95 s later
-(all 6 such scripts; the other 42 pass, and without the fix 22 of the 24 with three or four hosts fail).
+**Review.** An independent review cut hosts off in turn in 48 simulator scripts (three to six hosts, with and without a store) and found one case left. With three hosts, if the next cut
+began as soon as the last host was a member again, its links were not yet mended, every host had two, and the faulty one stayed. Such a tie now goes against the host with more links that have
+failed since the last step. `among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_healthy_hosts_out` fails without that.

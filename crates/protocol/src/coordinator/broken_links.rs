@@ -132,11 +132,14 @@ impl BrokenLinks {
     /// | --- | --- |
     /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
     /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
-    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed, then the newcomer, then the higher id |
+    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the newcomer, then the higher id |
     pub fn separate(&mut self, cx: &mut Context, liveness: &mut Liveness) -> Proposal {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
         let unmended = count_by_host(self.failing.iter().chain(self.unmended()));
+        // The links of a host that has just come back are not yet mended, although they may work again.
+        let since_last_step = self.remembered.iter().filter(|(_, failure)| failure.agreed == cx.record.agreed);
+        let fresh = count_by_host(self.failing.iter().chain(since_last_step.map(|(link, _)| link)));
         let failures = count_by_host(self.failing.iter().chain(self.remembered.keys()));
         let veterans = veteran_hosts(&cx.record);
         let is_new = |host: &HostId| !veterans.contains(host);
@@ -146,8 +149,8 @@ impl BrokenLinks {
         let membership = cx.record.membership.clone();
         loop {
             let ends = broken.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]).filter(may_go);
-            let Some((out, other)) =
-                ends.max_by_key(|(host, _)| (unmended.get(host), failures.get(host), is_new(host), *host))
+            let Some((out, other)) = ends
+                .max_by_key(|(host, _)| (unmended.get(host), fresh.get(host), failures.get(host), is_new(host), *host))
             else {
                 return proposal;
             };

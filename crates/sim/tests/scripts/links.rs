@@ -110,9 +110,7 @@ fn a_worker_that_is_evicted_while_its_host_is_paused_never_joins_again() {
     }
 }
 
-/// An open bug: journal/bugs/mended-links-count-against-healthy-hosts.md.
 #[test]
-#[should_panic(expected = "in vain until the healthy hosts are the members")]
 fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_healthy_hosts_out() {
     for first in 0..3 {
         Setup { hosts: 3, store: true, ..Setup::default() }.play(|job| {
