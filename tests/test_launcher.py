@@ -269,6 +269,27 @@ def test_a_worker_that_hangs_before_it_joins_does_not_outlive_a_notice(cluster):
     wait_until(lambda: not is_running(started.pid), "the worker's end")
 
 
+def hang_or_work(place):
+    if place == "before join":
+        work()
+    with instep.join({}, id, batch=1, timeout=10) as job:
+        for step in job.steps(until=3):
+            step.submit("t", 1)
+            if step.commit() and step.number == 3 and place == "aside":
+                with job.aside():
+                    work()
+    if place == "after the loop":
+        work()
+
+
+@pytest.mark.xfail(reason="the same programs must be spared while they work, and nothing tells that from a hang")
+def test_a_worker_that_hangs_outside_a_step_does_not_outlive_the_job(cluster):
+    cluster.coordinator(min_workers=2, store=cluster.store())
+    hosts = [cluster.host(hang_or_work, 1, {"place": it}) for it in ("before join", "aside", "after the loop")]
+    cluster.wait_events("working", 3)
+    wait_until(lambda: not any(host.running for host in hosts), "the hosts to exit", timeout=15)
+
+
 def wait_for_ever():
     log("started")
     while not flagged("never"):

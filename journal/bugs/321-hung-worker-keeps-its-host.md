@@ -19,6 +19,10 @@ there is a notice. A program that has not joined 30 s after a notice is killed t
 **Cost.** Work in the loop's body that outlasts the job by more than `timeout` is cut short. A hang in one of the spared places,
 or before `join` without a notice, can't be told from work and is still waited for.
 
+**Why that is left.** A program that polls for a file in one of those places makes the same system calls whether the file comes in an hour or never. So any rule that ends the second
+also ends the first, which may be the upload of the trained model. Only the user knows a limit, and can set it around the program, as with `timeout`.
+`test_a_worker_that_hangs_outside_a_step_does_not_outlive_the_job`, which is expected to fail, runs the same work that `test_long_work_outside_a_step_is_spared` protects.
+
 **Review.** An independent review tried other ends and other places to hang, and found three faults, all now fixed. A hung worker
 still outlived a job that ended by `break`, and so did one that hung in `apply` while it replayed a step. And a sound worker was
 killed if the first step of a second loop outlasted its `timeout`, since the job counts as finished until that step is agreed. A
