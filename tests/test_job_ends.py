@@ -9,7 +9,7 @@ import instep
 from harness import await_flag, log, wait_until
 
 
-def count(loops, stop_at=None, ends_between=False, timeout=600):
+def count(loops, stop_at=None, ends_between=False, timeout=600, advances=False):
     """Runs one loop for each `until`, and leaves it by `break` once the state has counted `stop_at` steps."""
     state = {"count": np.zeros(1000)}
 
@@ -24,7 +24,7 @@ def count(loops, stop_at=None, ends_between=False, timeout=600):
                     await_flag("go")
                 if state["count"][0] == stop_at:
                     break
-                step.commit()
+                step.advance() if advances else step.commit()
             log("ended", outcome=job.outcome, count=state["count"][0])
             if ends_between:
                 await_flag("evaluated")
@@ -71,22 +71,42 @@ def test_a_host_that_was_paused_during_an_early_stop_ends(cluster):
     assert outcomes(cluster, late) == ["stopped"]
 
 
-@pytest.mark.xfail(
-    reason="a new worker can't be told from one that runs a stopped job again, so it waits for the state"
-)
 def test_a_host_that_is_started_again_after_an_early_stop_ends(cluster):
     late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40, "timeout": 14}, lambda host: host.kill())
     late.start()
     assert late.wait() == 0
 
 
-@pytest.mark.xfail(reason="a leader without its quorum can't give the verdict on the step that the worker is in")
+def test_a_host_that_has_been_told_of_an_early_stop_waits_for_the_others_when_the_job_is_run_again(cluster):
+    late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40, "timeout": 14}, lambda host: host.kill())
+    late.start()
+    assert late.wait() == 0
+    late.start()
+    assert late.wait() != 0
+
+
+@pytest.mark.xfail(reason="a host with an empty disk can't be told from the first host of another run")
+def test_a_new_host_that_comes_after_an_early_stop_ends(cluster):
+    args = {"loops": [None], "stop_at": 40, "timeout": 14}
+    start_and_lose_one(cluster, args, lambda host: host.kill())
+    assert cluster.host(count, 1, args).wait() == 0
+
+
 def test_a_host_that_was_paused_in_a_step_ends_under_a_leader_without_a_quorum(cluster):
     late = start_and_lose_one(cluster, {"loops": [40], "timeout": 14}, lambda host: host.pause())
     cluster.coordinators[0].kill()
     cluster.coordinators[0].start()
     late.resume()
     assert late.wait() == 0
+
+
+def test_a_host_that_was_paused_after_advance_ends_under_a_leader_without_a_quorum(cluster):
+    late = start_and_lose_one(cluster, {"loops": [40], "timeout": 14, "advances": True}, lambda host: host.pause())
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    late.resume()
+    assert late.wait() == 0
+    assert outcomes(cluster, late) == ["stopped"]
 
 
 def test_a_leader_without_a_quorum_tells_a_late_host_that_the_job_has_finished(cluster):

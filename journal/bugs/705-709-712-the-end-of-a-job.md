@@ -11,20 +11,25 @@ called finished (712). A dry run of `instep recover` on a finished job without a
 **Fix.** `finished` stays, since it releases the members. Two facts stand beside it.
 - `closed` is set when a worker that has had no notice closes the job after a loop's end at the newest step. While samples are left, `status` says "finished" only then.
 - `deserted` is set when the last members leave their loops early without a notice. A worker that has seen the job run, and can be offered no step for 10 s, ends as
-  `"stopped"`. A new worker waits, or no such job could be run again. A download anywhere in the job starts the 10 s again.
+  `"stopped"`. So does a new worker that can't get the state, if its host last saw the job at an earlier step, by its memory or its disk. Any other new worker
+  waits, or no such job could be run again. A download anywhere in the job starts the 10 s again.
 
-A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished. It never passes on an operator's stop.
+A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished. It sends the ledger's record, so a host that was paused can tell its
+workers what became of their attempt and give them their receipts: every step of a finished job is committed. It never passes on an operator's stop.
 The dry run answers at once that the job has finished and that its hosts are needed for a check.
 
 **Test.** `tests/test_job_ends.py`, whose tests of these cases fail without the fix. Scenarios 705, 709 and 712 pass.
 
-**Left.** These still wait for their `timeout`: without a store, a worker that is first started after an early stop, since it can't be told from one that runs the job
-again; and, under a leader without its quorum, a host that was a witness of the last record, or whose worker was paused in the middle of a step. Two tests in that file, which
-are expected to fail, show the first and the last.
+**Left.** Without a store, two hosts still wait for their `timeout`: one with an empty disk that comes after an early stop, and a witness of the last record under a leader without its quorum.
+Each has the same disk, command and messages as the first host of another run, which must wait for the others, so no rule can end only one of them. A test in that file, which is expected to fail, shows the first.
 
 **Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
 called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.
+If a job that stopped early is run again, a host that had dropped out of it ends as `"stopped"`, once, if it starts 10 s before the hosts that have the state.
 
 **Review.** An independent review had three members `break` after different steps. With `--min-workers 1` all hosts exited with 0.
 With `--min-workers 3` the two that were left waited for a replacement until their `timeout`, as they do after any other
 departure.
+
+A second review varied scenarios 709 and 712: one to five hosts, one or two of them late, killed, paused or with an empty disk, a store or none, `commit` or `advance`, and a restarted leader.
+Only a host that was paused after `advance` waited, under a leader without its quorum. That is fixed, and `test_a_host_that_was_paused_after_advance_ends_under_a_leader_without_a_quorum` tests it.

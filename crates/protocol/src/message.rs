@@ -688,7 +688,7 @@ pub enum ToHost {
     /// The members' hash of the newest result, which is not saved. They are gone, so learners are compared with it.
     ResultHash(ResultHash),
     /// From a starting leader that waits for the hosts of a finished job, to a host that has missed that end.
-    Finished(LastStep),
+    Finished(Box<Record>),
     /// The job has ended, and no host has left with its state. Repeated twice a second.
     StateIsHere,
 }

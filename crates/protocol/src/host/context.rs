@@ -28,6 +28,8 @@ pub struct Context {
     pub has_answered_inquiry: bool,
     /// Where a starting leader has said that the job has finished, until the host follows a leader.
     pub reported_finish: Option<LastStep>,
+    /// The last step that this host saw while the job could take another. At first, that of the disk's commit record.
+    pub seen_running_at: Option<Step>,
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
     /// When this host last moved bytes.

@@ -13,10 +13,11 @@ use crate::{Step, Time};
 ///
 /// | the job | the worker |
 /// | --- | --- |
-/// | is deserted, and can take no step | has seen it run; and has the last state, or there is no store to get that from |
+/// | is deserted, and can take no step | has seen it run, and has the last state |
+/// | the same, without a store | lacks the last state, and has seen the job run or is on a host that last saw it at an earlier step |
 /// | has finished without a store | lacks the last state |
 ///
-/// A worker that has never seen a deserted job run may be one of those that start it again, so it waits for the others.
+/// Any other worker of a deserted job may be one of those that start it again, so it waits for the others.
 pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool) -> Option<JobEnd> {
     let record = &cx.record;
     if let Some(last) = &cx.reported_finish {
@@ -24,8 +25,12 @@ pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool
         return (sent != Some(last.step)).then_some(end);
     }
     let lacks_state = sent != Some(record.agreed);
-    let is_left_behind = record.deserted && !record.can_step() && has_seen_job_run;
-    let is_deserted = is_left_behind && (!lacks_state || record.commit.store.is_none());
+    let has_host_missed_end = cx.seen_running_at.is_some_and(|step| step < record.agreed);
+    let is_left_behind = match lacks_state {
+        true => record.commit.store.is_none() && (has_seen_job_run || has_host_missed_end),
+        false => has_seen_job_run,
+    };
+    let is_deserted = record.deserted && !record.can_step() && is_left_behind;
     let is_over = record.stopped || record.cursor.is_exhausted(pace);
     let is_missed = is_deserted || (lacks_state && record.has_left_state_on_hosts());
     is_missed.then_some(JobEnd { last: record.agreed, is_over, is_deserted })

@@ -49,7 +49,7 @@ use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{
-    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, Report, Roster, Sink, ToHost, ToLeader, Trouble,
+    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, Report, Roster, Sink, ToHost, ToLeader, Trouble,
 };
 use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
@@ -122,7 +122,8 @@ pub struct Host {
 
 impl Host {
     pub fn new(info: HostInfo, disk: DiskContents) -> Self {
-        let mut cx = Context { info, ..Context::default() };
+        let seen_running_at = disk.record.as_ref().and_then(|record| record.state());
+        let mut cx = Context { info, seen_running_at, ..Context::default() };
         cx.disk_snapshots.add(disk.pieces.iter().copied());
         Self {
             clock: AwakeClock::default(),
@@ -209,7 +210,8 @@ impl Host {
                 self.pass_on(&ToWorker::Holdup(holdup), |_| true);
             }
             ToHost::SaveReserve(id) => self.begin_reserve(id),
-            ToHost::Finished(last) => self.cx.reported_finish = (!self.has_live_leader()).then_some(last),
+            ToHost::Finished(_) if self.has_live_leader() => self.cx.reported_finish = None,
+            ToHost::Finished(record) => self.handle_finished(*record),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
             ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Some(why))),
@@ -394,6 +396,37 @@ impl Host {
         if !self.witness.accepts(&record.commit) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
+        self.replace_record(record);
+        (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
+        self.cx.has_answered_inquiry = false;
+        self.cx.reported_finish = None;
+        self.result_hashes.handle_new_link();
+        self.cx.out.push_back(Action::UseStore(store));
+        self.witness.follow(&mut self.cx);
+        (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
+        self.follow_record();
+        self.send_heartbeat();
+    }
+
+    /// A leader that can't begin its term says that the job has finished. Every step of a finished job is committed, so its
+    /// record settles what became of the attempts and the steps that a paused host's workers still wait for.
+    fn handle_finished(&mut self, record: Record) {
+        self.cx.reported_finish = Some(LastStep { step: record.agreed, cursor: record.cursor.clone() });
+        let is_behind = self.job() == record.job
+            && self.cx.record.attempt.index < record.attempt.index
+            && self.cx.record.agreed < record.agreed;
+        // The ledger may be old, and an operator's stop may have been lifted since.
+        let is_settled = record.commit.step == record.agreed && !record.stopped;
+        if is_behind && is_settled && self.witness.is_continued_by(&record.commit) {
+            self.cx.leader = None;
+            self.replace_record(record);
+            self.cx.committed = self.cx.record.commit.clone();
+            self.follow_record();
+        }
+    }
+
+    /// Takes a record that doesn't follow from ours by entries, and gives up the steps that it lacks.
+    fn replace_record(&mut self, record: Record) {
         self.attempt.iter_mut().for_each(Attempt::sever);
         let old = std::mem::replace(&mut self.cx.record, record);
         let shared = old.commit.lineage.shared_with(&self.cx.record.commit.lineage);
@@ -406,15 +439,6 @@ impl Host {
         if !shared.includes(self.cx.committed.state()) {
             self.cx.committed = Arc::default();
         }
-        (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
-        self.cx.has_answered_inquiry = false;
-        self.cx.reported_finish = None;
-        self.result_hashes.handle_new_link();
-        self.cx.out.push_back(Action::UseStore(store));
-        self.witness.follow(&mut self.cx);
-        (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
-        self.follow_record();
-        self.send_heartbeat();
     }
 
     fn handle_committed(&mut self) {
@@ -445,6 +469,9 @@ impl Host {
     }
 
     fn follow_record(&mut self) {
+        if self.cx.record.can_step() {
+            self.cx.seen_running_at = Some(self.cx.record.agreed);
+        }
         if self.begun != self.cx.record.attempt {
             self.next_attempt();
         }

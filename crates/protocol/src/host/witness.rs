@@ -72,6 +72,11 @@ impl Witness {
 
     /// Whether the host may follow a leader whose newest commit record is `offered`.
     pub fn accepts(&self, offered: &CommitRecord) -> bool {
+        self.promised.admits(offered.ballot()) && self.is_continued_by(offered)
+    }
+
+    /// Whether `offered` is the host's newest record, or a later one of the same history.
+    pub fn is_continued_by(&self, offered: &CommitRecord) -> bool {
         let is_successor = |newest: &Arc<CommitRecord>| {
             // An initial state is no step, so another may replace it.
             let has_our_steps = offered.last_loss > newest.id.generation
@@ -82,7 +87,7 @@ impl Witness {
             let has_later_epochs = offered.ballot() == newest.ballot() || offered.epoch_limit > newest.epoch_limit;
             offered.job == newest.job && offered.id >= newest.id && has_our_steps && has_later_epochs
         };
-        self.promised.admits(offered.ballot()) && self.newest.as_ref().is_none_or(is_successor)
+        self.newest.as_ref().is_none_or(is_successor)
     }
 
     /// Takes the leader's newest record, and syncs it.

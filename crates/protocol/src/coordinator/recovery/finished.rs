@@ -7,7 +7,7 @@
 use super::{ASK_EVERY, Recovery};
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
-use crate::message::{Holdup, LastStep, ToHost};
+use crate::message::{Holdup, ToHost};
 
 impl Recovery {
     /// Tells the hosts that have missed the end, if there was one. Returns what the job waits for, given that `holdup`
@@ -30,15 +30,15 @@ impl Recovery {
             }
         }
         let is_needed = late.len() < self.answers.len() || self.answers.values().any(|answer| answer.is_resuming);
-        let last = LastStep { step: record.agreed, cursor: record.cursor.clone() };
+        let last = record.agreed;
         if cx.since(self.finish_reported) >= ASK_EVERY {
             self.finish_reported = cx.now;
-            late.into_iter().for_each(|host| cx.send(host, ToHost::Finished(last.clone())));
+            late.into_iter().for_each(|host| cx.send(host, ToHost::Finished(Box::new(cx.record.clone()))));
         }
         if is_needed {
             return holdup;
         }
-        let reason = format!("the hosts that finished the job at step {}, if it is to go any further", last.step);
+        let reason = format!("the hosts that finished the job at step {last}, if it is to go any further");
         Holdup { reason, data_lost: false }
     }
 }
