@@ -117,9 +117,7 @@ def test_a_link_on_which_bytes_keep_arriving_is_not_broken(cluster):
         assert not removals(status)
 
 
-@pytest.mark.parametrize(
-    "hosts", [2, pytest.param(3, marks=pytest.mark.xfail(reason="copies still come by way of the third host"))]
-)
+@pytest.mark.parametrize("hosts", [2, 3, 5])
 def test_a_link_that_has_become_slow_carries_no_chunk_twice(cluster, hosts):
     cluster.coordinator(patience=600, store=cluster.store(), min_workers=hosts)
     with contextlib.ExitStack() as stack:

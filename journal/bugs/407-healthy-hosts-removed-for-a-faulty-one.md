@@ -16,7 +16,8 @@ sender, whose pings wait behind its chunk, then reported the link.
 
 **Limits.** The first removal may still hit the healthy end, until the faulty host fails with another. Two or more members that reach
 each other keep out any number of newcomers that can't reach them, and so does one member without a store; `status` names them. With a
-store, a sole member makes way once two newcomers have failed with it, even if they are the faulty ones.
+store, a sole member makes way once two newcomers have failed with it, even if they are the faulty ones. The first limit has no fix, since one failed link looks the same whichever end is at fault. The second is chosen:
+removing hosts that work together, for others that have yet to take a step, can leave a job that takes none. `instep evict` overrides it. The last two scripts in `links.rs`, which are expected to fail, show both.
 
 **Test.** In `crates/sim/tests/scripts/links.rs`, `the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out` and
 `a_sole_host_that_no_newcomer_reaches_makes_way_for_them`; and `tests/test_links.py::test_a_link_on_which_bytes_keep_arriving_is_not_broken`.
@@ -29,6 +30,6 @@ All fail without the fix. Scenario 407 passes.
 Nobody was removed, but the slow host asked for chunks that were only queued, and the copies held up the next steps.
 With two hosts, steps whose bytes take 4 s took 18 s and then over 30 s. A sender no longer repeats a chunk on the
 connection that already carries it, and those steps now take under 5 s.
-`test_a_link_that_has_become_slow_carries_no_chunk_twice` fails without that. With three hosts or more, copies still
-come by way of a third host, and one such step took 39 s. That test's case with three hosts is expected to fail. By the
-code, the copies end once the host has learnt the new wait, after three slow steps.
+`test_a_link_that_has_become_slow_carries_no_chunk_twice` fails without that. With three hosts or more, copies still came by way of a third host, and one such step
+took 39 s. A host now asks by way of a relay only if no payload is part of the way in on that relay's line, since the copy would wait behind it. With three and five hosts,
+steps whose bytes take 8.7 s then took 9.0 to 9.2 s. That test's case with three hosts fails without this.

@@ -34,6 +34,8 @@ const REPORT_AFTER: (u32, u64) = (8, 256 << 10);
 const SLOWEST_FRAME: u32 = 32;
 /// One request in this many goes straight to the peer, in case it is the go-betweens that can't be reached.
 const STRAIGHT_EVERY: u32 = 4;
+/// If the lines from this many relay hosts are all busy, it is this host's own network that is slow.
+const RELAYS_CONSIDERED: usize = 3;
 
 struct Stage {
     round: Round,
@@ -243,9 +245,12 @@ impl Plane {
             if self.lines.is_flowing(peer.id, self.overdue.usual()) {
                 continue;
             }
+            // A copy would wait behind the payload on a busy line, and that may be the last copy of the same chunk.
+            let turns = (asked_before as usize..).take(RELAYS_CONSIDERED);
+            let mut relays = turns.filter_map(|turn| open.exchange.go_between(seat, turn));
             if (asked_before + 1).is_multiple_of(STRAIGHT_EVERY) {
                 self.lines.push(peer, Frame::of(&ToPeer::Missing(heads)));
-            } else if let Some(via) = open.exchange.go_between(seat, asked_before as usize) {
+            } else if let Some(via) = relays.find(|via| !self.lines.is_busy(open.host(*via).id)) {
                 self.lines.push(open.host(via), forward(peer.id, Errand::Missing(heads), Bytes::new()));
             }
         }

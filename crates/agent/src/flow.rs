@@ -15,23 +15,34 @@ use tokio::time::Instant;
 
 use crate::lock;
 
-/// When a connection last brought some of a payload.
+/// How the payloads on one connection are coming in.
 #[derive(Clone, Default)]
-pub struct Flow(Arc<Mutex<Option<Instant>>>);
+pub struct Flow(Arc<Mutex<Arrivals>>);
+
+#[derive(Default)]
+struct Arrivals {
+    /// When the connection last brought some of a payload.
+    last: Option<Instant>,
+    /// The rest of a payload has yet to come.
+    is_busy: bool,
+}
 
 impl Flow {
     /// As [`Reader::recv`]. Pings and requests don't count, or they could hide a lost chunk for ever.
     pub async fn recv<T: DeserializeOwned>(&self, reader: &mut Reader) -> Result<(T, Bytes), Error> {
-        let (mut frame, mut woken) = (pin!(reader.recv()), false);
+        let mut woken = false;
         poll_fn(|cx| {
-            let outcome = frame.as_mut().poll(cx);
+            // The reader keeps all progress, so each poll may use a new future.
+            let outcome = pin!(reader.recv()).poll(cx);
             let moved = match &outcome {
                 Poll::Ready(frame) => frame.as_ref().is_ok_and(|(_, payload)| !payload.is_empty()),
                 // Only bytes wake a reader, and these were not the whole frame.
                 Poll::Pending => std::mem::replace(&mut woken, true),
             };
+            let mut arrivals = lock(&self.0);
+            arrivals.is_busy = outcome.is_pending() && reader.is_in_payload();
             if moved {
-                *lock(&self.0) = Some(Instant::now());
+                arrivals.last = Some(Instant::now());
             }
             outcome
         })
@@ -39,7 +50,12 @@ impl Flow {
     }
 
     pub fn moved_within(&self, time: Duration) -> bool {
-        lock(&self.0).is_some_and(|at| at.elapsed() < time)
+        lock(&self.0).last.is_some_and(|at| at.elapsed() < time)
+    }
+
+    /// Whether part of a payload has come, so that anything else on this connection would wait behind the rest.
+    pub fn is_busy(&self) -> bool {
+        lock(&self.0).is_busy
     }
 
     pub fn is_closed(&self) -> bool {
@@ -67,7 +83,7 @@ mod tests {
                 sleep(PAUSE).await;
                 far.write_all(&bytes).await.unwrap();
                 sleep(PAUSE).await;
-                assert_eq!(flow.moved_within(Duration::MAX), counts);
+                assert_eq!((flow.moved_within(Duration::MAX), flow.is_busy()), (counts, counts));
             }
             sleep(2 * PAUSE).await;
             assert!(!flow.moved_within(PAUSE));

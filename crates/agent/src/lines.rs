@@ -131,6 +131,11 @@ impl Lines {
         self.incoming.get(&from).is_some_and(|flow| flow.moved_within(within))
     }
 
+    /// Whether a payload from this peer is part of the way in. Its line is then slow, or stands still.
+    pub fn is_busy(&self, from: HostId) -> bool {
+        self.incoming.get(&from).is_some_and(Flow::is_busy)
+    }
+
     pub fn handle_pong(&mut self, peer: HostId) {
         self.detours.remove(&peer);
     }
@@ -170,7 +175,11 @@ impl Lines {
         let straight = self.lines.get(&to.id).filter(|_| via.is_none()).map(|line| line.number);
         let is_on_its_way = |sent: &Sent| straight.is_some_and(|number| sent.carried_by.contains(&number));
         let owed = self.sent.iter_mut().filter(|sent| heads.contains(&sent.head) && !is_on_its_way(sent));
-        let due = owed.filter_map(|sent| sent.take_turn(to.id, age).then_some(&*sent));
+        let due = owed.filter_map(|sent| {
+            let is_due = sent.take_turn(to.id, age);
+            sent.carried_by.extend(straight.filter(|_| is_due));
+            is_due.then_some(&*sent)
+        });
         let frame = |Sent { head, payload, .. }: &Sent| match via {
             Some(_) => forward(to.id, Errand::Chunk(*head), payload.clone()),
             None => Frame::new(&ToPeer::Chunk(*head), payload.clone()),

@@ -46,6 +46,11 @@ impl Reader {
         self.payload.as_ref().map_or(0, Vec::len)
     }
 
+    /// Whether an interrupted [`Self::recv`] was reading a payload.
+    pub fn is_in_payload(&self) -> bool {
+        self.payload.is_some()
+    }
+
     /// The next frame's head and payload. The payload is an allocation of its own. Cancel-safe.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<(T, Bytes), Error> {
         let outcome = self.next_frame().await;

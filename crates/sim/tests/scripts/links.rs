@@ -127,3 +127,29 @@ fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_health
         });
     }
 }
+
+/// A limit: journal/bugs/407-healthy-hosts-removed-for-a-faulty-one.md.
+#[test]
+#[should_panic(expected = "the healthy hosts stay")]
+fn a_healthy_host_is_not_removed_for_the_first_link_that_a_faulty_one_loses() {
+    for faulty in 0..2 {
+        Setup { hosts: 3, store: true, ..Setup::default() }.play(|job| {
+            let healthy = 1 - faulty;
+            job.cut(&nodes(&[faulty]), &nodes(&[healthy, 2]));
+            job.expect_throughout(secs(15), "the healthy hosts stay", |job| {
+                names(&[healthy, 2]).iter().all(|host| member_hosts(job).contains(host))
+            });
+        });
+    }
+}
+
+/// A limit: journal/bugs/407-healthy-hosts-removed-for-a-faulty-one.md.
+#[test]
+#[should_panic(expected = "in vain until the larger group trains")]
+fn two_members_make_way_for_four_hosts_that_reach_only_each_other() {
+    Setup { hosts: 2, late_hosts: 4, store: true, ..Setup::default() }.play(|job| {
+        job.cut(&nodes(&[0, 1]), &nodes(&[2, 3, 4, 5]));
+        (2..6).for_each(|host| job.start_host(host));
+        job.expect_within(secs(120), "the larger group trains", |job| member_hosts(job) == names(&[2, 3, 4, 5]));
+    });
+}
