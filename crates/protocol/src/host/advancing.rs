@@ -39,24 +39,38 @@ fn required_sink(cx: &Context) -> Sink {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::host::{DiskContents, Host, WriteId};
+    use crate::membership::HostInfo;
     use crate::transfer::Moved;
+
+    /// The seconds, of ten minutes, in which the host reports that its writes advance. Bytes move in each, one write fails
+    /// every twenty, and `finished` gives the part whose write ends well in that second.
+    fn advancing_seconds(finished: impl Fn(u32) -> u32) -> Vec<u32> {
+        let (mut host, mut moved) = (Host::new(HostInfo::default(), DiskContents::default()), Moved::default());
+        let is_advancing = |second: &u32| {
+            host.cx.now = ms(u64::from(*second) * 1_000);
+            moved.add(Flow::Disk, 1 << 20);
+            host.handle_moved(moved);
+            let write = |part| WriteId::Part { segment: (*second).into(), part };
+            if second.is_multiple_of(20) {
+                host.handle_written(write(u32::MAX), Sink::Disk, Err("the line broke".into()));
+            }
+            host.handle_written(write(finished(*second)), Sink::Disk, Ok(()));
+            host.write_failures.advancing(&host.cx).writes
+        };
+        (0..600).filter(is_advancing).collect()
+    }
 
     /// An open bug: journal/bugs/k20-progress-that-is-not-seen.md.
     #[test]
-    #[should_panic(expected = "no write counted as progress")]
+    #[should_panic(expected = "writes did not count as progress")]
     fn writes_count_although_another_fails_every_twenty_seconds() {
-        let (mut cx, mut failures, mut moved) = (Context::default(), WriteFailures::default(), Moved::default());
-        let mut has_advanced = false;
-        for second in 0..600 {
-            cx.now = ms(second * 1_000);
-            moved.add(Flow::Disk, 1 << 20);
-            cx.activity.observe(cx.now, moved);
-            if second % 20 == 0 {
-                failures.handle_failed(&cx, Sink::Disk);
-            }
-            has_advanced |= failures.advancing(&cx).writes;
-        }
-        assert!(has_advanced, "no write counted as progress");
+        assert_eq!(advancing_seconds(|second| second).len(), 600, "writes did not count as progress");
+    }
+
+    #[test]
+    fn parts_that_are_written_again_and_again_are_no_progress() {
+        assert!(advancing_seconds(|second| second % 5).iter().all(|second| *second < 5));
     }
 
     #[test]
