@@ -130,14 +130,15 @@ fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_health
 
 /// A limit: journal/bugs/407-healthy-hosts-removed-for-a-faulty-one.md.
 #[test]
-#[should_panic(expected = "the healthy hosts stay")]
+#[should_panic(expected = "the healthy host stays")]
 fn a_healthy_host_is_not_removed_for_the_first_link_that_a_faulty_one_loses() {
     for faulty in 0..2 {
-        Setup { hosts: 3, store: true, ..Setup::default() }.play(|job| {
+        Setup { hosts: 2, late_hosts: 1, store: true, ..Setup::default() }.play(|job| {
             let healthy = 1 - faulty;
             job.cut(&nodes(&[faulty]), &nodes(&[healthy, 2]));
-            job.expect_throughout(secs(15), "the healthy hosts stay", |job| {
-                names(&[healthy, 2]).iter().all(|host| member_hosts(job).contains(host))
+            job.start_host(2);
+            job.expect_throughout(secs(15), "the healthy host stays", |job| {
+                member_hosts(job).contains(&format!("m{healthy}"))
             });
         });
     }
