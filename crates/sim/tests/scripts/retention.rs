@@ -269,6 +269,26 @@ fn disks_keep_the_snapshot_of_an_export_while_that_reads() {
     });
 }
 
+/// An open bug: journal/bugs/k35-export-holds-the-log.md.
+#[test]
+#[should_panic(expected = "the snapshot is kept")]
+fn without_a_store_an_export_keeps_its_snapshot_however_much_the_job_logs() {
+    Setup { state_bytes: 32, compute: ms(5), timings: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        let mut hold = hold_on_snapshot(job);
+        let is_kept = |job: &Script| (0..3).all(|it| job.disk(it).pieces.keys().any(|key| key.origin == hold.snapshot));
+        job.run_until("every disk has the snapshot", is_kept);
+        for _ in 0..100 {
+            hold.bytes_read += 1;
+            job.command(Command::Hold(hold));
+            job.expect_throughout(secs(2), "the snapshot is kept", is_kept);
+        }
+        let oldest_shard = job.disk(0).pieces.keys().find(|key| key.kind == PieceKind::Shard).unwrap().step;
+        assert!(oldest_shard.0 > hold.step.0 + 180, "the log is kept from step {oldest_shard}");
+        job.expect_within(secs(20), "the hold has expired", |job| !is_kept(job));
+    });
+}
+
 #[test]
 fn without_a_store_a_snapshot_is_kept_for_as_long_as_it_is_read() {
     Setup { state_bytes: 16 << 30, compute: secs(1), timings: 1, ..Setup::default() }.play(|job| {

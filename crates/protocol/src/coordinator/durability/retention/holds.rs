@@ -197,14 +197,6 @@ mod tests {
         assert_eq!(holds.skipped(), [1, 2].into());
     }
 
-    /// An open bug: journal/bugs/k35-export-holds-the-log.md. Without a store, an export holds the step of its snapshot.
-    #[test]
-    #[should_panic(expected = "the hold has ended")]
-    fn without_a_store_an_export_keeps_its_snapshot_however_much_the_job_logs() {
-        // A minute at three steps a second.
-        assert!(longest_hold_reading(STATE, STEP, 6, &[0].into()) >= 180, "the hold has ended");
-    }
-
     #[test]
     fn a_hold_that_is_too_old_does_not_cost_a_later_one_its_log() {
         let commit = CommitRecord { keep_from: Step(5), ..CommitRecord::default() };
