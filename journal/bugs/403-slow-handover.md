@@ -12,3 +12,6 @@
 fails without the fix. Scenario 403 passes.
 
 **Cost.** On etcd without a standby, an outage of the store of more than 5 s delays steps once, by 1.5 s.
+
+**Review.** An independent review varied scenario 403: one, two and five hosts, one or two standbys, `commit` and `advance`, steps of 2 s, a cut in one direction only, and a standby
+that was cut off too. Commits stood still for 5.8 to 6.0 s in each.

@@ -16,3 +16,6 @@ with one copy: `status` then names `instep evict`.
 Scenarios 406 and 714 pass.
 
 **Cost.** Commits stand still for 10 s when the fault begins, and then have one copy fewer.
+
+**Review.** An independent review dropped the large packets of one or two spares, with one to three members, three or four copies, `commit` and `advance`, a store, and a leader that was
+restarted during the fault. In all six runs the job was committing again 25 s after the last fault, and then never stood still for more than 1.6 s.

@@ -13,3 +13,6 @@ and don't count.
 in `crates/sim/tests/scripts/retention.rs`, which fail without the fix. Scenario 710 passes.
 
 **Cost.** One more field in the heartbeat. A new leader doesn't know the snapshots that were replaced before its term, so those stay until the hold ends.
+
+**Review.** An independent review ran downloads of 60 to 80 s with two learners that began 12 s apart, with a leader that was restarted halfway, and without a store. Every learner joined.
+With a store, each read the state once.

@@ -13,3 +13,6 @@ it has listed the records.
 **Test.** `a_leader_whose_commits_wait_for_a_listing_hands_over` in `crates/sim/tests/scripts/handover.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review cut the leader off from the store on real processes and paused it for 0.6 s, so that it was out of touch, with two hosts and `advance` and with four and `commit`.
+Commits stood still for 6.3 s in both.

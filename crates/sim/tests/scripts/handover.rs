@@ -83,3 +83,15 @@ fn a_leader_whose_commits_wait_for_a_listing_hands_over() {
         job.expect_within(secs(20), "the standby commits steps", |job| job.committed() >= goal);
     });
 }
+
+/// An open bug: journal/bugs/409-leader-that-hears-too-few.md.
+#[test]
+#[should_panic(expected = "in vain until the standby commits steps")]
+fn without_a_store_a_leader_that_hears_too_few_hosts_hands_over() {
+    Setup { coordinators: 2, hosts: 4, min_workers: 3, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.cut(&[Node::Coordinator(job.leader().unwrap())], &[1, 2, 3].map(Node::Host));
+        let goal = job.committed() + 10;
+        job.expect_within(secs(60), "the standby commits steps", |job| job.committed() >= goal);
+    });
+}
