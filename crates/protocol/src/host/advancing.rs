@@ -1,34 +1,60 @@
 //! Which of a host's bytes are progress for a worker's `timeout`. `coordinator/advancing.rs` says who waits for them.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
-use super::Context;
-use crate::Time;
+use super::{Context, WriteId};
 use crate::clock::ms;
-use crate::message::{Advancing, Sink};
+use crate::message::{Advancing, CopyId, Sink};
 use crate::transfer::{Flow, STALL};
+use crate::{Step, Time};
 
 /// Longer than the time between two reports to the workers, so that no byte is missed.
 const RECENT: Duration = ms(700);
 /// A write that fails is sent again from its start, and could be for ever. This outlasts a pause and a try that stalls.
 const DISTRUST: Duration = STALL.saturating_mul(3);
 
-/// When a write that counts last failed.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct WriteFailures(Option<Time>);
+/// The writes that count: when one last failed, and which have finished nevertheless.
+#[derive(Clone, Debug, Default)]
+pub struct WriteFailures {
+    last_failure: Option<Time>,
+    /// The parts that have been written since the step in `committed` was. They are named without their segment or snapshot,
+    /// so that tries which are given up and begun again add nothing, and a job that is stuck runs out of them.
+    finished: HashSet<WriteId>,
+    committed: Step,
+    last_finished: Option<Time>,
+}
 
 impl WriteFailures {
     pub fn handle_failed(&mut self, cx: &Context, sink: Sink) {
         if sink == required_sink(cx) {
-            self.0 = Some(cx.now);
+            self.last_failure = Some(cx.now);
         }
     }
 
-    pub fn advancing(self, cx: &Context) -> Advancing {
+    pub fn handle_finished(&mut self, cx: &Context, id: WriteId, sink: Sink) {
+        if std::mem::replace(&mut self.committed, cx.committed.step) != self.committed {
+            self.finished.clear();
+        }
+        let part = match id {
+            WriteId::Part { part, .. } => WriteId::Part { segment: 0, part },
+            WriteId::Slice { index, .. } => WriteId::Slice { snapshot: 0, index },
+            WriteId::Copy(copy) => WriteId::Copy(CopyId { of: 0, ..copy }),
+        };
+        if sink == required_sink(cx) && self.finished.insert(part) {
+            self.last_finished = Some(cx.now);
+        }
+    }
+
+    pub fn advancing(&self, cx: &Context) -> Advancing {
         let has_moved = |flow| cx.activity.moved()[flow] > 0 && cx.since(cx.activity.last_moved(flow)) < RECENT;
         let writes = if required_sink(cx) == Sink::Store { Flow::Store } else { Flow::Disk };
-        let is_failing = self.0.is_some_and(|at| cx.since(at) < DISTRUST);
-        Advancing { downloads: has_moved(Flow::Fetch), writes: has_moved(writes) && !is_failing }
+        let is_failing = self.last_failure.is_some_and(|at| cx.since(at) < DISTRUST);
+        let has_finished_one = self.last_finished.is_some_and(|at| cx.since(at) < RECENT);
+        Advancing {
+            downloads: has_moved(Flow::Fetch),
+            writes: if is_failing { has_finished_one } else { has_moved(writes) },
+        }
     }
 }
 
@@ -39,7 +65,7 @@ fn required_sink(cx: &Context) -> Sink {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::host::{DiskContents, Host, WriteId};
+    use crate::host::{DiskContents, Host};
     use crate::membership::HostInfo;
     use crate::transfer::Moved;
 
@@ -61,9 +87,7 @@ mod tests {
         (0..600).filter(is_advancing).collect()
     }
 
-    /// An open bug: journal/bugs/k20-progress-that-is-not-seen.md.
     #[test]
-    #[should_panic(expected = "writes did not count as progress")]
     fn writes_count_although_another_fails_every_twenty_seconds() {
         assert_eq!(advancing_seconds(|second| second).len(), 600, "writes did not count as progress");
     }

@@ -538,8 +538,9 @@ impl Host {
         if sink == Sink::Disk {
             self.cx.disk.write_ended(self.cx.now, id, outcome.is_ok());
         }
-        if outcome.is_err() {
-            self.write_failures.handle_failed(&self.cx, sink);
+        match outcome {
+            Ok(()) => self.write_failures.handle_finished(&self.cx, id, sink),
+            Err(_) => self.write_failures.handle_failed(&self.cx, sink),
         }
         match id {
             WriteId::Part { segment, part } => {
