@@ -307,7 +307,7 @@ impl Control {
             Action::FetchCopy { id, pieces, peers } => self.fetch_copy(id, pieces, peers),
             Action::Keep(keep) => self.keep(keep),
             Action::DiscardSnapshots(ids) => self.disk_writer.discard_snapshots(ids),
-            Action::Trim { before } => self.disk_writer.trim(before),
+            Action::Trim { before, spared } => self.disk_writer.trim(before, spared),
             Action::ListPieces(link) => self.disk_writer.list_pieces(link),
             Action::ProbeDisk => self.disk_writer.probe(),
             Action::ProbePeer(peer) => {

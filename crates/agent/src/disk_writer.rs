@@ -59,7 +59,7 @@ enum WitnessWrite {
 }
 
 enum Maintenance {
-    Trim { before: Step },
+    Trim { before: Step, spared: Vec<u64> },
     Probe,
     ListPieces(Link),
 }
@@ -157,8 +157,8 @@ impl DiskWriter {
     }
 
     /// If this is dropped, the next one makes up for it.
-    pub fn trim(&self, before: Step) {
-        self.maintenance.try_send(Maintenance::Trim { before }).ok();
+    pub fn trim(&self, before: Step, spared: Vec<u64>) {
+        self.maintenance.try_send(Maintenance::Trim { before, spared }).ok();
     }
 
     pub fn probe(&self) {
@@ -206,7 +206,7 @@ fn maintain(disk: &Disk, desk: &Desk, tasks: &mpsc::Receiver<Maintenance>, room:
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         };
         match task {
-            Maintenance::Trim { before } => disk.trim(before),
+            Maintenance::Trim { before, spared } => disk.trim_sparing(before, &spared),
             Maintenance::Probe => desk.post(Event::DiskProbed(disk.probe().is_ok())),
             Maintenance::ListPieces(link) => {
                 desk.post(Event::Say(link, Frame::of(&ToLeader::Pieces(disk.verify()))));

@@ -175,7 +175,9 @@ impl Site {
             Action::DiscardSnapshots(ids) => {
                 self.disk.pieces.retain(|key| key.kind != PieceKind::Slice || !ids.contains(&key.origin));
             }
-            Action::Trim { before } => self.disk.pieces.retain(|key| key.step >= before),
+            Action::Trim { before, spared } => {
+                self.disk.pieces.retain(|key| key.step >= before || key.is_slice_of(&spared))
+            }
             _ => {}
         }
         None

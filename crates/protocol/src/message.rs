@@ -691,6 +691,8 @@ pub enum ToHost {
     Finished(Box<Record>),
     /// The job has ended, and no host has left with its state. Repeated twice a second.
     StateIsHere,
+    /// Exports are reading the snapshots with these ids, so trims spare them for a while. Repeated while the exports go on.
+    KeepSnapshots(Vec<u64>),
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

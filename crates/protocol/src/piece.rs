@@ -43,6 +43,13 @@ pub struct PieceKey {
     pub index: u32,
 }
 
+impl PieceKey {
+    /// Whether it is a slice of a snapshot with one of these ids.
+    pub fn is_slice_of(self, snapshots: &[u64]) -> bool {
+        self.kind == PieceKind::Slice && snapshots.contains(&self.origin)
+    }
+}
+
 /// The leader that had an object written. No leader deletes the objects of another job or of a later term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Owner {

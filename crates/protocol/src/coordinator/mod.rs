@@ -252,7 +252,7 @@ impl Coordinator {
                 Answer::Snapshot { record, hosts: fleet.directory(), store: config.store.clone() }
             }
             (Role::Leading(_) | Role::Recovering(_), Command::Hold(hold)) => {
-                self.cx.holds.handle_export(self.cx.now, hold);
+                durability::retention::handle_export(&mut self.cx, hold);
                 Answer::Done(String::new())
             }
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.traces.page(from)),

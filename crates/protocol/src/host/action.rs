@@ -59,8 +59,10 @@ pub enum Action {
     },
     /// No other buffer will be named again.
     Keep(Keep),
+    /// Delete the pieces of earlier steps, but for the slices of the snapshots whose ids are `spared`.
     Trim {
         before: Step,
+        spared: Vec<u64>,
     },
     /// Delete the slices of the snapshots with these ids. A write of one that has not begun may be dropped, and is then
     /// answered by [`Host::handle_write_dropped`](super::Host::handle_write_dropped).

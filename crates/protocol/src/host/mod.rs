@@ -64,6 +64,8 @@ const CHORES_EVERY: Duration = ms(500);
 const LINGER_ALONE: Duration = ms(3_000);
 /// A leader pings twice a second. After this much silence, the host may promise to follow one on another ledger.
 const LEADER_SILENT: Duration = ms(1_500);
+/// How long a snapshot is kept for an export after the leader has last asked for that. It outlasts a takeover.
+const EXPORT_LASTS: Duration = ms(15_000);
 
 #[derive(Clone, Debug)]
 pub struct Host {
@@ -99,8 +101,10 @@ pub struct Host {
     copying: Copying,
     write_failures: WriteFailures,
     witness: Witness,
-    /// The step before which the disk was last told to delete its pieces.
-    trimmed: Step,
+    /// The step before which the disk was last told to delete its pieces, and the snapshots that it was to spare.
+    trimmed: (Step, Vec<u64>),
+    /// The snapshots that exports are reading, and when the leader last said so.
+    exported: Option<(Vec<u64>, Time)>,
     /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
@@ -149,7 +153,8 @@ impl Host {
             copying: Copying::default(),
             write_failures: WriteFailures::default(),
             witness: Witness::new(disk),
-            trimmed: Step(0),
+            trimmed: Default::default(),
+            exported: None,
             inquiry: None,
             must_reach: Vec::new(),
             gathering: None,
@@ -278,6 +283,7 @@ impl Host {
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
             ToHost::ResultHash(result) => self.check_learners(result),
+            ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Progress => {
                 self.workers.values_mut().for_each(Worker::keep_waiting);
@@ -449,11 +455,13 @@ impl Host {
     }
 
     fn trim(&mut self) {
-        if let Some(before) = self.witness.releases_before(&self.cx.committed)
-            && before != std::mem::replace(&mut self.trimmed, before)
-        {
+        let Some(before) = self.witness.releases_before(&self.cx.committed) else { return };
+        let spared = self.exported.as_ref().map(|(ids, _)| ids.clone()).unwrap_or_default();
+        let trim = (before, spared.clone());
+        if trim != self.trimmed {
+            self.trimmed = trim;
             self.cx.disk_snapshots.handle_trimmed(before);
-            self.cx.out.push_back(Action::Trim { before });
+            self.cx.out.push_back(Action::Trim { before, spared });
         }
     }
 
@@ -642,8 +650,12 @@ impl Host {
         self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
         self.copying.do_chores(&mut self.cx);
+        // Only a leader that goes on from our record shows that the older pieces can go, as in `needed_from`.
+        if self.exported.take_if(|(_, at)| self.cx.since(*at) >= EXPORT_LASTS).is_some() && self.has_live_leader() {
+            self.trim();
+        }
         if self.cx.disk.needs_probe(self.cx.now) {
-            self.cx.out.extend(self.needed_from().map(|before| Action::Trim { before }));
+            self.cx.out.extend(self.needed_from().map(|before| Action::Trim { before, spared: Vec::new() }));
             self.cx.out.push_back(Action::ProbeDisk);
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));

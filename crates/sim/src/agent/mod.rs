@@ -461,7 +461,7 @@ impl Agent {
                 self.keep = keep;
             }
             Action::DiscardSnapshots(ids) => self.discard_snapshots(world, &ids),
-            Action::Trim { before } => self.trim(world, before),
+            Action::Trim { before, spared } => self.trim(world, before, &spared),
             Action::ListPieces(link) => {
                 if let Some(connection) = self.links[link].connection {
                     world.within(ms(10), Event::Agent(self.pid, Input::Listed(connection)));

@@ -108,9 +108,12 @@ impl Agent {
         self.start_write(world, Unsynced::Probe(fence, Put { store, name, pieces }));
     }
 
-    pub(super) fn trim(&mut self, world: &mut World, before: Step) {
+    pub(super) fn trim(&mut self, world: &mut World, before: Step, spared: &[u64]) {
         self.check_disk_is_ours(world, "trims");
-        world.storage.disks[self.machine].contents.pieces.retain(|key, _| key.step >= before);
+        world.storage.disks[self.machine]
+            .contents
+            .pieces
+            .retain(|key, _| key.step >= before || key.is_slice_of(spared));
         let judged = world.oracle.trimmed(&world.storage);
         world.check(judged);
     }

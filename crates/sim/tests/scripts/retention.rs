@@ -269,9 +269,7 @@ fn disks_keep_the_snapshot_of_an_export_while_that_reads() {
     });
 }
 
-/// An open bug: journal/bugs/k35-export-holds-the-log.md.
 #[test]
-#[should_panic(expected = "the snapshot is kept")]
 fn without_a_store_an_export_keeps_its_snapshot_however_much_the_job_logs() {
     Setup { state_bytes: 32, compute: ms(5), timings: 1, ..Setup::default() }.play(|job| {
         job.run_steps(5);

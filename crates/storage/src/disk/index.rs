@@ -1,6 +1,6 @@
 //! Which pieces a disk holds, and where. It lives in memory only, and is rebuilt by reading the segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_protocol::Step;
 use instep_protocol::piece::PieceKey;
@@ -50,24 +50,27 @@ impl Index {
         self.writing[lane as usize] = segment;
     }
 
-    /// Forgets the pieces before `before`, and returns the segments that hold nothing else.
-    pub fn trim(&mut self, before: Step) -> Vec<Name> {
+    /// Forgets the pieces before `before` that are not of a `spared` snapshot, and returns the segments that hold nothing else.
+    pub fn trim(&mut self, before: Step, spared: &[u64]) -> Vec<Name> {
+        let mut kept = Vec::new();
         while let Some(oldest) = self.pieces.first_entry().filter(|oldest| oldest.key().step < before) {
-            oldest.remove();
+            kept.extend(Some(oldest.remove_entry()).filter(|(key, _)| key.is_slice_of(spared)));
         }
-        self.free(|contents| contents.highest_step < before)
+        let in_use: BTreeSet<Name> = kept.iter().map(|(_, place)| place.segment).collect();
+        self.pieces.extend(kept);
+        self.free(|name, contents| contents.highest_step < before && !in_use.contains(name))
     }
 
     /// Forgets the slices of these snapshots, and returns the segments that held them.
     pub fn discard_snapshots(&mut self, ids: &[u64]) -> Vec<Name> {
         let is_discarded = |snapshot: Option<u64>| snapshot.is_some_and(|id| ids.contains(&id));
         self.pieces.retain(|key, _| !is_discarded(snapshot_of(*key)));
-        self.free(|contents| is_discarded(contents.snapshot))
+        self.free(|_, contents| is_discarded(contents.snapshot))
     }
 
-    fn free(&mut self, is_obsolete: impl Fn(&Contents) -> bool) -> Vec<Name> {
+    fn free(&mut self, is_obsolete: impl Fn(&Name, &Contents) -> bool) -> Vec<Name> {
         let is_free = |name: &Name, contents: &mut Contents| {
-            is_obsolete(contents) && !self.writing.contains(&Some(*name)) && !self.unread.contains_key(name)
+            is_obsolete(name, contents) && !self.writing.contains(&Some(*name)) && !self.unread.contains_key(name)
         };
         self.segments.extract_if(.., is_free).map(|(name, _)| name).collect()
     }

@@ -315,11 +315,16 @@ impl Disk {
     /// Lets go of the pieces of steps before `before`. Their space comes back a segment at a time, and those that share
     /// a segment with later ones are found again by the next `open`.
     pub fn trim(&self, before: Step) {
+        self.trim_sparing(before, &[]);
+    }
+
+    /// As [`Self::trim`], but keeps the slices of the snapshots with these ids.
+    pub fn trim_sparing(&self, before: Step, snapshots: &[u64]) {
         // A segment that went on growing would keep the steps at its front for many more snapshots.
         if let Some(writers) = &self.writers {
             writers[Lane::Log as usize].close_segment_soon();
         }
-        let free = lock(&self.index).trim(before);
+        let free = lock(&self.index).trim(before, snapshots);
         self.recycle(&free);
     }
 

@@ -132,6 +132,21 @@ fn a_write_to_a_directory_that_was_deleted_is_not_confirmed() {
 }
 
 #[test]
+fn a_snapshot_that_a_trim_spares_stays_readable_until_the_next_does_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path()).unwrap();
+    let slice = |step| instep_protocol::piece::PieceKey { origin: step, ..key(Slice, step) };
+    for step in 1..10 {
+        disk.write(&[(slice(step), &body(step, 10_000))]).unwrap();
+        disk.trim_sparing(Step(step), &[2]);
+    }
+    assert_eq!(disk.keys(), [slice(2), slice(9)]);
+    assert!(disk.read(slice(2)).unwrap().unwrap() == body(2, 10_000));
+    disk.trim(Step(9));
+    assert_eq!(disk.keys(), [slice(9)]);
+}
+
+#[test]
 fn a_failed_sync_is_not_confirmed_and_the_next_write_succeeds() {
     let dir = tempfile::tempdir().unwrap();
     drop(ten_shards(dir.path()));

@@ -56,7 +56,7 @@ impl Holds {
         live.map(|(hold, _)| hold)
     }
 
-    /// The ids of the snapshots that a store keeps for exports: the oldest, as far as the bound allows.
+    /// The ids of the snapshots that are kept for exports: the oldest, as far as the bound allows.
     pub fn exported(&self, now: Time, commit: &CommitRecord) -> BTreeSet<u64> {
         let state_bytes = commit.snapshot.as_ref().map_or(1, |snapshot| snapshot.bytes.max(1));
         let most = usize::try_from(most_held_bytes(state_bytes, commit) / state_bytes).unwrap_or(usize::MAX);
@@ -64,11 +64,10 @@ impl Holds {
         wanted.into_iter().take(most).map(|(_, id)| id).collect()
     }
 
-    /// The steps from which somebody wants everything kept. Disks are trimmed by step, so there an export counts too.
+    /// The steps from which a learner wants everything kept.
     pub fn steps(cx: &Context) -> BTreeSet<Step> {
         let leases = cx.fleet.iter().filter(|peer| cx.since(peer.beaten) < LEASE_LASTS).filter_map(|it| it.beat.lease);
-        let exports = cx.holds.live_exports(cx.now).filter(|_| cx.config.store.is_none());
-        leases.chain(exports.map(|hold| hold.step)).collect()
+        leases.collect()
     }
 
     /// The ids of the replaced snapshots that somebody is reading. A learner needs no other, however long it takes.

@@ -31,12 +31,23 @@ pub use self::room::Room;
 use self::room::{Demand, Shortage};
 use crate::Step;
 use crate::coordinator::Context;
+use crate::message::ToHost;
+use crate::piece::ExportHold;
 use crate::saved::Manifest;
 
 /// The step from which everything is kept, once `manifest` is the snapshot.
 pub fn keep_from(cx: &Context, manifest: &Manifest) -> Step {
     let held = if shortage(cx).is_some() { BTreeSet::new() } else { Holds::steps(cx) };
     cx.holds.keep_from(&cx.record.commit, manifest, &held, &Holds::being_read(cx))
+}
+
+/// An export has asked for its hold. Disks are trimmed by step, so without a store the hosts are told what to spare.
+pub fn handle_export(cx: &mut Context, hold: ExportHold) {
+    cx.holds.handle_export(cx.now, hold);
+    if cx.config.store.is_none() {
+        let snapshots = cx.holds.exported(cx.now, &cx.committed);
+        cx.send_to_all(ToHost::KeepSnapshots(snapshots.into_iter().collect()));
+    }
 }
 
 /// Whether a snapshot is due because it would free room that is short.
