@@ -30,6 +30,8 @@ struct Entry {
     dialled: Dialled,
     /// The coordinator at the other end, while the link is up and not quiet.
     instance: Option<u64>,
+    /// Whether the coordinator at the other end leads, by its last word.
+    is_leading: bool,
 }
 
 pub struct CoordinatorList {
@@ -40,7 +42,12 @@ pub struct CoordinatorList {
 
 impl CoordinatorList {
     pub fn new(addresses: &[String], job: Option<JobId>) -> Self {
-        let entry = |address: &String| Entry { address: address.clone(), dialled: Dialled::NotYet, instance: None };
+        let entry = |address: &String| Entry {
+            address: address.clone(),
+            dialled: Dialled::NotYet,
+            instance: None,
+            is_leading: false,
+        };
         Self { entries: addresses.iter().map(entry).collect(), job }
     }
 
@@ -54,6 +61,20 @@ impl CoordinatorList {
 
     pub fn set_instance(&mut self, link: Link, instance: Option<u64>) {
         self.entries[link].instance = instance;
+    }
+
+    pub fn set_leading(&mut self, link: Link, is_leading: bool) {
+        self.entries[link].is_leading = is_leading;
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.entries.iter().any(|entry| entry.is_leading)
+    }
+
+    /// Whether this coordinator has the host's job or, if the host has none, that of the coordinator on `link`.
+    pub fn is_of_our_job(&self, link: Link, identity: &Identity) -> bool {
+        let linked = if let Dialled::Answered { job } = self.entries[link].dialled { job } else { None };
+        identity.job.is_some() && self.job.or(linked).is_none_or(|job| identity.job == Some(job))
     }
 
     /// A rejection proves nothing, since a stranger can send one. It is final only if every address gives it.

@@ -1,5 +1,6 @@
 //! A link to each coordinator, leader or not, kept up for as long as the agent runs.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use instep_net::{Frame, Outbox, Reader, Security, Writer};
 use instep_protocol::JobId;
 use instep_protocol::host::Link;
 use instep_protocol::message::{Greeting, Identity, ToHost, ToLeader};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
 use crate::coordinator_list::{CoordinatorList, Dialled, Verdict};
@@ -21,6 +23,9 @@ const DIAL: Duration = Duration::from_millis(1_500);
 /// The longest that one coordinator waits while the other addresses are tried for the first time. It is less than a
 /// coordinator waits for a greeting.
 const FIRST_TRIES: Duration = Duration::from_secs(8);
+
+/// How often a name's other addresses are asked who leads, while no link is to a leader.
+const SEEK_EVERY: Duration = Duration::from_millis(250);
 
 /// Starts a task for each address. `job` is the one on the host's disk.
 pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security, desk: &Desk) {
@@ -42,8 +47,20 @@ struct Dialler {
 struct Connection {
     reader: Reader,
     writer: Writer,
-    /// It is asked for only if there are several addresses.
+    /// It is asked for only if there are several addresses, or a name that may have several.
     identity: Option<Identity>,
+}
+
+impl Connection {
+    async fn open(address: &str, security: &Security, identifies: bool) -> Result<Self, instep_net::Error> {
+        let (mut reader, mut writer) = instep_net::dial(address, security).await?;
+        let mut identity = None;
+        if identifies {
+            writer.send(Frame::of(&Greeting::Identify)).await?;
+            identity = Some(reader.recv().await?.0);
+        }
+        Ok(Self { reader, writer, identity })
+    }
 }
 
 impl Dialler {
@@ -58,6 +75,7 @@ impl Dialler {
             };
             replacement = self.converse(connection).await;
             self.desk.post(Event::Unlinked(self.link));
+            lock(&self.list).set_leading(self.link, false);
             if replacement.is_none() {
                 lock(&self.list).set_instance(self.link, None);
                 sleep(Duration::from_millis(20)).await;
@@ -102,13 +120,40 @@ impl Dialler {
     }
 
     async fn connect(&self) -> Result<Connection, instep_net::Error> {
-        let (mut reader, mut writer) = instep_net::dial(&self.address, &self.security).await?;
-        let mut identity = None;
-        if lock(&self.list).has_several() {
-            writer.send(Frame::of(&Greeting::Identify)).await?;
-            identity = Some(reader.recv().await?.0);
+        let identifies = lock(&self.list).has_several() || self.address.parse::<SocketAddr>().is_err();
+        Connection::open(&self.address, &self.security, identifies).await
+    }
+
+    /// A name may stand for several coordinators, and a dial takes the first that answers. This waits until no link is to
+    /// a leader and another of the name's addresses has one. `current` is the coordinator that this link is to.
+    async fn seek_leader(&self, current: Option<u64>) -> Connection {
+        loop {
+            sleep(SEEK_EVERY).await;
+            if lock(&self.list).has_leader() {
+                continue;
+            }
+            let addresses = instep_net::look_up(&self.address).await.unwrap_or_default();
+            if addresses.len() < 2 {
+                continue;
+            }
+            let mut dials = JoinSet::new();
+            for address in addresses {
+                let security = self.security.clone();
+                dials
+                    .spawn(async move { timeout(DIAL, Connection::open(&address.to_string(), &security, true)).await });
+            }
+            while let Some(outcome) = dials.join_next().await {
+                if let Ok(Ok(Ok(connection))) = outcome
+                    && let Some(identity) = &connection.identity
+                    && identity.is_leader
+                    && Some(identity.instance) != current
+                    && lock(&self.list).is_of_our_job(self.link, identity)
+                    && self.judge(Some(identity)).await == Verdict::Greet
+                {
+                    return connection;
+                }
+            }
         }
-        Ok(Connection { reader, writer, identity })
     }
 
     async fn judge(&self, identity: Option<&Identity>) -> Verdict {
@@ -124,7 +169,7 @@ impl Dialler {
         }
     }
 
-    /// Returns the connection that replaces this one, if it went quiet instead of closing.
+    /// Returns the connection that replaces this one, if it went quiet instead of closing, or the leader is elsewhere.
     ///
     /// A quiet connection is kept until there is a better one: closing it would tell a leader that was only paused that
     /// we are dead, while keeping it for ever would leave us waiting out TCP's backoff after a partition heals.
@@ -133,7 +178,8 @@ impl Dialler {
         let (outbox, queue) = Outbox::channel();
         desk.post(Event::Linked(link, outbox.clone()));
         let (writing, redial) = (writer.drain(queue), self.dial());
-        tokio::pin!(writing, redial);
+        let leader = self.seek_leader(identity.as_ref().map(|identity| identity.instance));
+        tokio::pin!(writing, redial, leader);
         let mut pings = tokio::time::interval_at(Instant::now() + PING_EVERY, PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut quiet = 0;
@@ -148,6 +194,11 @@ impl Dialler {
                         && !lock(&self.list).admits_welcome(record.commit.job)
                     {
                         return None;
+                    }
+                    if let ToHost::Ping { leading } = message {
+                        lock(&self.list).set_leading(link, leading);
+                    } else if matches!(message, ToHost::Welcome { .. }) {
+                        lock(&self.list).set_leading(link, true);
                     }
                     desk.post(Event::Heard(link, message));
                     if std::mem::take(&mut quiet) >= QUIET_PINGS {
@@ -164,6 +215,7 @@ impl Dialler {
                     desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
                 }
                 connection = &mut redial, if quiet >= QUIET_PINGS => return Some(connection),
+                connection = &mut leader => return Some(connection),
             }
         }
     }
