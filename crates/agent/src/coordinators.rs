@@ -210,6 +210,7 @@ impl Dialler {
                     if quiet == QUIET_PINGS {
                         // Another address of this coordinator may still work.
                         lock(&self.list).set_instance(link, None);
+                        lock(&self.list).set_leading(link, false);
                     }
                     // Not before the greeting, which the control loop sends.
                     desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
