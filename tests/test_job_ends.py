@@ -109,6 +109,17 @@ def test_a_host_that_was_paused_after_advance_ends_under_a_leader_without_a_quor
     assert outcomes(cluster, late) == ["stopped"]
 
 
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_leader_without_a_quorum_tells_a_late_host_of_an_early_stop(cluster, fault):
+    args = {"loops": [None], "stop_at": 40, "timeout": 14}
+    late = start_and_lose_one(cluster, args, lambda host: getattr(host, fault)())
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    late.start() if fault == "kill" else late.resume()
+    assert late.wait() == 0
+    assert outcomes(cluster, late) == ["stopped"]
+
+
 def test_a_leader_without_a_quorum_tells_a_late_host_that_the_job_has_finished(cluster):
     late = start_and_lose_one(cluster, {"loops": [40]}, lambda host: host.kill())
     cluster.coordinators[0].kill()

@@ -14,7 +14,7 @@ called finished (712). A dry run of `instep recover` on a finished job without a
   `"stopped"`. So does a new worker that can't get the state, if its host last saw the job at an earlier step, by its memory or its disk. Any other new worker
   waits, or no such job could be run again. A download anywhere in the job starts the 10 s again.
 
-A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished. It sends the ledger's record, so a host that was paused can tell its
+A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished, and those of them that took part in it also of an early stop. It sends the ledger's record, so a host that was paused can tell its
 workers what became of their attempt and give them their receipts: every step of a finished job is committed. It never passes on an operator's stop.
 The dry run answers at once that the job has finished and that its hosts are needed for a check.
 
@@ -25,7 +25,8 @@ Each has the same disk, command and messages as the first host of another run, w
 
 **Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
 called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.
-If a job that stopped early is run again, a host that had dropped out of it ends as `"stopped"`, once, if it starts 10 s before the hosts that have the state.
+If a job that stopped early is run again, a host that had dropped out of it ends as `"stopped"` if it starts 10 s before the hosts that have the state. Under a leader
+with a quorum that happens only once.
 
 **Review.** An independent review had three members `break` after different steps. With `--min-workers 1` all hosts exited with 0.
 With `--min-workers 3` the two that were left waited for a replacement until their `timeout`, as they do after any other

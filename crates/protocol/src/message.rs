@@ -572,6 +572,8 @@ pub struct Order {
 pub struct LastStep {
     pub step: Step,
     pub cursor: Cursor,
+    /// It has not finished, but its members have left their loops early.
+    pub is_deserted: bool,
 }
 
 /// Why the job isn't moving.

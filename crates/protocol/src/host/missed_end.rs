@@ -21,8 +21,8 @@ use crate::{Step, Time};
 pub fn find(cx: &Context, sent: Option<Step>, pace: Pace, has_seen_job_run: bool) -> Option<JobEnd> {
     let record = &cx.record;
     if let Some(last) = &cx.reported_finish {
-        let end = JobEnd { last: last.step, is_over: last.cursor.is_exhausted(pace), is_deserted: false };
-        return (sent != Some(last.step)).then_some(end);
+        let end = JobEnd { last: last.step, is_over: last.cursor.is_exhausted(pace), is_deserted: last.is_deserted };
+        return (last.is_deserted || sent != Some(last.step)).then_some(end);
     }
     let lacks_state = sent != Some(record.agreed);
     let has_host_missed_end = cx.seen_running_at.is_some_and(|step| step < record.agreed);

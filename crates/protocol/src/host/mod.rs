@@ -414,10 +414,11 @@ impl Host {
         self.send_heartbeat();
     }
 
-    /// A leader that can't begin its term says that the job has finished. Every step of a finished job is committed, so its
+    /// A leader that can't begin its term says that the job has ended. Every step of such a job is committed, so its
     /// record settles what became of the attempts and the steps that a paused host's workers still wait for.
     fn handle_finished(&mut self, record: Record) {
-        self.cx.reported_finish = Some(LastStep { step: record.agreed, cursor: record.cursor.clone() });
+        let (step, cursor) = (record.agreed, record.cursor.clone());
+        self.cx.reported_finish = Some(LastStep { step, cursor, is_deserted: !record.finished });
         let is_behind = self.job() == record.job
             && self.cx.record.attempt.index < record.attempt.index
             && self.cx.record.agreed < record.agreed;

@@ -2,7 +2,8 @@
 //!
 //! It can't begin its term, and needs none to tell a host that has missed the end where the ledger has it. The ledger may
 //! be old, but the job did reach that step, so a loop that ends there or earlier has nothing left to compute. An
-//! operator's stop may have been lifted since, and is not passed on.
+//! operator's stop may have been lifted since, and is not passed on. An early stop by the members is, but only to hosts
+//! that took part before it: a new one may be the first of another run.
 
 use super::{ASK_EVERY, Recovery};
 use crate::commit::CommitRecord;
@@ -17,7 +18,7 @@ impl Recovery {
         let is_ledger_newest =
             record.commit.id == commit.id && self.states.keys().all(|attempt| attempt.index <= record.attempt.index);
         // A job on one machine has no other host that could have taken its state away.
-        if !record.has_left_state_on_hosts() || !is_ledger_newest || cx.config.embedded {
+        if !record.has_ended() || record.commit.store.is_some() || !is_ledger_newest || cx.config.embedded {
             return holdup;
         }
         // A witness that is here may be the first host of another run, and waits for the others.
@@ -25,7 +26,8 @@ impl Recovery {
         for (host, answer) in &self.answers {
             let is_witness = commit.quorums.all().any(|set| set.contains(&host.disk));
             let is_behind = answer.newest < Some(commit.id) && answer.last_piece_without_record.is_none();
-            if !is_witness && is_behind && answer.job.is_none_or(|job| job == commit.job) {
+            let is_concerned = record.finished || answer.newest.is_some();
+            if !is_witness && is_behind && is_concerned && answer.job.is_none_or(|job| job == commit.job) {
                 late.push(*host);
             }
         }
@@ -35,7 +37,7 @@ impl Recovery {
             self.finish_reported = cx.now;
             late.into_iter().for_each(|host| cx.send(host, ToHost::Finished(Box::new(cx.record.clone()))));
         }
-        if is_needed {
+        if is_needed || !cx.record.finished {
             return holdup;
         }
         let reason = format!("the hosts that finished the job at step {last}, if it is to go any further");
