@@ -120,6 +120,16 @@ def test_a_leader_without_a_quorum_tells_a_late_host_of_an_early_stop(cluster, f
     assert outcomes(cluster, late) == ["stopped"]
 
 
+@pytest.mark.xfail(reason="it can't be told from the first host of another run, which waits for the others")
+def test_one_of_the_last_hosts_ends_if_it_comes_back_alone_to_a_leader_without_a_quorum(cluster):
+    cluster.flag("go")
+    cluster.run(count, hosts=4, workers=1, args={"loops": [5], "timeout": 14})
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    cluster.hosts[0].start()
+    assert cluster.hosts[0].wait() == 0
+
+
 def test_a_leader_without_a_quorum_tells_a_late_host_that_the_job_has_finished(cluster):
     late = start_and_lose_one(cluster, {"loops": [40]}, lambda host: host.kill())
     cluster.coordinators[0].kill()

@@ -21,7 +21,7 @@ The dry run answers at once that the job has finished and that its hosts are nee
 **Test.** `tests/test_job_ends.py`, whose tests of these cases fail without the fix. Scenarios 705, 709 and 712 pass.
 
 **Left.** Without a store, two hosts still wait for their `timeout`: one with an empty disk that comes after an early stop, and a witness of the last record under a leader without its quorum.
-Each has the same disk, command and messages as the first host of another run, which must wait for the others, so no rule can end only one of them. A test in that file, which is expected to fail, shows the first.
+Each has the same disk, command and messages as the first host of another run, which must wait for the others, so no rule can end only one of them. Two tests in that file, which are expected to fail, show them.
 
 **Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
 called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.

@@ -9,7 +9,7 @@ And while one of a host's writes fails every 30 s, none of its writes counts as 
 
 **Fix.** The limit doubles up to a week. While writes fail, one that finishes is still progress, once for each part until another step is committed. So tries that are begun again for ever don't keep a `timeout` from ending.
 
-**Left.** A proxy that takes a whole request and passes it on slowly looks like a store that has hung, until it answers. So a single write that takes longer than `timeout` that way still raises `Unreachable`.
+**Left.** A proxy that takes a whole request and passes it on slowly looks like a store that has hung, until it answers. So a single write that takes longer than `timeout` that way still raises `Unreachable`. A test in `host/advancing.rs` that is expected to fail shows that.
 
 **Test.** `a_transfer_whose_progress_is_hidden_for_an_hour_is_given_that_long_in_the_end` in `transfer/timing.rs` fails without the fix. No real proxy was used.
 `writes_count_although_another_fails_every_twenty_seconds` in `host/advancing.rs` fails without its second part.

@@ -97,6 +97,20 @@ mod tests {
         assert!(advancing_seconds(|second| second % 5).iter().all(|second| *second < 5));
     }
 
+    /// An open bug: journal/bugs/k20-progress-that-is-not-seen.md.
+    #[test]
+    #[should_panic(expected = "the write is taken for none")]
+    fn a_write_that_a_proxy_has_taken_whole_counts_while_the_proxy_passes_it_on() {
+        let (mut cx, mut moved) = (Context::default(), Moved::default());
+        moved.add(Flow::Store, 1 << 30);
+        std::sync::Arc::make_mut(&mut cx.record.commit).store = Some("s3://bucket".into());
+        cx.store_backlog.handle_begun(1 << 30, 0);
+        cx.activity.observe(cx.now, moved);
+        assert!(WriteFailures::default().advancing(&cx).writes);
+        cx.now = ms(60_000);
+        assert!(WriteFailures::default().advancing(&cx).writes, "the write is taken for none");
+    }
+
     #[test]
     fn only_recent_bytes_count_and_no_writes_that_keep_failing() {
         let (mut cx, mut failures, mut moved) = (Context::default(), WriteFailures::default(), Moved::default());
