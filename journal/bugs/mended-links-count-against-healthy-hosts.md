@@ -1,6 +1,6 @@
 # Links that were just mended count against the healthy hosts
 
-**Status:** fixed.
+**Status:** partly fixed. One case without a store is left.
 
 **How it showed.** In the job `host_without_peers` of the check of the promises, on `1f71001` with seed 20270107. Each of four hosts is cut off
 from the other three in turn, for about 9 s. In the fourth cut the leader removed the three healthy hosts, one a second. The faulty host
@@ -25,3 +25,8 @@ the fix. That job of the check then broke nothing with the same seed, and scenar
 **Review.** An independent review cut hosts off in turn in 48 simulator scripts (three to six hosts, with and without a store) and found one case left. With three hosts, if the next cut
 began as soon as the last host was a member again, its links were not yet mended, every host had two, and the faulty one stayed. Such a tie now goes against the host with more links that have
 failed since the last step. `among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_healthy_hosts_out` fails without that.
+Without a store the same cut still left the faulty host alone, with nothing committed, since a sole veteran never made way for a newcomer. It now does if another veteran was removed after the
+same step, and so has the state. `without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_healthy_hosts_out` fails without that.
+
+**Left.** Under `advance` the third host may be removed first, because it can't fetch the last steps. One link is then all that the leader has to judge by, and if the faulty host stays, nobody can
+fetch from it. Nothing is committed until the cut ends, and nothing is lost. `nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps` is expected to fail.

@@ -63,6 +63,8 @@ pub struct BrokenLinks {
     remembered: BTreeMap<Link, Failure>,
     /// The hosts that were removed for a link, and have not been members since.
     kept_out: BTreeSet<HostId>,
+    /// The last step that was agreed when a host which had taken part in it was removed for a link.
+    veteran_removed_after: Option<Step>,
 }
 
 impl BrokenLinks {
@@ -144,7 +146,9 @@ impl BrokenLinks {
         let veterans = veteran_hosts(&cx.record);
         let is_new = |host: &HostId| !veterans.contains(host);
         // Without a store the newcomers had their state from the sole veteran, and may be unable to copy from each other.
-        let is_unproven = veterans.len() == 1 && cx.config.store.is_some();
+        // That is not so if another veteran has just been removed, which comes back with the state if this one goes.
+        let has_other_source = cx.config.store.is_some() || self.veteran_removed_after == Some(cx.record.agreed);
+        let is_unproven = veterans.len() == 1 && has_other_source;
         let may_go = |(host, other): &(HostId, HostId)| is_new(host) || !is_new(other) || is_unproven;
         let membership = cx.record.membership.clone();
         loop {
@@ -162,6 +166,9 @@ impl BrokenLinks {
                 // A probe passes if only the other direction fails, or only large packets are lost.
                 liveness.keep_out(cx.now, liveness::whole(out));
                 self.kept_out.insert(out);
+                if !is_new(&out) {
+                    self.veteran_removed_after = Some(cx.record.agreed);
+                }
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Links between hosts that are cut while the leader hears every host, and evictions that a host doesn't hear of.
 
+use instep_protocol::local::Finish;
 use instep_protocol::message::Command;
 use instep_sim::script::{Node, Script, Setup, ms, secs};
 
@@ -126,6 +127,37 @@ fn among_three_hosts_a_cut_just_as_the_last_one_rejoins_does_not_keep_the_health
             }
         });
     }
+}
+
+/// Cuts each of three hosts off in turn, as soon as the last is a member again, in a job without a store.
+fn cut_off_in_turn(finish: Finish) {
+    for order in [[0, 1, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0], [0, 2, 1], [1, 0, 2]] {
+        Setup { hosts: 3, finish, timings: 3, ..Setup::default() }.play(|job| {
+            for faulty in order {
+                let healthy: Vec<_> = (0..3).filter(|host| *host != faulty).collect();
+                let cut = job.cut(&nodes(&[faulty]), &nodes(&healthy));
+                job.run_for(secs(5));
+                let goal = job.committed() + 3;
+                job.expect_within(secs(90), "the healthy hosts commit steps", |job| {
+                    member_hosts(job) == names(&healthy) && job.committed() >= goal
+                });
+                job.end(cut);
+                job.run_until("it has rejoined", |job| job.ledger().membership.len() == 3);
+            }
+        });
+    }
+}
+
+#[test]
+fn without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_healthy_hosts_out() {
+    cut_off_in_turn(Finish::Commit);
+}
+
+/// An open bug: journal/bugs/mended-links-count-against-healthy-hosts.md.
+#[test]
+#[should_panic(expected = "in vain until the healthy hosts commit steps")]
+fn nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps() {
+    cut_off_in_turn(Finish::Advance);
 }
 
 /// A limit: journal/bugs/407-healthy-hosts-removed-for-a-faulty-one.md.
