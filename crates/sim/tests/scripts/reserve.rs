@@ -271,9 +271,20 @@ fn the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of() {
     six_hosts(Finish::Commit).play(|job| {
         job.run_steps(6);
         job.run_for(ms(20));
-        let news =
-            job.hold(|request| matches!(request, Request::ToHost { host: 0, message: ToHost::Committed(_), .. }));
-        job.run_until("a commit is announced", |job| job.is_holding(news));
+        // The step must be one that the last host's disk can't supply.
+        let news = (0..20).find_map(|_| {
+            let news =
+                job.hold(|request| matches!(request, Request::ToHost { host: 0, message: ToHost::Committed(_), .. }));
+            job.run_until("a commit is announced", |job| job.is_holding(news));
+            let newest = job.ledger().commit.log.back().expect("a step is logged").clone();
+            if newest.locations().any(|piece| piece.replicas.iter().all(|host| host.disk != job.disk_id(0))) {
+                return Some(news);
+            }
+            job.release(news);
+            job.run_for(ms(20));
+            None
+        });
+        let news = news.expect("some step is on other disks");
         job.run_for(ms(20));
         (1..6).for_each(|host| job.lose_disk(host));
         job.kill_coordinator(0);
