@@ -1,6 +1,6 @@
 # The last host saved no reserve after a restart of the leader, or if it was a spare with a notice
 
-**Status:** partly fixed. The job is no longer lost, but its newest step can be, and a fix for that is left to try.
+**Status:** partly fixed. The job is no longer lost, but the reserve of a spare with a notice can lack the newest steps, and a fix for that is left to try.
 
 **How it showed.** In the simulator, during an independent review of [the reserve](no-reserve-in-four-cases.md). In a job without a store, all hosts but one were lost with their disks.
 
@@ -13,6 +13,7 @@ In both cases `instep recover` gave up every committed step.
 
 **Fix.** A leader that has been starting for 3.5 s, and whose hosts' disks lack a piece, asks one host for a reserve (`coordinator/recovery/reserve.rs`). The host saves and proves it by itself, so that handovers
 don't interrupt it (`host/own_reserve.rs`), and whichever coordinator leads then puts it in the ledger. A worker that waits in the middle of a step may have the state borrowed, so it is refused that step first.
+If the worker has not heard of the last commit, the host writes that step's results from its memory too.
 
 A spare whose disk lacks a piece stays after its notice until a later step shows that the members are alive, or its state is saved (`host/workers/last_copy.rs`). The leader orders a snapshot from such
 workers if the members are gone.
@@ -22,6 +23,6 @@ workers if the members are gone.
 
 **Cost.** A message, and a field in a host's answer. Without a store, a spare leaves two steps after its notice. If no step runs, that takes 6 s or six steps' time, and as long as a snapshot is being written.
 
-**What is left.** The reserve is of the step that the worker has. If the others were told of one more commit just as they died, `instep recover` gives that step up.
-`the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of` shows that, as an expected failure. The host usually has that step's results in memory, and could write them to its disk beside the reserve.
-That has not been tried.
+**What is left.** A spare applies nothing after its notice. If another step is committed before the wave, or the spare was behind, `instep recover` gives that step up.
+`so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step` shows that, as an expected failure. Writing the step's results beside the reserve was tried, and failed: the host lets go of them once no worker
+is to apply them. It could keep them for as long as the spare stays, or the spare could go on replaying. Neither has been tried.

@@ -14,13 +14,13 @@ use std::sync::Arc;
 
 use super::saving::Saving;
 use super::workers::Worker;
-use super::{Host, disk_snapshots};
+use super::{Host, Source, Write, WriteId, disk_snapshots};
 use crate::audit::Duty;
 use crate::message::{Order, ReserveStatus, Sink};
 use crate::record::Dispute;
 use crate::reserve::Reserve;
 use crate::saved::{Manifest, slice_count};
-use crate::{Serial, Step};
+use crate::{AttemptId, Serial, Step};
 
 /// How far the host has got since it last followed a leader.
 #[derive(Clone, Debug, Default)]
@@ -97,6 +97,7 @@ impl Host {
         if proof == Proof::AfterRefusal {
             return self.refuse_open_attempt(serial);
         }
+        self.save_log_after(step, id);
         let manifest = Manifest::begin(&self.cx.record, id, step);
         let count = slice_count(self.cx.record.commit.snapshot.as_ref().map_or(0, |last| last.bytes), 1);
         let order = Order {
@@ -115,6 +116,19 @@ impl Host {
         saving.is_own = true;
         self.saving = Some(saving);
         self.own_reserve = OwnReserve::Saving(Box::new(manifest), proof);
+    }
+
+    /// Writes the results of the logged steps after a reserve's, as far as they are in memory. Its worker may not have
+    /// heard of a commit that others have had receipts for. Nobody waits for this: `instep recover` looks for every piece.
+    fn save_log_after(&mut self, step: Step, reserve: u64) {
+        let held: Vec<AttemptId> = self.supply.held(step).collect();
+        let commit = self.cx.record.commit.clone();
+        let logged = (step.0..commit.step.0).map_while(|before| commit.logged(Step(before + 1)));
+        for (later, part) in logged.take_while(|later| held.contains(&later.attempt)).zip(0..) {
+            let pieces = later.shards().map(|it| (it.key, Source::Shard { round: it.buffer, shard: it.number }));
+            let id = WriteId::Part { segment: reserve, part };
+            self.cx.write(Write { id, pieces: pieces.collect(), to_disk: true, to_store: None }, later.bytes());
+        }
     }
 
     /// Ends the saving once it has nothing more to wait for.

@@ -264,9 +264,7 @@ fn so_does_one_whose_members_never_reported_the_hash_of_their_last_result() {
     });
 }
 
-/// An open bug: journal/bugs/no-reserve-after-a-restart-or-a-notice.md.
 #[test]
-#[should_panic(expected = "are given up")]
 fn the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of() {
     six_hosts(Finish::Commit).play(|job| {
         job.run_steps(6);
@@ -292,5 +290,23 @@ fn the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of() {
         job.start_coordinator(0);
         job.run_for(secs(10));
         expect_recovery(job, 0);
+    });
+}
+
+/// An open bug: journal/bugs/no-reserve-after-a-restart-or-a-notice.md.
+#[test]
+#[should_panic(expected = "are given up")]
+fn so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step() {
+    Setup { spares: 1, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_for(secs(5));
+        job.run_steps(1);
+        job.run_for(ms(20));
+        let last = job.committed();
+        job.give_notice(6);
+        job.run_until_committed(last + 1);
+        job.run_for(ms(20));
+        (0..6).for_each(|host| job.lose_disk(host));
+        job.run_for(secs(15));
+        expect_recovery(job, 6);
     });
 }
