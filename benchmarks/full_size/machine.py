@@ -1,0 +1,97 @@
+"""What the job uses of the machine, and the limits at which the benchmark stops it."""
+
+import os
+import shutil
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from soak.sample import descendants
+
+GB = 1e9
+LEAST_AVAILABLE_MEMORY = 12 * GB
+LEAST_FREE_DISK = 8 * GB
+
+
+class Stopped(Exception):
+    """The run can't go on, for the reason given."""
+
+
+def kilobytes(file: Path, field: str) -> int:
+    lines = (line.split() for line in file.read_text().splitlines())
+    return next((int(words[1]) for words in lines if words[0] == f"{field}:"), 0)
+
+
+def memory_used() -> int:
+    """The private memory of every process that this one has started, and each shared-memory file once."""
+    private, shared = 0, {}
+    for pid in descendants(os.getpid()):
+        with suppress(OSError):
+            private += kilobytes(Path(f"/proc/{pid}/status"), "RssAnon") << 10
+            for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+                with suppress(OSError):
+                    if "memfd:" in os.readlink(descriptor):
+                        file = descriptor.stat()
+                        shared[file.st_ino] = file.st_blocks * 512
+    return private + sum(shared.values())
+
+
+def disk_used(folder: Path) -> int:
+    used = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with suppress(OSError):
+                used += Path(parent, name).stat().st_blocks * 512
+    return used
+
+
+class Guard:
+    """Keeps the peaks of what the job uses, and raises `Stopped` before it harms the machine."""
+
+    def __init__(self, out: Path, data: Path, most_memory: float) -> None:
+        # If `data` is a file system of its own, its image is beside it.
+        self.disks = [out, data.parent]
+        self.data, self.most_memory = data, most_memory
+        self.memory = self.disk = 0
+        self.peak_memory = self.peak_disk = 0
+        self.loads: list[float] = []
+
+    def look(self) -> None:
+        self.memory, self.disk = memory_used(), disk_used(self.data)
+        self.peak_memory, self.peak_disk = max(self.peak_memory, self.memory), max(self.peak_disk, self.disk)
+        self.loads.append(os.getloadavg()[0])
+        if self.memory > self.most_memory:
+            raise Stopped(f"the job uses {self.memory / GB:.1f} GB of memory")
+        if kilobytes(Path("/proc/meminfo"), "MemAvailable") << 10 < LEAST_AVAILABLE_MEMORY:
+            raise Stopped("the machine is short of memory")
+        if any(shutil.disk_usage(folder).free < LEAST_FREE_DISK for folder in self.disks):
+            raise Stopped("the machine's disk is nearly full")
+
+
+@contextmanager
+def data_folder(folder: Path, size: float | None) -> Iterator[None]:
+    """Makes the folder, and removes it afterwards. With a size it is a file system of its own, which needs root."""
+    folder.mkdir()
+    if size is None:
+        try:
+            yield
+        finally:
+            shutil.rmtree(folder)
+        return
+    image = folder.with_suffix(".img")
+    try:
+        with image.open("wb") as file:
+            file.truncate(int(size) >> 20 << 20)
+        subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-N", "65536", "-J", "size=32", image], check=True)
+        # With `discard`, what the job deletes is given back to the machine.
+        subprocess.run(["mount", "-o", "loop,discard", image, folder], check=True)
+        try:
+            device = subprocess.check_output(["findmnt", "-n", "-o", "SOURCE", folder], text=True).strip()
+            subprocess.run(["losetup", "--direct-io=on", device], check=True)
+            yield
+        finally:
+            subprocess.run(["umount", "--lazy", folder], check=True)
+    finally:
+        image.unlink()
+        folder.rmdir()
