@@ -39,7 +39,7 @@ pub enum ToAgent {
     },
     /// It has gone on without `commit`. The other members may carry their submissions into the next attempt.
     Abandon(AttemptId),
-    /// The slices are in its shared memory, end to end from `place`.
+    /// The next slices of its chore are in its shared memory, end to end from `place`. A long copy has several of these.
     Copied {
         snapshot: u64,
         place: u64,

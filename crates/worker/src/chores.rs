@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use instep_protocol::audit::BLOCK_BYTES;
 use instep_protocol::local::{Chore, Copied, SliceHashes, ToAgent};
@@ -12,6 +13,10 @@ use crate::image::Flat;
 use crate::link::Voice;
 use crate::shm::{Mapping, SLICES};
 use crate::{Error, Image, Replica};
+
+/// Copied slices are reported this often. The leader gives up a snapshot that shows no progress, and the host saves and
+/// frees the first slices while the later ones are copied.
+const REPORT_EVERY: Duration = Duration::from_millis(250);
 
 /// The replica, and the threads that are reading it. It can't be changed or dropped before they have ended.
 pub(crate) struct Guarded<R> {
@@ -127,7 +132,7 @@ impl<R: Replica> Guarded<R> {
         }
     }
 
-    /// Starts copying slices into the arena, and tells the agent when they are there. Waits for that if told to.
+    /// Starts copying slices into the arena, and tells the agent as they get there. Waits for the last if told to.
     pub fn start_copy(&mut self, chore: Chore, model: u64, voice: Arc<Voice>) -> Result<(), Error> {
         let flat = self.flat()?;
         let Chore { snapshot, count, copy, hold, .. } = chore;
@@ -144,25 +149,46 @@ impl<R: Replica> Guarded<R> {
         self.copiers.retain(|copier| !copier.is_finished());
         self.copiers.push(spawn(move || {
             // SAFETY: the arena is writable, and no copier that still runs has these bytes, as arranged just above.
-            let mut room = unsafe { voice.arena.memory().get_mut(place, len) };
-            let mut slices = Vec::new();
-            for index in copy {
-                let (slice, rest) = room.split_at_mut((range(index).end - range(index).start) as usize);
-                let mut at = 0;
-                flat.read(range(index), |bytes| {
-                    slice[at..at + bytes.len()].copy_from_slice(bytes);
-                    at += bytes.len();
-                });
-                slices.push(hash_slice(index, range(index).start, slice));
-                room = rest;
-            }
-            // If the agent is gone, the worker's own next call says so.
-            voice.say(&ToAgent::Copied { snapshot, place, copied: Copied { state_bytes, model, slices } }).ok();
+            let room = unsafe { voice.arena.memory().get_mut(place, len) };
+            copy_slices(&flat, &copy, count, room, REPORT_EVERY, |offset, slices| {
+                let copied = Copied { state_bytes, model, slices };
+                // If the agent is gone, the worker's own next call says so.
+                voice.say(&ToAgent::Copied { snapshot, place: place + offset, copied }).ok();
+            });
         })?);
         if hold {
             self.copiers.drain(..).for_each(|copier| drop(copier.join()));
         }
         Ok(())
+    }
+}
+
+/// Copies these of the state's `count` slices into `room`, end to end. `report` gets each batch, with its offset in `room`.
+fn copy_slices(
+    flat: &Flat<'_>,
+    indices: &[u32],
+    count: u32,
+    mut room: &mut [u8],
+    report_every: Duration,
+    mut report: impl FnMut(u64, Vec<SliceHashes>),
+) {
+    let (mut batch, mut batch_began) = (Vec::new(), Instant::now());
+    let (mut reported_bytes, mut copied_bytes) = (0, 0);
+    for (&index, done) in indices.iter().zip(1..) {
+        let range = slice_range(flat.bytes, index, count);
+        let (slice, rest) = room.split_at_mut((range.end - range.start) as usize);
+        let mut at = 0;
+        flat.read(range.clone(), |bytes| {
+            slice[at..at + bytes.len()].copy_from_slice(bytes);
+            at += bytes.len();
+        });
+        batch.push(hash_slice(index, range.start, slice));
+        copied_bytes += range.end - range.start;
+        room = rest;
+        if done == indices.len() || batch_began.elapsed() >= report_every {
+            report(reported_bytes, std::mem::take(&mut batch));
+            (reported_bytes, batch_began) = (copied_bytes, Instant::now());
+        }
     }
 }
 
@@ -182,6 +208,26 @@ fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result
 mod tests {
     use super::*;
     use crate::shm::Arena;
+
+    #[test]
+    fn a_copy_that_takes_long_is_reported_in_batches_and_a_quick_one_at_once() {
+        let data = Vec::from_iter((0..7 * BLOCK_BYTES).map(|at| (at % 251) as u8));
+        let array = crate::Array { name: "w", dtype: "U8", shape: [data.len() as u64][..].into(), data: &data };
+        let flat = Flat::of(&Image { meta: "{}", sharing: "", arrays: vec![array] });
+        for (report_every, sizes) in [(Duration::ZERO, vec![1, 1, 1]), (Duration::MAX, vec![3])] {
+            let (mut room, mut batches) = (vec![0; flat.bytes as usize], Vec::new());
+            copy_slices(&flat, &[3, 0, 2], 4, &mut room, report_every, |offset, slices| batches.push((offset, slices)));
+            assert_eq!(Vec::from_iter(batches.iter().map(|(_, slices)| slices.len())), sizes);
+            for (mut offset, slices) in batches {
+                for slice in slices {
+                    let range = slice_range(flat.bytes, slice.index, 4);
+                    let copy = &room[offset as usize..][..(range.end - range.start) as usize];
+                    assert_eq!(part_hash(slice.index.into(), copy), flat.hash(slice.index.into(), range));
+                    offset += copy.len() as u64;
+                }
+            }
+        }
+    }
 
     #[test]
     fn snapshots_that_are_given_up_do_not_pile_up_in_the_arena() {

@@ -229,7 +229,12 @@ impl Liveness {
     /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
     fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
         let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        if Duty::is_whole(&cx.record, worker) { 2 * ms(state_bytes / HASHED_BYTES_PER_MS) } else { Duration::ZERO }
+        if Duty::is_whole(&cx.record, worker) { 2 * Self::time_to_hash(state_bytes) } else { Duration::ZERO }
+    }
+
+    /// The time that is allowed for one hash of a whole state.
+    pub fn time_to_hash(state_bytes: u64) -> Duration {
+        ms(state_bytes / HASHED_BYTES_PER_MS)
     }
 
     /// Whether the last veteran is loading the state again after a dispute. Whoever took its place would be believed

@@ -18,7 +18,7 @@ pub struct Saving {
     order: Order,
     /// Workers that have yet to send their hashes.
     hashing: BTreeSet<Serial>,
-    /// Workers that have yet to copy, with their slices.
+    /// Workers that are copying, with the slices that they have yet to report.
     copying: BTreeMap<Serial, Vec<u32>>,
     /// The slices that are in workers' arenas, with their lengths.
     copied: BTreeMap<u32, (Source, u64)>,
@@ -139,11 +139,14 @@ impl Saving {
         }
     }
 
-    /// The worker's slices are in its arena, end to end from `place`.
+    /// The worker's next slices are in its arena, end to end from `place`.
     pub fn handle_copied(&mut self, cx: &mut Context, serial: Serial, mut place: u64, copied: Copied) {
         let Some(asked) = self.copying.remove(&serial) else { return };
-        if !copied.slices.iter().map(|slice| slice.index).eq(asked.iter().copied()) {
-            return self.report(cx, SnapshotReport::NotCopied(asked));
+        let reported = Vec::from_iter(copied.slices.iter().map(|slice| slice.index));
+        match asked.strip_prefix(reported.as_slice()) {
+            Some([]) => {}
+            Some(rest) if !reported.is_empty() => drop(self.copying.insert(serial, rest.to_vec())),
+            _ => return self.report(cx, SnapshotReport::NotCopied(asked)),
         }
         self.report(cx, SnapshotReport::Copied(copied.clone()));
         for slice in copied.slices {
@@ -233,5 +236,43 @@ impl Saving {
 
     fn key(&self, index: u32) -> PieceKey {
         Manifest::slice_key(self.order.step, self.order.snapshot, index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::local::SliceHashes;
+
+    /// Has one worker report these batches of the three slices that it was asked for. Returns the slices that are written,
+    /// and those that the leader is told were not copied.
+    fn report(batches: &[&[u32]]) -> (Vec<u32>, Vec<u32>) {
+        let mut cx = Context { leader: Some(0), ..Context::default() };
+        let order = Order { count: 3, required: Sink::Disk, ..Order::default() };
+        let mut saving = Saving::begin(&mut cx, &BTreeMap::new(), order);
+        saving.copying.insert(1, vec![0, 1, 2]);
+        for batch in batches {
+            let slices = batch.iter().map(|&index| SliceHashes { index, checksum: 0, blocks: 0 }).collect();
+            saving.handle_copied(&mut cx, 1, 0, Copied { state_bytes: 3 << 20, model: 0, slices });
+        }
+        // The worker is gone by now.
+        saving.check(&mut cx, &BTreeMap::new(), &[]);
+        let (mut written, mut not_copied) = (Vec::new(), Vec::new());
+        for action in cx.out {
+            match action {
+                Action::Write(write) => written.extend(write.pieces.iter().map(|(key, _)| key.index)),
+                Action::Send(_, ToLeader::Snapshot(_, SnapshotReport::NotCopied(slices))) => not_copied.extend(slices),
+                _ => {}
+            }
+        }
+        (written, not_copied)
+    }
+
+    #[test]
+    fn slices_are_saved_batch_by_batch_as_long_as_they_come_in_the_order_asked_for() {
+        assert_eq!(report(&[&[0], &[1, 2]]), (vec![0, 1, 2], vec![]));
+        assert_eq!(report(&[&[0]]), (vec![0], vec![1, 2]));
+        assert_eq!(report(&[&[0], &[2], &[1]]), (vec![0], vec![1, 2]));
+        assert_eq!(report(&[&[], &[0, 1, 2]]), (vec![], vec![0, 1, 2]));
     }
 }

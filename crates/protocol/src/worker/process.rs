@@ -80,8 +80,8 @@ pub trait Process {
     /// Hashes the whole state.
     fn hash_state(&mut self) -> Result<u64, Self::Error>;
 
-    /// Starts copying slices of the state for a snapshot. The process sends [`ToAgent::Copied`] when it is done.
-    /// If the task says `hold`, this returns only then.
+    /// Starts copying slices of the state for a snapshot. The process reports them with [`ToAgent::Copied`].
+    /// If the task says `hold`, this returns only after the last.
     fn start_copy(&mut self, chore: Chore) -> Result<(), Self::Error>;
 
     /// Hashes what a member with this duty does before `step`.
