@@ -91,7 +91,7 @@ snapshot, of the same step each time if no step came between, and none of those 
 | Ask the host for a list of its pieces | It reads the whole disk, and needs timeouts of its own. |
 | Order the host to copy the part, before any other host | Chosen. It finds the slices on its own disk, checks their hashes, and writes nothing. If they are gone, it fetches them like any host. |
 
-The first restart after a step still takes a snapshot, which replaces the log. Each further one reads 15.8 GB, where it wrote as much.
+The first restart after a step still takes a snapshot, which replaces the log. Steps [no longer wait for it](bugs/commits-wait-after-a-restart.md) if the disks are sound. Each further one reads 15.8 GB, where it wrote as much.
 On real processes, with a state of 40 MB, the disk stayed at 78 MB through five restarts.
 
 ## With a store

@@ -287,6 +287,8 @@ pub struct Heartbeat {
     pub synced_snapshot: Option<u64>,
     /// The ids of the snapshots on its disk that none of its records names. See [`ToHost::DiscardSnapshots`].
     pub unrecorded_snapshots: Vec<u64>,
+    /// Its disk has all the copies that the newest record of this owner expects from earlier processes on that disk.
+    pub has_earlier_copies: Option<Owner>,
     pub disk_failing: bool,
     /// The bytes that its disk can still take, if that is known.
     pub disk_room: Option<u64>,

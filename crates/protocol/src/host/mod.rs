@@ -13,6 +13,7 @@ mod context;
 mod copying;
 mod disk;
 mod disk_snapshots;
+mod earlier_copies;
 mod failed_replays;
 mod missed_end;
 mod own_reserve;
@@ -36,6 +37,7 @@ pub use self::attempt::Scribble;
 use self::attempt::{Attempt, KnownPlan, Schedule};
 use self::context::Context;
 use self::copying::Copying;
+use self::earlier_copies::EarlierCopies;
 use self::own_reserve::OwnReserve;
 use self::result_hashes::ResultHashes;
 use self::saving::Saving;
@@ -99,6 +101,7 @@ pub struct Host {
     saving: Option<Saving>,
     own_reserve: OwnReserve,
     copying: Copying,
+    earlier_copies: EarlierCopies,
     write_failures: WriteFailures,
     witness: Witness,
     /// The step before which the disk was last told to delete its pieces, and the snapshots that it was to spare.
@@ -151,6 +154,7 @@ impl Host {
             saving: None,
             own_reserve: OwnReserve::None,
             copying: Copying::default(),
+            earlier_copies: EarlierCopies::new(&disk.pieces),
             write_failures: WriteFailures::default(),
             witness: Witness::new(disk),
             trimmed: Default::default(),
@@ -309,6 +313,7 @@ impl Host {
             ToHost::DiscardSnapshots(abandoned) => {
                 let discarded = disk_snapshots::discard(&mut self.cx, self.witness.synced_snapshot(), &abandoned);
                 self.copying.handle_discarded(&discarded);
+                self.earlier_copies.handle_discarded(&discarded);
             }
             ToHost::Heal(serials) => {
                 self.for_workers(&serials, Worker::heal);
@@ -462,6 +467,7 @@ impl Host {
         if trim != self.trimmed {
             self.trimmed = trim;
             self.cx.disk_snapshots.handle_trimmed(before);
+            self.earlier_copies.handle_trimmed(before);
             self.cx.out.push_back(Action::Trim { before, spared });
         }
     }
@@ -656,7 +662,10 @@ impl Host {
             self.trim();
         }
         if self.cx.disk.needs_probe(self.cx.now) {
-            self.cx.out.extend(self.needed_from().map(|before| Action::Trim { before, spared: Vec::new() }));
+            if let Some(before) = self.needed_from() {
+                self.earlier_copies.handle_trimmed(before);
+                self.cx.out.push_back(Action::Trim { before, spared: Vec::new() });
+            }
             self.cx.out.push_back(Action::ProbeDisk);
         }
         let alone = self.cx.since(self.last_heard.max(self.last_holdup));
@@ -691,6 +700,7 @@ impl Host {
             holds: self.supply.newest_held(self.cx.committed.step),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
+            has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.record.commit),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,
             unreached: self.copying.unreached(&self.cx),

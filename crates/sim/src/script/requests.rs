@@ -30,8 +30,8 @@ pub enum Request<'a> {
     StoreAnswer { coordinator: usize, answer: &'a StoreAnswer },
     /// A host's put of an object.
     Put { host: usize, name: ObjectName },
-    /// A host's write of pieces to its disk.
-    WritePieces { host: usize },
+    /// A host's write of pieces to its disk, of the log or of a snapshot.
+    WritePieces { host: usize, is_log: bool },
     /// The same for pieces that it has fetched from other hosts, of the log or of a snapshot.
     WriteCopy { host: usize, is_log: bool },
     /// A host's write of a commit record to its disk.
@@ -181,7 +181,7 @@ impl Script {
                 match self.cluster.agents[*pid].as_ref()?.unsynced(*number)? {
                     Unsynced::Object(_, put) => Request::Put { host, name: put.name },
                     Unsynced::Pieces(id @ WriteId::Copy(_), _) => Request::WriteCopy { host, is_log: id.is_log() },
-                    Unsynced::Pieces(..) => Request::WritePieces { host },
+                    Unsynced::Pieces(id, _) => Request::WritePieces { host, is_log: id.is_log() },
                     Unsynced::Record(record) => Request::WriteRecord { host, record },
                     _ => return None,
                 }

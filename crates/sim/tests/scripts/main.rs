@@ -30,6 +30,7 @@ mod recover;
 mod refusals;
 mod repairs;
 mod reserve;
+mod restarts;
 mod result_hashes;
 mod retention;
 mod shared_store;

@@ -26,7 +26,7 @@ fn a_leader_that_knows_no_membership_waits_for_a_member_that_was_no_witness() {
             job.ledger().commit.quorums.all().all(|set| !set.contains(&job.disk_id(1)))
         });
         job.run_steps(3);
-        let writes = job.hold(|request| matches!(request, Request::WritePieces { host: 0 }));
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { host: 0, .. }));
         job.run_for(ms(500));
         let step = job.ledger().agreed;
         job.power_off_coordinator(0);

@@ -205,7 +205,7 @@ fn a_second_founder_is_not_blamed_when_the_first_ones_record_lands_after_all() {
         });
         job.kill_host(0);
         job.run_until("it is given up", has_given_up);
-        let slices = job.hold(|request| matches!(request, Request::WritePieces { host: 1 }));
+        let slices = job.hold(|request| matches!(request, Request::WritePieces { host: 1, .. }));
         job.start_host(1);
         job.run_until("another is taken", |job| job.status().snapshotting);
         job.start_host(0);

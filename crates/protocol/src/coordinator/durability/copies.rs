@@ -19,7 +19,8 @@
 //! waits longer than a step does for a host that has some of the older data: see [`awaited_holder`].
 //!
 //! A copy that is lost later is replaced at once, by a new snapshot. New steps don't wait for that. A copy on a disk
-//! that fails is taken for lost: see [`keeps_its_copies`].
+//! that fails is taken for lost: see [`keeps_its_copies`]. The copies of a host that has restarted are replaced too, but
+//! steps may be committed on top of them once the host has said that it has found them all.
 
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::fleet::Peer;
 use crate::piece::Replicas;
-use crate::{HostId, Step, encoded_len};
+use crate::{DiskId, HostId, Step, encoded_len};
 
 /// If snapshots keep failing, steps wait once the log's description has grown to this. No message's limit is near.
 const MOST_LOG_DESCRIPTION: usize = 4 << 20;
@@ -168,13 +169,19 @@ impl Protection {
         let members = cx.record.membership.crews.iter().filter_map(|crew| cx.fleet.get(crew.host.id));
         let stays = |peer: &&Peer| peer.goodbye.is_none();
         let reachable = members.chain(cx.fleet.heard(cx.now)).filter(|it| stays(it) && keeps_its_copies(cx, it));
-        let reachable: FxHashSet<HostId> = reachable.map(|peer| peer.info().id).collect();
+        let reachable: Vec<&Peer> = reachable.collect();
+        let confirmed = reachable.iter().filter(|peer| peer.beat.has_earlier_copies == Some(commit.owner()));
+        let confirmed_disks: FxHashSet<DiskId> = confirmed.map(|peer| peer.info().id.disk).collect();
+        let reachable: FxHashSet<HostId> = reachable.iter().map(|peer| peer.info().id).collect();
         let staying: Vec<&Peer> = replica_hosts(cx).filter(stays).take(cx.config.copies as usize).collect();
 
         let (mut copies, mut lacks_copies) = (None::<u32>, false);
         for replicas in needed_replicas(commit) {
             let left: Replicas = replicas.iter().copied().filter(|host| reachable.contains(host)).collect();
-            copies = Some(copies.unwrap_or(u32::MAX).min(left.len() as u32));
+            let is_confirmed =
+                |host: &&HostId| confirmed_disks.contains(&host.disk) && left.iter().all(|it| it.disk != host.disk);
+            let count = left.len() + replicas.iter().filter(is_confirmed).count();
+            copies = Some(copies.unwrap_or(u32::MAX).min(count as u32));
             lacks_copies |= !are_enough(cx.config.copies, &left, staying.iter().copied());
         }
         Self { copies: copies.unwrap_or(0), lacks_copies, stored, log_description }
