@@ -46,6 +46,13 @@ const REVIEW_EVERY: Duration = ms(50);
 /// Snapshots count as failing after this many were given up in a row, or once writes have failed for this long.
 const FAILING: (u32, Duration) = (3, ms(1_000));
 
+/// The bytes of steps since the last snapshot at which the log is twice the state. The two steps up to that snapshot are
+/// kept too, and count as up to a third of it. Without that limit, a state of one step's size would be saved in every step.
+fn usual_log_bytes(state_bytes: u64, step_bytes: u64) -> u64 {
+    let whole = state_bytes.saturating_mul(2);
+    whole - step_bytes.saturating_mul(2).min(whole / 3)
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Snapshots {
     taking: Option<Taking>,
@@ -167,7 +174,7 @@ impl Snapshots {
         let logged = cx.record.commit.log_since_snapshot().map(|segment| segment.bytes());
         let bytes = logged.chain(cx.record.pending.iter().map(|step| step.bytes())).fold(0, u64::saturating_add);
         let age = cx.since(self.ended);
-        let is_worth = bytes >= 2 * self.state_bytes;
+        let is_worth = bytes >= usual_log_bytes(self.state_bytes, cx.record.step_bytes().unwrap_or(0));
         let long = (age >= USUAL_AGE && is_worth)
             || age >= GREATEST_AGE
             || protection.log_description >= USUAL_LOG_DESCRIPTION
@@ -403,5 +410,16 @@ impl Snapshots {
         (self.ended, self.failures, self.unanswered) = (cx.now, 0, 0);
         (self.last_failure, self.missing, self.gathering) = (None, None, None);
         self.has_ended_flushes = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_steps_that_are_kept_from_before_a_snapshot_count_towards_the_log_of_twice_the_state() {
+        let steps_between_snapshots = |state_bytes| usual_log_bytes(state_bytes, 300).div_ceil(300);
+        assert_eq!([300, 600, 900, 3_000].map(steps_between_snapshots), [2, 3, 4, 18]);
     }
 }

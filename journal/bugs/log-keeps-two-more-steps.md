@@ -1,0 +1,17 @@
+# The log was two steps longer than the documents say
+
+**Status:** fixed.
+
+**How it showed.** In `workloads/heavy.toml`, whose steps are a third of the state, a host's log grew to ten steps. [docs/fleet.md](../../docs/fleet.md#what-the-store-keeps)
+asks for six, and whatever is committed while a snapshot is saved, which was two.
+
+**Cause.** The two steps up to a snapshot are kept for a learner whose lease is still on its way. They were not counted when the next snapshot fell due.
+
+**Fix.** They count, as up to a third of the log. Without that limit, a state of one step's size would be saved in every step.
+
+**Test.** `the_steps_that_are_kept_from_before_a_snapshot_count_towards_the_log_of_twice_the_state` in `snapshots/mod.rs`.
+[docs/performance.md](../../docs/performance.md#heavy-and-its-disks) has the drill's runs.
+
+**Cost.** Where steps take over two thirds of a second and are a third of the state, a snapshot comes every four steps instead of every six.
+
+**Limit.** With a state of less than three steps' size, up to two steps still come on top.
