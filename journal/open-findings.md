@@ -150,7 +150,7 @@ These come from reading, and no failure is known to follow from them.
 ## Size and speed
 - The coordinator's rules grew by more than half with the rules of saved data: from 7,894 lines to over 13,200, their tests included.
 - Looking the log up in the store doubled the median commit lag of the main job, to 0.63 s ([performance.md](../docs/performance.md)).
-- None of the rules of saved data has run at 15.8 GB. The figures for that size in this journal are arithmetic, or the simulator's.
+- At 15.8 GB, only one host without a store [has run](../docs/performance.md#the-real-size-on-one-machine). The other figures for that size in this journal are arithmetic, or the simulator's.
 
 ## Tests
 - `make test` takes 18 minutes from a fresh clone on 32 cores, where ten are wanted. The tests on real processes that share the machine are 8 of those, and those that don't are 5.
