@@ -114,15 +114,18 @@ impl Saving {
     pub fn completed(&self, cx: &Context, begun: &Manifest) -> Option<Manifest> {
         let is_saved = |report: &&SnapshotReport| matches!(report, SnapshotReport::Written { error: None, .. });
         let count = self.order.count as usize;
-        let copied = self.reports.iter().find_map(|report| match report {
-            SnapshotReport::Copied(copied) if copied.slices.len() == count => Some(copied),
+        let batches = self.reports.iter().filter_map(|report| match report {
+            SnapshotReport::Copied(copied) => Some(copied),
             _ => None,
-        })?;
-        (self.reports.iter().filter(is_saved).count() == count).then(|| Manifest {
+        });
+        let copied = batches.clone().next()?;
+        let slices = Vec::from_iter(batches.flat_map(|batch| &batch.slices));
+        let is_whole = slices.iter().map(|slice| slice.index).eq(0..self.order.count);
+        (is_whole && self.reports.iter().filter(is_saved).count() == count).then(|| Manifest {
             model: copied.model,
             bytes: copied.state_bytes,
-            state_hash: copied.slices.iter().map(|slice| slice.blocks).fold(0, u64::wrapping_add),
-            hashes: copied.slices.iter().map(|slice| slice.checksum).collect(),
+            state_hash: slices.iter().map(|slice| slice.blocks).fold(0, u64::wrapping_add),
+            hashes: slices.iter().map(|slice| slice.checksum).collect(),
             replicas: vec![[cx.id()].into_iter().collect()],
             ..begun.clone()
         })
@@ -266,6 +269,22 @@ mod tests {
             }
         }
         (written, not_copied)
+    }
+
+    #[test]
+    fn a_hosts_own_snapshot_is_put_together_from_all_batches() {
+        let mut cx = Context::default();
+        let order = Order { count: 3, required: Sink::Disk, ..Order::default() };
+        let mut saving = Saving::begin(&mut cx, &BTreeMap::new(), order);
+        saving.copying.insert(1, vec![0, 1, 2]);
+        for batch in [0..1, 1..3] {
+            assert_eq!(saving.completed(&cx, &Manifest::default()), None);
+            let slices = batch.clone().map(|index| SliceHashes { index, checksum: index.into(), blocks: 5 }).collect();
+            saving.handle_copied(&mut cx, 1, 0, Copied { state_bytes: 3 << 20, model: 0, slices });
+            batch.for_each(|index| saving.handle_written(&mut cx, index, Sink::Disk, None));
+        }
+        let manifest = saving.completed(&cx, &Manifest::default()).unwrap();
+        assert_eq!((manifest.hashes, manifest.state_hash), (vec![0, 1, 2], 15));
     }
 
     #[test]
