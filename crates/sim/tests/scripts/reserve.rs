@@ -73,7 +73,7 @@ fn a_snapshot_becomes_the_reserve_although_its_worker_has_died_while_it_was_writ
             job.run_until("the result's hash is saved", |job| job.ledger().hash_after(job.ledger().agreed).is_some());
             (1..6).for_each(|host| job.lose_disk(host));
             let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
-            job.run_until("a snapshot is ordered", |job| job.status().snapshotting);
+            job.run_until("a snapshot is being written", |job| job.status().snapshotting && job.is_holding(writes));
             job.run_for(ms(300));
             assert!(job.ledger().reserve.is_none());
             job.kill_worker(0, 0);
