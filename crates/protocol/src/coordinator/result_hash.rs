@@ -183,7 +183,9 @@ impl ResultHashes {
         let is_awaited =
             record.dispute != Dispute::None || record.cause == Some(Cause::Audit) || record.veteran_count() == 0;
         let is_late = cx.since(self.since) >= SAVE_AFTER || !record.can_step();
-        (follows_snapshot || is_in_snapshot || is_awaited || is_late)
+        // The record that commits the step can still carry it.
+        let is_uncommitted = record.commit.step < record.agreed;
+        (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
 }

@@ -248,3 +248,22 @@ fn a_host_tells_a_new_leader_the_hash_that_proves_the_only_copy() {
         job.expect_within(secs(10), "the only copy is saved", |job| job.snapshot() > Some(0));
     });
 }
+
+#[test]
+fn the_record_that_commits_an_applied_step_has_the_hash_of_its_result() {
+    Setup { compute: secs(1), ..advancing(1) }.play(|job| {
+        job.run_steps(3);
+        // The log is saved slowly, so the member has applied the step before its commit.
+        let (puts, last) = (job.hold(|request| matches!(request, Request::Put { .. })), job.committed() + 1);
+        job.run_until("the step is applied", |job| job.applied_on(0)[0].0 == last);
+        job.run_for(ms(50));
+        job.release(puts);
+        job.run_until_committed(last);
+        job.black_out();
+        job.start_all();
+        job.run_until("all but the last step are replayed", |job| job.applied_on(0).iter().any(|it| it.0 + 1 == last));
+        job.make_drift(0, 0);
+        job.run_until_committed(last + 1);
+        assert!(job.count("drifts healed") > 0, "a replay with another result was believed");
+    });
+}

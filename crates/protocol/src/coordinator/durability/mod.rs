@@ -410,7 +410,13 @@ impl Durability {
 
     /// The hash of a step's result goes in the record that commits the step, or in a later one.
     fn new_result_hash(&self, cx: &Context, step: Step) -> Option<ResultHash> {
-        let hash = self.result_hash.filter(|hash| hash.attempt == cx.record.last_agreed && step == cx.record.agreed);
+        let hash = if step == cx.record.agreed {
+            self.result_hash.filter(|hash| hash.attempt == cx.record.last_agreed)
+        } else {
+            // The next step has it, but is given up if every host dies before its commit.
+            let (this, next) = (cx.record.step(step)?, cx.record.step(step.next())?);
+            (step > cx.record.commit.step).then_some(ResultHash { attempt: this.attempt, hash: next.state_hash })
+        };
         hash.filter(|hash| Some(*hash) != cx.record.commit.result_hash)
     }
 
