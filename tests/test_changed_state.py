@@ -122,7 +122,7 @@ def test_a_change_is_found_although_both_hashers_of_its_block_have_died_in_apply
     assert not cluster.events("committed with the change")
 
 
-def change_a_large_state_as_its_hashers_die(dying_in_apply):
+def change_a_large_state_as_its_hashers_die(dying_in_apply, dying=(1, 4)):
     """Of six members, ranks 1 and 4 hash the state's last third, and die. The others then change it, once."""
     state = {"frozen": np.zeros(64 << 20, np.uint8)}
     dies_in_apply = has_changed = False
@@ -141,7 +141,7 @@ def change_a_large_state_as_its_hashers_die(dying_in_apply):
             if has_changed:
                 log("went on")
                 break
-            if is_due and membership.rank in (1, 4):
+            if is_due and membership.rank in dying:
                 os._exit(0)
             if is_due:
                 state["frozen"][-1], has_changed = 1, True
@@ -150,5 +150,12 @@ def change_a_large_state_as_its_hashers_die(dying_in_apply):
 @pytest.mark.parametrize("dying_in_apply", [(), (1,), (1, 4)])
 def test_a_change_that_no_survivor_has_in_its_share_is_an_error_too(cluster, dying_in_apply):
     args = {"dying_in_apply": dying_in_apply}
+    host = cluster.host(change_a_large_state_as_its_hashers_die, 6, args, dir=cluster.dir / "job", patience=60)
+    assert host.wait() == 3 and not cluster.events("went on")
+
+
+@pytest.mark.xfail(reason="it is taken for a drift: see journal/bugs/drift-taken-for-a-change.md")
+def test_a_change_outside_the_share_of_the_only_survivor_is_an_error_too(cluster):
+    args = {"dying_in_apply": (), "dying": (1, 2, 3, 4, 5)}
     host = cluster.host(change_a_large_state_as_its_hashers_die, 6, args, dir=cluster.dir / "job", patience=60)
     assert host.wait() == 3 and not cluster.events("went on")

@@ -1,7 +1,6 @@
 """One member's `apply` goes wrong in a part of the state that only others hash, and those others are then lost."""
 
 import numpy as np
-import pytest
 
 import instep
 from harness import await_flag, first_to, host_name, log
@@ -27,7 +26,6 @@ def train():
     log("ended", is_right=bool((state["w"] == 6).all()))
 
 
-@pytest.mark.xfail(reason="the drift is taken for a change by the loop, and the job waits for a mended program")
 def test_a_member_that_has_drifted_and_is_left_alone_loads_the_state_again(cluster):
     cluster.coordinator(min_workers=4, store=cluster.store(), patience=60)
     hosts = [cluster.host(train) for _ in range(4)]

@@ -1,6 +1,6 @@
 # 303, 503: A change that every loop made got receipts, and could never be replayed
 
-**Status:** fixed.
+**Status:** partly fixed. [A sole survivor](drift-taken-for-a-change.md) can still drop a change.
 
 **How it showed.** Every worker's loop halved a learning rate in the state, or wrote to a few weights through `.data`. Nothing was said. After the next crash no
 replay had the saved hashes, every worker failed with `StateMismatch`, and the steps since the change were lost.
@@ -18,7 +18,7 @@ is [not restarted](501-restart-hides-a-usage-error.md), since it would train on 
 The members that hash a changed block may die, so that no survivor sees the change in its own share. Two rules cover that.
 - `advance` and `commit` return only once the leader has a hash of every block of the result, and has sent the sum to the hosts, which repeat it to a new leader. A member
   that has waited for 250 ms, or as long as hashing everything would take, hashes the whole result itself. So the wait is bounded, and needs no leader.
-- If all veterans then have one state, and that is not the reported one, they get the error. They used to load the state again, and so dropped the change in silence.
+- If two or more veterans remain, and all have one state, and that is not the reported one, they get the error. They used to load the state again, and so dropped the change in silence.
 
 A replay of the step was considered in place of the wait. It would cost a restore amid a wave of preemptions, when the saved data may be out of reach.
 
@@ -30,7 +30,7 @@ the whole state (2 s) now follows its first computation. A state on an accelerat
 `borrows_state` is still accepted, and has no effect. The messages have new fields, and nothing that is saved has changed.
 
 From four members on, the loop also waits in every step for the quicker hasher of each block, and for one round trip to the leader. If both hashers are lost, that
-takes 4 s at 15.8 GB, and the next step up to two whole hashes more. A sole survivor that has drifted where only lost members had hashed gets the error too, and the job then needs `--mended`.
+takes 4 s at 15.8 GB, and the next step up to two whole hashes more.
 
 **Review.** An independent review tried PyTorch models with batch norm, spectral norm, weight norm, extra state, buffers that the forward pass replaces, and
 autocast, and none was refused. It found that a member which had replayed a disputed step took no hash before its next one, so a change within that step was

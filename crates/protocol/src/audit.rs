@@ -300,15 +300,16 @@ impl Audit {
     /// Finds a change that no member has seen in its own share, because those who hashed that part of the result have
     /// gone. `reported` is the sum of the hashes that were taken right after `apply`.
     ///
-    /// If all veterans have one other state, they may also have drifted alike. But loading the state again would drop a
-    /// change in silence, so they get the error.
+    /// Several veterans with one other state have hardly drifted alike, so they get the error. A lone one may well have
+    /// drifted, and loads the state again.
     pub fn find_unseen_change(&self, record: &Record, reported: u64) -> Option<Finding> {
         let common = self.of_veterans(record).sum().filter(|common| *common != reported)?;
         if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
             return Some(Finding::Disputed);
         }
         let culprits = self.by_worker.iter().filter(|(_, hashes)| hashes.share_hash == common);
-        Some(Finding::Changed(culprits.map(|(worker, _)| *worker).collect()))
+        let culprits = culprits.map(|(worker, _)| *worker).collect();
+        Some(if record.veteran_count() > 1 { Finding::Changed(culprits) } else { Finding::Drifted(culprits) })
     }
 
     /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.

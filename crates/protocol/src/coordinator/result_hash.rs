@@ -88,7 +88,8 @@ impl ResultHashes {
         let (known, record) = (self.known(cx), &cx.record);
         let finding = audit.judge_against(record, known);
         let reported = known.or_else(|| self.unconfirmed(record)).filter(|_| record.dispute == Dispute::None);
-        let unseen = reported.filter(|hash| finding != Finding::Agreed(*hash));
+        let unseen =
+            reported.filter(|hash| finding != Finding::Agreed(*hash) && !matches!(finding, Finding::Changed(_)));
         unseen.and_then(|hash| audit.find_unseen_change(record, hash)).unwrap_or(finding)
     }
 
