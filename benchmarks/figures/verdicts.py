@@ -1,8 +1,9 @@
 """Prints the verdicts of a drill: its violations, the healthy workers removed, and the epochs that each pause cost.
 
-    python3 benchmarks/figures/verdicts.py out/lumenfold-s3
+    python3 benchmarks/figures/verdicts.py out/lumenfold-s3 [--allow-removals]
 
 It exits with 1 unless the drill passed, no healthy worker was removed, and no worker's pause cost more than two epochs.
+`--allow-removals` is for a workload such as grey, which cuts healthy hosts off from the leader.
 """
 
 import json
@@ -27,7 +28,7 @@ def epochs_of_pause(changes: list[dict[str, Any]], host: str, pid: int) -> list[
     return charged
 
 
-def main(out: Path) -> int:
+def main(out: Path, allows_removals: bool) -> int:
     report = json.loads((out / "report.json").read_text())
     events = [json.loads(line) for line in (out / "events.jsonl").read_text().splitlines()]
     hosts = {event["label"]: event["host"] for event in events if event["event"] == "due"}
@@ -42,7 +43,11 @@ def main(out: Path) -> int:
     print(f"healthy workers removed: {report['healthy_removed']}", *report["healthy_removed_labels"][:32])
     print(f"goodput {report['goodput']}; {len(changes)} epochs, of which {report['epochs']} have a committed step")
     # The reasons are sampled from the leader's status, and a pause could be undercharged if some were missed.
-    is_sound = report["passed"] and report["healthy_removed"] == 0 and (not paused or len(changes) >= report["epochs"])
+    is_sound = (
+        report["passed"]
+        and (allows_removals or report["healthy_removed"] == 0)
+        and (not paused or len(changes) >= report["epochs"])
+    )
     for label in dict.fromkeys(paused):
         charged = epochs_of_pause(changes, hosts[label], pids[label])
         reasons = "".join(f"\n    epoch {change['epoch']}: {change['reason']}" for change in charged)
@@ -53,4 +58,4 @@ def main(out: Path) -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main(Path(sys.argv[1])))
+    sys.exit(main(Path(sys.argv[1]), "--allow-removals" in sys.argv[2:]))
