@@ -17,6 +17,16 @@ The sections after the first two are history: "open" there means that a seed had
 | 500017659, 501036465, 501049009 | A job of two hosts waits for the second, as it [must](bugs/704-716-one-copy.md). | An error of the oracle, corrected. |
 | 501073957 | Reported as a second history. The store has lost its newest records, and the ledger and all hosts are gone, which is [L9](bugs/l5-l9-l10-l12-l15-no-evidence-is-left.md). The oracle took another job's record for evidence. | An error of the oracle, corrected. |
 
+Further fresh seeds ran after those corrections, while other fixes were landing. The last of these commits has not had 100,000 of each.
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| `05eda2c` with the first fixes | 50,000 with `--always`, from 503,000,000; 62,000 aimed at five sets of faults, from 504,000,000 | 4: [a host with notice](bugs/host-with-notice-stays-for-each-leader.md) and [a minute's wait on one machine](bugs/gathering-waits-for-a-commit.md), both fixed, and two of [K33](bugs/k33-needless-reloads.md) |
+| `1f5021c` | 50,000 everyday from 505,000,000, and 50,000 full from 506,000,000 | 506023276, which is that minute's wait |
+| `f18e309` | 50,000 of each, from 507,000,000 and 508,000,000 | none |
+| `cd04b98` | 50,000 of each, from 509,000,000 and 510,000,000 | 510039786. An earlier job's fence lands late in an emptied store. The leader rightly asks for the right store or ledger, and the oracle expects another wait. That is not corrected. |
+| `f94d6d0` | 20,000 of each, from 511,000,000 and 512,000,000 | none |
+
 ## Earlier runs whose ranges were fixed beforehand
 The aim is 300,000 everyday seeds with no failure, and 300,000 of the full sweep with no grave one. Each range was run once, and had not been used
 before. Each run after the first followed a change to the runtime. **The everyday sweep has met the aim since `24cf2c05`. The full sweep has not done so reliably.**
