@@ -56,7 +56,6 @@ def test_a_fleet_keeps_its_initial_state_even_if_it_is_then_run_on_one_machine(c
     assert [end.sum for end in cluster.events("ended")] == [30]
 
 
-@pytest.mark.xfail(reason="a fleet keeps its first state, and nothing tells the mended program of that")
 def test_a_fleet_does_not_train_a_mended_program_from_the_state_of_its_failed_first_try(cluster):
     cluster.coordinator()
     first = cluster.host(train, 1, {"rate": 10, "fails_in": 1})

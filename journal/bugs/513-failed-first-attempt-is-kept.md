@@ -1,6 +1,6 @@
 # 513: The initial state of a failed first run replaced that of the mended program
 
-**Status:** partly fixed. It is fixed for a run on one machine, and open for a fleet, which keeps its first state on purpose and doesn't say so.
+**Status:** partly fixed. It is open for a fleet whose first try ends without a failure that a launcher sees.
 
 **How it showed.** A first run died in its first forward pass. The user mended the script, changed the learning rate or the pretrained weights, and ran the same command
 again. The job trained from the old weights with the old rate, and exited with 0.
@@ -21,5 +21,13 @@ finished. Such a job now saves the hash of its result in one more commit record,
 `test_a_run_that_has_finished_without_a_step_is_no_failed_try` tests that. By reading, a rolled-back store loses no committed step
 while the ledger or the disk has a later record.
 
-**Open.** A later review ran the scenario under a coordinator, with one host and with two, with a store and without. The mended program trained from the old weights with the
-old rate, got neither a warning nor an error, and exited with 0. `test_a_fleet_does_not_train_a_mended_program_from_the_state_of_its_failed_first_try` is expected to fail.
+**On a fleet.** A later review ran the scenario under a coordinator, and the mended program trained from the old state there. Now a launcher reports a worker that fails before step 1,
+unless it was killed for the first time or its host has notice. That is saved like [a changed state](501-restart-hides-a-usage-error.md) after step 0. Step 1 then needs a member
+on a host that was there before the failure, whose first worker has the saved state as its own, or that has `--mended 0`. Without such a host, `join` raises `StateMismatch`, and says how
+to go on and how to begin anew (`host/workers/first_try.rs`). Nothing is deleted. `tests/test_first_try_on_a_fleet.py` and the last test in `tests/test_first_try.py` test it.
+
+Refusing every other state while the job has neither a step nor a member would be simpler, but would stop a sound job whose first host is preempted. The rule costs this much: after a failure
+and the loss of all hosts of that time, an unchanged program with a random initial state needs the flag too. Each later host hashes its own state once.
+
+**Open.** A first try that is killed or stopped by hand before any worker has failed is not recorded, and neither is the failure of a worker under `--attach`, which no launcher judges. A kill or a notice
+can't be told from a preemption. `test_a_mended_program_does_not_train_from_the_state_of_a_first_try_that_hung` shows it for Ctrl-C, and is expected to fail.

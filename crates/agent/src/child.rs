@@ -132,6 +132,13 @@ impl Child {
         !self.workers.is_empty()
     }
 
+    /// Whether it was killed, and for the first time. A worker that is killed again may have run out of memory.
+    pub fn may_be_preempted(&self) -> bool {
+        let is_kill = |number: i32| [Signal::KILL, Signal::TERM].iter().any(|signal| signal.as_raw() == number);
+        let signal = self.exit.and_then(|exit| exit.signal().or_else(|| exit.code()?.checked_sub(128)));
+        self.restarts == 0 && signal.is_some_and(is_kill)
+    }
+
     pub fn handle_attached(&mut self, worker: AttachedWorker) {
         // A script that restarts its worker by itself must not get round the rule on changes to the state.
         if self.workers.iter().any(AttachedWorker::has_failed_with_changed_state) {

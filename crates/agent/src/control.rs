@@ -270,6 +270,7 @@ impl Control {
             }
             Event::Starting(count) => self.machine.handle_starting(count),
             Event::FirstSlot(launch) => self.machine.handle_first_slot(launch),
+            Event::WorkerFailed => self.machine.handle_worker_failed(),
             Event::Notice => self.machine.handle_notice(),
             Event::Departing => self.machine.handle_departing(),
             Event::Shutdown => {}

@@ -48,6 +48,8 @@ pub enum Event {
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
     FirstSlot(u32),
+    /// A worker that had joined the job has failed, and not for a preemption.
+    WorkerFailed,
     Notice,
     Departing,
     /// The host's run is over, and the control loop ends.

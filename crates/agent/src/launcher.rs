@@ -170,6 +170,10 @@ impl<'a> Brood<'a> {
                 Verdict::NeverJoined => judge_by_anonymous_worker(&child, &mut self.anonymous_workers),
                 verdict => verdict,
             };
+            let has_failed = matches!(verdict, Verdict::Failed(_) | Verdict::ChangedState);
+            if has_failed && child.has_attached() && !self.is_leaving && !child.may_be_preempted() {
+                self.desk.post(Event::WorkerFailed);
+            }
             match verdict {
                 Verdict::NeverJoined if !self.joined_slots.contains(&child.slot) => self.fail(&format!(
                     "{worker} has exited without joining this job, so nothing that it trained is averaged or saved. If \

@@ -39,6 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = coordinate::seconds)]
     restarts_reset_after: Duration,
     /// The program no longer changes the state after this step, as it did when the job stopped with that error.
+    /// With 0: go on from the initial state that the job saved before a worker failed, whatever this program's is.
     #[arg(long, value_name = "STEP")]
     mended: Option<u64>,
     /// Start no workers, and serve those that others start with INSTEP_AGENT set to this socket, until SIGTERM.

@@ -312,7 +312,7 @@ impl CommitRecord {
         let Some(last) = last else {
             (self.step, self.keep_from) = Default::default();
             // Every initial state has the same attempt, so the next one would be judged by this one's hash.
-            (self.snapshot, self.result_hash) = (None, None);
+            (self.snapshot, self.result_hash, self.changed_after) = (None, None, None);
             return self.log.clear();
         };
         // The first step that goes has the only hash of the state that is left.

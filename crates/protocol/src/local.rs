@@ -80,6 +80,10 @@ pub enum ToAgent {
         request: u32,
         passed: bool,
     },
+    /// Answers [`ToWorker::CompareInitialState`].
+    ComparedInitialState {
+        is_same: bool,
+    },
     /// Its last loop has reached its end, and the program has closed the job.
     Closed,
     /// The hash of its whole state after it has replayed this attempt.
@@ -233,6 +237,8 @@ pub enum ToWorker<B> {
     StateChanged {
         after: Step,
     },
+    /// It is to say whether its own initial state has this hash.
+    CompareInitialState(u64),
     /// The job has a hash of all of this attempt's result, so the loop may have the state.
     ResultCovered(AttemptId),
     /// See [`crate::message::ToHost::SnapshotFailed`].
@@ -311,6 +317,7 @@ impl<B> ToWorker<B> {
             Self::Verify { request, step, hash } => ToWorker::Verify { request, step, hash },
             Self::CatchUp(step) => ToWorker::CatchUp(step),
             Self::Released => ToWorker::Released,
+            Self::CompareInitialState(hash) => ToWorker::CompareInitialState(hash),
             Self::FailingSamples(samples) => ToWorker::FailingSamples(samples),
             Self::ResultCovered(attempt) => ToWorker::ResultCovered(attempt),
             Self::Drifted => ToWorker::Drifted,

@@ -657,6 +657,8 @@ pub enum ToHost {
     },
     /// These workers' loops have changed the state outside `apply`, so they get an error.
     StateChanged(Vec<Serial>),
+    /// These workers get an error, since no host may go on from the initial state of a failed first try.
+    FailedFirstTry(Vec<Serial>),
     /// Whoever is dealt these samples gives its step up, so all of the host's workers get an error.
     FailingSamples(crate::cursor::Samples),
     /// Every block of this attempt's result has been hashed, and this is the sum.

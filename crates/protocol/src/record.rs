@@ -82,7 +82,7 @@ pub enum Body {
     Deserted,
     /// A host that is alone has saved a snapshot that can't be committed yet.
     Reserve(Reserve),
-    /// A loop has changed the state after the newest step. See [`Record::has_changed_state`].
+    /// A loop has changed the state after the newest step, or a worker has failed before the first. See [`Record::has_changed_state`].
     StateChanged,
     /// See [`Record::failed_replay`].
     FailedReplay(HostId, ReplayLimit),
@@ -248,6 +248,12 @@ impl Record {
     /// Whether a loop has changed the state after the newest step, so that a worker which loads it would miss the change.
     pub fn has_changed_state(&self) -> bool {
         [self.changed_after, self.commit.changed_after].contains(&Some(self.last_agreed))
+    }
+
+    /// Whether a worker has failed before step 1, so that a later one may bring a mended initial state. That is recorded
+    /// like a change after step 0. See `host/workers/first_try.rs`.
+    pub fn has_failed_first_try(&self) -> bool {
+        self.agreed == Step(0) && self.has_changed_state()
     }
 
     /// How many members took part in the last agreed step.

@@ -10,6 +10,8 @@
 //! | is a member | the job goes on as usual, and others may join |
 //! | is alive, but no member | the others are kept out of the membership, and wait for it |
 //! | exists nowhere | every worker gets the error, also those that come later |
+//!
+//! A worker's failure before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +19,7 @@ use super::Context;
 use crate::membership::Proposal;
 use crate::message::ToHost;
 use crate::record::Body;
-use crate::{AttemptId, HostId, Serial, WorkerId};
+use crate::{AttemptId, HostId, Serial, Step, WorkerId};
 
 #[derive(Clone, Debug, Default)]
 pub struct ChangedState {
@@ -30,7 +32,7 @@ pub struct ChangedState {
 impl ChangedState {
     /// A worker that took part in attempt `after` has dropped out with an error for changing the state since.
     pub fn handle_report(&mut self, cx: &Context, after: AttemptId) {
-        if after == cx.record.last_agreed {
+        if after == cx.record.last_agreed && cx.record.commit.snapshot.is_some() {
             self.reported = Some(after);
         }
     }
@@ -64,9 +66,8 @@ impl ChangedState {
         if members.crews.iter().any(|crew| exempt_on(cx, crew.host.id).is_none()) {
             return None;
         }
-        let reason = format!("a loop has changed the state after step {}", cx.record.agreed);
         if !members.is_empty() {
-            let leave = members.workers().collect();
+            let (leave, reason) = (members.workers().collect(), cause(cx));
             return Some(Body::Propose(Proposal { changes: cx.record.epoch(), leave, reason, ..Proposal::default() }));
         }
         let may_have_exempt = |host| exempt_on(cx, host).is_none_or(|exempt| !exempt.is_empty());
@@ -77,8 +78,9 @@ impl ChangedState {
         for (peer, roster) in cx.fleet.awake(cx.now) {
             alive.extend(roster.alive.iter().map(|&serial| WorkerId { host: peer.info().id, serial }));
         }
+        let error = if cx.record.has_failed_first_try() { ToHost::FailedFirstTry } else { ToHost::StateChanged };
         for worker in alive.difference(&self.told) {
-            cx.send(worker.host, ToHost::StateChanged(vec![worker.serial]));
+            cx.send(worker.host, error(vec![worker.serial]));
         }
         self.told = alive;
         None
@@ -100,9 +102,22 @@ pub fn is_blocking(cx: &Context) -> bool {
     cx.record.has_changed_state() && !cx.record.membership.workers().any(|worker| is_exempt(cx, worker))
 }
 
+/// What has been recorded.
+pub fn cause(cx: &Context) -> String {
+    match cx.record.agreed {
+        Step(0) => "a worker has failed before step 1".into(),
+        step => format!("a loop has changed the state after step {step}"),
+    }
+}
+
 /// What the job waits for meanwhile.
 pub fn describe(cx: &Context) -> String {
     let step = cx.record.agreed;
+    if cx.record.has_failed_first_try() {
+        return "a host that may go on from the saved initial state, since a worker has failed before step 1. If the \
+                program's own state differs, start it with `instep run --mended 0`, or create a new job"
+            .into();
+    }
     format!(
         "a mended program, since a loop has changed the state after step {step}. Start it with `instep run --mended {step}`"
     )

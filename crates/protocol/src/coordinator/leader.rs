@@ -574,9 +574,7 @@ impl Leader {
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
             Body::Closed => {}
-            Body::StateChanged => {
-                cx.note(format!("warning: a loop has changed the state after step {}", cx.record.agreed))
-            }
+            Body::StateChanged => cx.note(format!("warning: {}", changed_state::cause(cx))),
             Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.record.agreed)),
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))

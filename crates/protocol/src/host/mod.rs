@@ -91,10 +91,11 @@ pub struct Host {
     first_slot: Option<u32>,
     /// When a worker last dropped out with an error that says that its loop changed the state.
     changed_state_at: Option<Time>,
-    /// The last agreed attempt at that time, if the worker had taken part in it.
+    /// The last agreed attempt at that time, if the worker had taken part in it; or that of step 0, if a worker has failed there.
     changed_state_after: Option<AttemptId>,
     /// The operator has said that this host's program no longer changes the state after this step.
     mended_after: Option<Step>,
+    first_try: workers::first_try::FirstTry,
     leaving: bool,
     supply: Supply,
     result_hashes: ResultHashes,
@@ -148,6 +149,7 @@ impl Host {
             changed_state_at: None,
             changed_state_after: None,
             mended_after: None,
+            first_try: Default::default(),
             leaving: false,
             supply: Supply::default(),
             result_hashes: ResultHashes::default(),
@@ -323,6 +325,7 @@ impl Host {
                 self.for_workers(&[serial], |worker| worker.handle_tie(step, Some(hash)));
                 self.cx.tell(serial, ToWorker::Drifted);
             }
+            ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
                 self.for_workers(&serials, Worker::heal);

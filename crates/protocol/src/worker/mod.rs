@@ -527,6 +527,10 @@ impl<B> Worker<B> {
                 (self.missed_end, self.resume_reported) = (Some(end), false);
                 process.note_missed_end(end, self.applied());
             }
+            ToWorker::CompareInitialState(hash) => {
+                let is_same = self.replica.is_initial() && process.hash_state()? == hash;
+                process.send(ToAgent::ComparedInitialState { is_same })?;
+            }
             ToWorker::Incompatible(why) => return Err(Error::Incompatible(why).into()),
             ToWorker::Drifted => (self.has_drifted, self.offer) = (true, None),
             ToWorker::StateChanged { after } => return Err(Error::StateChanged { after }.into()),

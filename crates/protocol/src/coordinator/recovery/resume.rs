@@ -61,6 +61,7 @@ pub fn resume(
     }
     state.listeners.clear();
     state.note_evicted(ledger.evicted.iter().copied());
+    let changed_after = ledger.changed_after.filter(|it| *it == state.last_agreed).or(state.changed_after);
     Record {
         job: Some(commit.job),
         head: ledger.head,
@@ -71,7 +72,7 @@ pub fn resume(
         forecast: ledger.forecast.clone(),
         replay_limit: ledger.replay_limit,
         failed_replay: ledger.failed_replay,
-        changed_after: ledger.changed_after.filter(|it| *it == state.last_agreed).or(state.changed_after),
+        changed_after: changed_after.filter(|_| commit.snapshot.is_some()),
         later_pieces: ledger.later_pieces.clone(),
         pending: steps.into(),
         commit,

@@ -5,6 +5,7 @@
 
 mod ending;
 mod feeding;
+pub(super) mod first_try;
 mod last_copy;
 mod roster;
 mod verdicts;
@@ -41,6 +42,8 @@ pub struct Worker {
     reached: Step,
     /// It has had a state of the job's, so its own initial one is gone.
     has_lost_initial_state: bool,
+    /// It has been asked to compare its own initial state with the job's.
+    is_comparing: bool,
     /// It is in its loop.
     present: bool,
     healing: bool,
@@ -306,6 +309,7 @@ impl Host {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
                 cx.send(ToLeader::Flush);
             }
+            ToAgent::ComparedInitialState { is_same } => self.first_try.has_saved_state = Some(is_same),
             ToAgent::Noticed => worker.going = true,
             ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.going).or(self.closed_by),
             ToAgent::Drifted { passed } => {
@@ -392,12 +396,15 @@ impl Host {
 
     /// Gives every worker what it needs next, and tells the leader if that changes the roster.
     pub(super) fn tend_workers(&mut self) {
+        self.follow_first_try();
         let mut workers = std::mem::take(&mut self.workers);
         let mut crews = None;
         for (&serial, worker) in &mut workers {
             let member = self.crew.0.contains(&serial);
             self.settle_dropped(serial, worker, member);
-            self.feed(serial, worker, member);
+            if self.poll_first_try(serial, worker) {
+                self.feed(serial, worker, member);
+            }
             worker.release_if_detained(&mut self.cx, serial);
             worker.end_stalled_flush(&mut self.cx, serial);
             self.offer(serial, worker, &mut crews);

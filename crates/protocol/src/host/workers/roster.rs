@@ -22,6 +22,12 @@ impl Host {
         self.first_slot = Some(launch);
     }
 
+    /// Whether a new job could take its first state from this worker.
+    pub(super) fn may_found(&self, worker: &Worker) -> bool {
+        let is_other_slot = self.first_slot.zip(worker.introduction.launch).is_some_and(|(first, own)| own != first);
+        worker.sent.is_none() && !is_other_slot
+    }
+
     /// A worker is dropping out with an error that says that its loop changed the state. A spare has not run that part
     /// of the loop, and would train on without the change, so none is offered for a while.
     pub fn handle_changed_state(&mut self, serial: Serial) {
@@ -45,6 +51,10 @@ impl Host {
             return None;
         }
         let after = record.last_agreed;
+        if record.has_failed_first_try() {
+            let is_exempt = self.is_exempt_from_first_try()?;
+            return Some(Exempt { after, workers: self.workers.keys().copied().filter(|_| is_exempt).collect() });
+        }
         let is_exempt = |worker: &Worker| {
             let has_own_result = worker.has_taken_part_in(after);
             (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(record.agreed)
@@ -89,12 +99,7 @@ impl Host {
             worker.sent.is_some()
                 && worker.reached.0.saturating_add(2 * supply::depth(&cx.record)) >= cx.committed.step.0
         };
-        let may_found = |worker: &Worker| {
-            let is_other_slot =
-                self.first_slot.zip(worker.introduction.launch).is_some_and(|(first, own)| own != first);
-            worker.sent.is_none() && !is_other_slot
-        };
-        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && may_found(worker));
+        let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && self.may_found(worker));
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
         let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));

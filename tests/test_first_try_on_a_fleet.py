@@ -1,0 +1,125 @@
+"""After a worker has failed before step 1, a fleet goes on from its saved initial state only with the same program."""
+
+import os
+import random
+import signal
+
+import pytest
+
+import instep
+from harness import await_flag, first_to, local_rank, log
+
+
+def train(rate=None, others_rate=None, trouble=None, once=False, waits=False):
+    """Without a `rate`, each process draws its own."""
+    state = {"rate": (local_rank() and others_rate) or rate or random.randrange(1 << 40), "sum": 0}
+
+    def apply(update):
+        state["sum"] += state["rate"]
+
+    log("started")
+    with instep.join(state, apply, batch=1) as job:
+        log("joined", rate=state["rate"])
+        if waits:
+            await_flag("go")
+        for step in job.steps(3):
+            if trouble and (not once or first_to("trouble")):
+                if trouble == "killed":
+                    os.kill(os.getpid(), signal.SIGKILL)
+                raise MemoryError
+            step.commit()
+    log("ended", sum=state["sum"])
+
+
+def sums(cluster):
+    return [end.sum for end in cluster.events("ended")]
+
+
+def is_refused(host):
+    return host.wait() != 0 and "StateMismatch" in host.output() and "`instep run --mended 0`" in host.output()
+
+
+@pytest.mark.parametrize("has_store", [False, True], ids=["no store", "store"])
+def test_the_mended_program_is_refused_in_join_by_a_new_leader_too_until_the_operator_decides(cluster, has_store):
+    leader = cluster.coordinator(min_workers=4, store=cluster.store() if has_store else None)
+
+    def start(args, **options):
+        return [cluster.host(train, 2, args, dir=cluster.dir / name, **options) for name in ("a", "b")]
+
+    first = start({"rate": 10, "trouble": "fails", "waits": True})
+    cluster.wait_events("joined", 4)
+    cluster.flag("go")
+    # The workers that are too few to be offered a step are stopped by hand.
+    cluster.wait_status(lambda _: any("MemoryError" in host.output() for host in first), "a failure")
+    cluster.wait_status(lambda _: "a worker has failed before step 1" in leader.output(), "its entry")
+    for host in first:
+        host.terminate()
+        host.wait()
+    leader.kill()
+    leader.start()
+
+    # Only the state of the worker with `LOCAL_RANK` 0 counts.
+    assert all([is_refused(host) for host in start({"rate": 1, "others_rate": 10})])
+    assert len(cluster.events("joined")) == 4
+    cluster.finish(*start({"rate": 1}, mended=0))
+    assert sums(cluster) == [30] * 4
+
+
+def test_a_program_with_the_same_initial_state_needs_no_flag(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=2)
+    first = cluster.host(train, 2, {"rate": 10, "trouble": "fails"})
+    cluster.wait_status(lambda _: "failed with" in first.output(), "a failure")
+    first.terminate()
+    first.wait()
+    cluster.finish(cluster.host(train, 2, {"rate": 10, "others_rate": 7}))
+    assert sums(cluster) == [30, 30]
+
+
+def test_nor_does_a_restart_within_one_run(cluster):
+    cluster.coordinator()
+    cluster.finish(cluster.host(train, 1, {"trouble": "fails", "once": True}, restarts=1))
+    assert sums(cluster) == [3 * cluster.events("joined")[0].rate]
+
+
+@pytest.mark.parametrize(("restarts", "goes_on"), [(0, True), (1, False)])
+def test_a_worker_that_is_killed_has_failed_only_if_that_happens_again(cluster, restarts, goes_on):
+    cluster.coordinator(store=cluster.store())
+    assert cluster.host(train, 1, {"rate": 10, "trouble": "killed"}, restarts=restarts).wait() != 0
+    assert is_refused(cluster.host(train)) != goes_on
+    assert sums(cluster) == ([30] if goes_on else [])
+
+
+@pytest.mark.parametrize("how", ["kill", "terminate"])
+def test_the_state_of_a_first_host_that_is_preempted_is_kept(cluster, how):
+    cluster.coordinator(store=cluster.store())
+    first = cluster.host(train, 1, {"rate": 10, "waits": True})
+    cluster.wait_events("joined")
+    getattr(first, how)()
+    cluster.flag("go")
+    first.wait()
+    cluster.finish(cluster.host(train))
+    assert sums(cluster)[-1] == 30
+
+
+def test_one_faulty_host_stops_neither_a_host_of_the_same_try_nor_a_later_one(cluster):
+    cluster.coordinator(store=cluster.store())
+    sound = cluster.host(train, 1, {"rate": 10, "waits": True})
+    cluster.wait_events("joined")
+    assert cluster.host(train, 1, {"trouble": "fails"}).wait() != 0
+    cluster.operate("resize", "--min-workers", 2)
+    later = cluster.host(train)
+    cluster.wait_events("started", 3)
+    cluster.flag("go")
+    cluster.finish(sound, later)
+    assert sums(cluster) == [30, 30]
+
+
+@pytest.mark.xfail(reason="a first try that is stopped by hand, before any worker has failed, is not recorded")
+def test_a_mended_program_does_not_train_from_the_state_of_a_first_try_that_hung(cluster):
+    cluster.coordinator(store=cluster.store())
+    first = cluster.host(train, 1, {"rate": 10, "waits": True})
+    cluster.wait_events("joined")
+    os.kill(first.pid, signal.SIGINT)
+    first.wait()
+    cluster.host(train, 1, {"rate": 1}).wait()
+    assert sums(cluster) in ([3], [])
