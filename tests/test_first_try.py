@@ -52,7 +52,8 @@ def test_a_fleet_keeps_its_initial_state_even_if_it_is_then_run_on_one_machine(c
     assert cluster.host(train, 1, {"rate": 10, "fails_in": 1}).wait() != 0
     coordinator.kill()
     cluster.coordinators.clear()
-    cluster.finish(cluster.host(train, 1, {"rate": 1}, store=store, takeover_wait=1))
+    assert cluster.host(train, 1, {"rate": 1}, store=store, takeover_wait=1).wait() != 0
+    cluster.finish(cluster.host(train, 1, {"rate": 1}, store=store, takeover_wait=1, mended=0))
     assert [end.sum for end in cluster.events("ended")] == [30]
 
 
