@@ -12,9 +12,12 @@ It is the likeliest `until`, since the export's warning names it: "steps up to 4
 hash. The newest step of a killed job has none, as a rule. The worker was then released at `until`, and only a worker at the newest step can save a snapshot.
 
 **Fix.** That condition guards a program whose next loop gives `apply` other settings. So it no longer applies where the log shows that no loop has ended between
-the two steps: there is no snapshot of the first, and their epochs differ by at most one. The end of a loop leaves a snapshot, or else takes two epochs.
+the two steps: the first has no snapshot, and was no member's `until`. Each step now records the latter.
 
-**Cost.** If the job had a takeover, or resized twice, between exactly those two steps, the loop still ends at its `until`. Its state is right for that step, and an export says that it lacks
-later ones. Going on would risk a wrong state that no hash could show.
+**Cost.** One byte for each step in the ledger and in commit records. If a loop really did end at that step without its snapshot, the same loop ends there again.
 
 **Test.** `tests/test_one_step_short.py`, which fails without the fix. `tests/test_resumed_loops.py` guards the program with two loops.
+
+**Review.** The first fix took two steps whose epochs differ by at most one to be of one loop. An independent review tried a takeover, a second run and two resizes between them,
+and the last still exported step 0. By reading, the rule also erred the other way: a loop that ends [without its snapshot](../../crates/protocol/src/coordinator/last_snapshot.rs) keeps its epoch,
+so the first loop could have replayed a step of the second with the wrong settings. The recorded fact replaces the guess. That second case has only a unit test, in `ending.rs`.

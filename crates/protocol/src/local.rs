@@ -35,6 +35,8 @@ pub enum ToAgent {
         attempt: AttemptId,
         hashes: Hashes,
         last: bool,
+        /// Its loop's `until` is this step.
+        ends_loop: bool,
         finish: Finish,
     },
     /// It has gone on without `commit`. The other members may carry their submissions into the next attempt.

@@ -110,16 +110,20 @@ pub struct Finishes {
     pub advance: bool,
     /// Some wait for it to be committed.
     pub commit: bool,
+    /// It is the last step of some member's loop, so the next may be applied with other settings.
+    pub ends_loop: bool,
 }
 
 impl Finishes {
     pub fn add(&mut self, finish: Finish) {
-        self.merge(Self { advance: finish == Finish::Advance, commit: finish == Finish::Commit });
+        self.advance |= finish == Finish::Advance;
+        self.commit |= finish == Finish::Commit;
     }
 
     pub fn merge(&mut self, other: Self) {
         self.advance |= other.advance;
         self.commit |= other.commit;
+        self.ends_loop |= other.ends_loop;
     }
 }
 

@@ -126,7 +126,8 @@ impl Agent {
         let hashes = Hashes::of_one_block(STATE_BYTES, 0);
         self.said.push_back((serial, ToAgent::Wait(attempt, tensors[0].key())));
         let finish = if step.0 % 2 == 0 { Finish::Advance } else { Finish::Commit };
-        self.said.push_back((serial, ToAgent::Close { attempt, hashes, last: step >= LAST_STEP, finish }));
+        let last = step >= LAST_STEP;
+        self.said.push_back((serial, ToAgent::Close { attempt, hashes, last, ends_loop: last, finish }));
     }
 
     /// Does what the machine asks, and returns what it has for the leader.

@@ -276,9 +276,10 @@ impl<B> Worker<B> {
         }
         if !attempt.is_closed() {
             let hashes = self.replica.audit(process, attempt.start.duty)?;
-            let last = process.has_notice() || until.is_some_and(|until| until <= attempt.start.step);
+            let ends_loop = until.is_some_and(|until| until <= attempt.start.step);
+            let last = process.has_notice() || ends_loop;
             attempt.phase = Phase::Closed { last, finish };
-            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last, finish })?;
+            process.send(ToAgent::Close { attempt: attempt.start.attempt, hashes, last, ends_loop, finish })?;
         }
         self.report_notice(process)?;
         Ok(Poll::Pending)

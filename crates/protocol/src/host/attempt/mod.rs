@@ -28,6 +28,7 @@ struct Seat {
     duty: Duty,
     posture: Posture,
     last: bool,
+    ends_loop: bool,
     finish: Option<Finish>,
 }
 
@@ -90,6 +91,7 @@ impl Attempt {
             duty,
             posture: Posture::Computing,
             last: false,
+            ends_loop: false,
             finish: None,
         };
         let seats: Vec<Seat> = crew.members.iter().zip(ranks).zip(duties).map(seat).collect();
@@ -213,6 +215,11 @@ impl Attempt {
         self.report(cx);
     }
 
+    /// The member is about to close this step, which is the last of its loop.
+    pub fn handle_end_of_loop(&mut self, seat: usize) {
+        self.seats[seat].ends_loop = true;
+    }
+
     pub fn handle_close(
         &mut self,
         cx: &mut Context,
@@ -307,7 +314,7 @@ impl Attempt {
     }
 
     fn finishes(&self) -> Finishes {
-        let mut finishes = Finishes::default();
+        let mut finishes = Finishes { ends_loop: self.seats.iter().any(|seat| seat.ends_loop), ..Finishes::default() };
         self.seats.iter().filter_map(|seat| seat.finish).for_each(|finish| finishes.add(finish));
         finishes
     }

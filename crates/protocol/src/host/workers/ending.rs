@@ -107,12 +107,11 @@ impl Worker {
     }
 }
 
-/// Whether the loops that took `step` went on to take the next. The end of a loop leaves a snapshot, or else takes one
-/// epoch to remove its members and another to admit them again.
+/// Whether the loops that took `step` went on to take the next. A loop that has only replayed up to its end leaves
+/// a snapshot there.
 fn is_inside_a_loop(record: &Record, step: Step) -> bool {
     let is_unsaved = record.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < step);
-    let steps = record.step(step).zip(record.step(step.next()));
-    is_unsaved && steps.is_some_and(|(this, next)| next.epoch <= this.epoch.next())
+    is_unsaved && step < record.agreed && record.step(step).is_some_and(|logged| !logged.finishes.ends_loop)
 }
 
 impl Host {
@@ -178,7 +177,7 @@ mod tests {
     use crate::host::DiskContents;
     use crate::local::{Introduction, ToAgent};
     use crate::membership::HostInfo;
-    use crate::saved::Manifest;
+    use crate::saved::{AgreedStep, Manifest};
 
     #[test]
     fn a_loop_has_ended_at_the_step_that_the_worker_names_and_not_at_one_that_has_crossed_a_load() {
@@ -188,6 +187,18 @@ mod tests {
         host.handle_worker(Time::ZERO, 1, ToAgent::Reached(Step(6)));
         host.handle_worker(Time::ZERO, 1, ToAgent::Rest(Rest::Ended, Step(34)));
         assert!(!host.workers[&1].stops_before(Step(34)));
+    }
+
+    #[test]
+    fn a_loop_that_has_ended_without_a_snapshot_is_told_from_one_that_went_on() {
+        for ends_loop in [false, true] {
+            let snapshot = Some(Arc::new(Manifest::default()));
+            let commit = Arc::new(CommitRecord { snapshot, ..CommitRecord::default() });
+            let mut steps = [1, 2].map(|step| AgreedStep { step: Step(step), ..AgreedStep::default() });
+            steps[0].finishes.ends_loop = ends_loop;
+            let record = Record { commit, agreed: Step(2), pending: steps.map(Arc::new).into(), ..Record::default() };
+            assert_eq!(is_inside_a_loop(&record, Step(1)), !ends_loop);
+        }
     }
 
     #[test]

@@ -257,9 +257,12 @@ impl Host {
                 }
                 return;
             }
-            ToAgent::Close { attempt: id, hashes, last, finish } => {
+            ToAgent::Close { attempt: id, hashes, last, ends_loop, finish } => {
                 self.result_hashes.report(cx);
                 if let (Some(seat), Some(attempt)) = (seated(id), attempt) {
+                    if ends_loop {
+                        attempt.handle_end_of_loop(seat);
+                    }
                     attempt.handle_close(cx, seat, hashes, last, finish, |serial| {
                         workers.get(&serial).is_some_and(|worker| worker.going)
                     });
