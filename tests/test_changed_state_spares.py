@@ -26,7 +26,7 @@ def with_arrays(changer=None):
                 after_step(step, changer in (None, host_name()) and (lambda: state["rate"].fill(0.5)))
 
 
-def with_torch(changer=None, stepping_aside=None):
+def with_torch(changer=None, stepping_aside=None, returns_at=None):
     import torch
 
     import instep.torch
@@ -42,6 +42,8 @@ def with_torch(changer=None, stepping_aside=None):
                     await_flag("step aside")
                     with job.aside():
                         time.sleep(1)
+                        if returns_at:
+                            await_flag(returns_at)
 
 
 def start(cluster, program, **args):
@@ -94,3 +96,15 @@ def test_a_change_that_only_one_member_has_made_does_not_stop_another_that_steps
 
 def test_a_change_that_only_one_member_has_made_does_not_stop_the_others(cluster):
     assert [host.wait(100) for host in start(cluster, with_torch, changer="host-0")] == [3, 0, 0]
+
+
+def test_a_spare_waits_for_the_only_sound_worker_while_its_host_is_paused(cluster):
+    hosts = start(cluster, with_torch, changer="host-0", stepping_aside="host-1", returns_at="back")
+    hosts[0].wait(100)
+    cluster.flag("step aside")
+    cluster.wait_members(0)
+    hosts[1].pause()
+    time.sleep(3)
+    hosts[1].resume()
+    cluster.flag("back")
+    assert [host.wait(100) for host in hosts] == [3, 0, 0]

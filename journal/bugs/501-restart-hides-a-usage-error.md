@@ -13,7 +13,7 @@ that the worker shares with its agent, and the next step that is offered clears 
 
 If the worker had taken the newest step, or the leader's comparison of hashes found the change, that goes into the ledger and into a commit record. The next step is then
 agreed only with a member that took the last step itself and has kept its state, or whose host was started with `--mended STEP`. While such a worker is alive outside the
-membership, as in `aside`, the others wait for it. If there is none, every worker gets the error, whenever it comes (`coordinator/changed_state.rs`).
+membership, as in `aside`, the others wait for it, and for 35 s if its host is silent. If there is none, every worker gets the error, whenever it comes (`coordinator/changed_state.rs`).
 
 A fingerprint of the program was considered in place of the flag. Command lines differ between hosts and runs, and a mend may be in any imported file, so it would err both ways.
 
@@ -28,4 +28,5 @@ record and the roster have new fields.
 Nothing is left that differs from a run of a program which never made it.
 
 **Review.** Independent reviews found that the error was hidden unless the newer of two workers of one launch had it, and that a spare went on if the member was slow to exit.
-Both have tests.
+Both have tests. A review of the saved error sent 14 faulty hosts, one after another, into a job of four sound ones, each followed by a kill or a takeover, with `advance` and `commit`, with a store and
+without. No sound host stopped. But while the only sound worker's host was paused, a spare got the error and left for good. It now waits, which has a test. So a host that vanishes just then delays the error by 35 s.

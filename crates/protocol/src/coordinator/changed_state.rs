@@ -8,18 +8,24 @@
 //! | an exempt worker | what follows |
 //! | --- | --- |
 //! | is a member | the job goes on as usual, and others may join |
-//! | is alive, but no member | the others are kept out of the membership, and wait for it |
+//! | is alive or paused, but no member | the others are kept out of the membership, and wait for it |
 //! | exists nowhere | every worker gets the error, also those that come later |
 //!
 //! A worker's failure before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Context;
+use super::fleet::Peer;
+use crate::clock::ms;
 use crate::membership::Proposal;
 use crate::message::ToHost;
 use crate::record::Body;
 use crate::{AttemptId, HostId, Serial, Step, WorkerId};
+
+/// The error ends a host's run for good, so a silent host that may have an exempt worker is waited for this long.
+const LONGEST_PAUSE: Duration = ms(35_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct ChangedState {
@@ -71,7 +77,8 @@ impl ChangedState {
             return Some(Body::Propose(Proposal { changes: cx.record.epoch(), leave, reason, ..Proposal::default() }));
         }
         let may_have_exempt = |host| exempt_on(cx, host).is_none_or(|exempt| !exempt.is_empty());
-        if cx.fleet.awake(cx.now).any(|(peer, _)| may_have_exempt(peer.info().id)) {
+        let may_return = |peer: &&Peer| peer.roster.is_some() && cx.since(peer.heard) < LONGEST_PAUSE;
+        if cx.fleet.iter().filter(may_return).any(|peer| may_have_exempt(peer.info().id)) {
             return None;
         }
         let mut alive = BTreeSet::new();
