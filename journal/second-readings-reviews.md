@@ -16,3 +16,7 @@ The one tightening here only adds a condition to an excuse. It passes every scri
 
 Another independent review read that tightening ("a snapshot of a disputed step excuses no reload") and accepts it. The old excuse was too lenient, since `Record::hash_after`
 takes the hash from a snapshot of the step, and the rule then orders no reload. The new one is stricter, and still doesn't ask the rule under test.
+
+An independent review read "a mended program resumes with --mended after an error for a changed state" and accepts it. The three tests ran a second program on a job that had this error, which can't be told
+from the same program run again. They only add the flag, and keep every assertion. `tests/test_changed_state_reruns.py` demands the error without the flag, and with the wrong step. In
+`test_torch_optimizers.py` the flag is also given where no error may have been saved, so that test no longer shows that such a run needs none.

@@ -5,16 +5,17 @@ import torch
 from torch import nn
 
 import instep.torch
-from harness import log
+from harness import await_flag, log
 
 
-def gan_that_freezes_only_its_generator():
+def gan_that_freezes_only_its_generator(until=6, waits_after=None):
     generator, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
     with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
-        for step in job.steps(until=6):
+        for step in job.steps(until):
             generator.requires_grad_(step.number % 2 == 1)
             model(torch.ones(1, 3)).sum().backward()
-            step.commit()
+            if step.commit() and step.number == waits_after:
+                await_flag("go")
     log("ended", outcome=job.outcome)
 
 
@@ -22,6 +23,19 @@ def test_a_restart_does_not_hide_the_error_for_a_gan_that_does_not_freeze(cluste
     host = cluster.host(gan_that_freezes_only_its_generator, restarts=3)
     assert host.wait() != 0 and "UsageError" in host.output()
     assert not cluster.events("ended")
+
+
+@pytest.mark.xfail(reason="a member that has taken too few steps to see the mistake passes for a sound one")
+def test_nor_does_a_member_that_has_joined_later(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    hosts = [cluster.host(gan_that_freezes_only_its_generator, 1, {"until": 4, "waits_after": 1})]
+    cluster.wait_committed(1, 120)
+    cluster.operate("resize", "--min-workers", 2)
+    hosts.append(cluster.host(gan_that_freezes_only_its_generator, 1, {"until": 4}))
+    cluster.wait_members(2, 120)
+    cluster.operate("resize", "--min-workers", 1)
+    cluster.flag("go")
+    assert [host.wait() for host in hosts] == [3, 3]
 
 
 def loop_that_loses_gradients(how):

@@ -15,3 +15,7 @@ taken from the entries that `apply` left, which are the job's.
 **Cost.** One more walk through the state's entries for each check.
 
 **Test.** Two cases of `tests/test_change_after_the_last_step.py`, which fail without the fix.
+
+**Review.** An independent review ran a program with two loops on two hosts of two workers, with `advance` and `commit`, with a store and without. After each loop's last step, one worker
+or all replaced a number or an array, or added an entry. Every worker ended each loop with the job's state. Sound loops were not refused: one bound an equal copy, one borrowed an entry
+around a `flush`, and all changed the state after their last loop. It injected no fault.

@@ -19,3 +19,6 @@ A first attempt had only the rules of the leader and the host, and the new test 
 **Test.** `tests/test_tight_disk.py::test_so_it_does_on_a_disk_that_fills_between_two_heartbeats`, which fails without the fix. The test that first failed is unchanged.
 
 **Cost.** On a disk with less than 4 GB free the log is in more and smaller files. On one that has no room for a second snapshot, steps wait 3 s after the first.
+
+**Review.** An independent review ran one to five hosts on disks of 10 to 24 MB, with `advance` and with `commit`, also beside larger disks, with a state of 7 MB, and with a kill, a pause
+and a takeover. All 22 jobs finished, on a busy machine. By reading, steps don't wait for a snapshot that can't be ordered: they wait only while a member can save one, and no longer once snapshots keep failing.

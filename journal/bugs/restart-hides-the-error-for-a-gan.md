@@ -1,6 +1,6 @@
 # A restart hides the error for a GAN that doesn't freeze
 
-**Status:** fixed.
+**Status:** partly fixed. A member that has joined later still goes on.
 
 **How it showed.** An independent review ran [scenario 509](509-gan-that-freezes-its-generator.md) with the default of three restarts, where the scenario has none.
 The loop got its `UsageError` in step 4. The worker was restarted, and committed three more wrong steps before each further error, twelve in all. A job
@@ -17,3 +17,10 @@ after `commit`, and for a loop that accumulates gradients over its turns. The ad
 **Cost.** The mended program needs `--mended` to go on from the steps that were committed before the error.
 
 **Test.** `tests/test_torch_restarts.py`, whose three cases fail without the fix.
+
+**Review.** An independent review ran the GAN on two hosts of two workers, with a store and without. Both hosts exited with 3, also when they were started again, and the mended program
+went on with `--mended`. A GAN that freezes both halves was not refused. By reading, a loop that catches an exception after `backward` and goes on, in two steps in a row, now also ends its host's run for good.
+
+**Open.** A member that has taken too few steps to see the mistake counts as sound, as if the other had had a fault of its own. It commits further wrong steps, and if the job ends within those, it exits with 0
+while the other host exits with 3. A fix must record these errors apart from a changed state, for all later steps, and before the failing member is removed. That has not been tried.
+`test_nor_does_a_member_that_has_joined_later` is expected to fail.
