@@ -1,6 +1,7 @@
 """`join` for PyTorch: the core's job and step, with the gradients and the optimizer taken care of."""
 
 import contextlib
+import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import torch
@@ -163,8 +164,10 @@ class Job:
                 try:
                     yield offered
                 except GeneratorExit:
-                    # The loop has ended by `break`.
-                    self._training.guard.lend()
+                    # The loop has ended by `break`. An iterator that the program has kept may be closed only as the
+                    # interpreter shuts down, when reading a tensor makes PyTorch abort the process.
+                    if self._in_loop and not sys.is_finalizing():
+                        self._training.guard.lend()
                     raise
                 self._end_step(offered)
                 self._offered = None
