@@ -160,6 +160,13 @@ def test_a_script_that_passes_on_only_the_socket_hides_no_failure(cluster, retry
     assert host.wait() == code, host.output()
 
 
+def test_such_a_script_is_restarted_while_the_other_worker_waits_for_it(cluster):
+    program = script('unset INSTEP_LAUNCH; "$@"; true', die_once_in_step_two)
+    host = cluster.host(program, 2, min_workers=2, restarts=1)
+    wait_until(lambda: len(cluster.events("started")) == 3, "the restart")
+    assert host.wait() == 0, host.output()
+
+
 def hold_step_two():
     def hold(step):
         if step.number == 2:

@@ -20,3 +20,7 @@ ended.
 background. Each run failed as it should, and wrappers that pass on only `INSTEP_AGENT` succeeded. But if such a wrapper also hid its worker's death,
 as `python train.py; echo done` does, the run exited with 0 in the middle of the job. Such a child is now judged by one of the workers that named no
 launch, and is restarted if that has failed. `test_a_script_that_passes_on_only_the_socket_hides_no_failure` fails without that.
+
+**A second review** found that such a child was judged by another slot's running worker in place of its own dead one. It counted as done, and was not restarted,
+so a job with `--min-workers` waited for it. A running worker is now taken last (`test_such_a_script_is_restarted_while_the_other_worker_waits_for_it`, which
+fails without that). No container was tried.

@@ -92,11 +92,12 @@ pub enum Verdict {
 }
 
 /// Judges a child that has exited with 0, and from which no worker is known to have attached, by one of the workers that
-/// named no launch, and removes that one. A worker that has failed is taken last, since a script may have started it again.
+/// named no launch, and removes that one. One that has ended well is taken first, since a script may have started a failed
+/// one again. One that is running is taken last, since it is most likely another child's.
 pub fn judge_by_anonymous_worker(child: &Child, workers: &mut Vec<AttachedWorker>) -> Verdict {
     let preference = |&index: &usize| {
         let worker = &workers[index];
-        (worker.pid != child.pid, worker.has_failed(), !worker.status.has_ended_well())
+        (worker.pid != child.pid, !worker.status.has_ended_well(), !worker.has_failed())
     };
     let Some(index) = (0..workers.len()).min_by_key(preference) else { return Verdict::NeverJoined };
     let worker = workers.swap_remove(index);
