@@ -77,6 +77,7 @@ def test_another_user_cannot_fill_the_log_through_the_workers_socket(cluster):
     [
         "s3://key:hunter2@bucket/job",
         "s3://key:hunter2/more@bucket",
+        "s3://key:12/hunter2@bucket",
         "s3://bucket?aws_endpoint=http://key:hunter2@[::1]:1",
     ],
 )

@@ -16,3 +16,7 @@ fix, and passes.
 **Review.** An independent review found a password with a comma refused too. But the same leak was open for stores: `s3://KEY:SECRET@bucket`, and a
 password in the bucket's endpoint, were repeated in errors. Both are now refused (`test_a_password_in_a_stores_url_is_refused_without_being_repeated`,
 which fails without that). Keys among a URL's options did not leak.
+
+**A second review** found that an `@` in a directory, a prefix or an option is accepted, as it should be. But a secret that begins with digits and a `/` was
+taken for a port, and was repeated in errors. A bucket has no port, so that is refused too, and the test above has the case. An endpoint at an IPv6 address with
+an `@` in its path is no longer refused. In an endpoint, such a secret still can't be told from a port and a path.

@@ -139,12 +139,14 @@ impl Store {
     }
 }
 
-/// It doesn't parse the URL, since an S3 secret often has a `/`, at which a parser ends the host.
+/// It doesn't parse the URL, since an S3 secret often has a `/`, at which a parser ends the host. What comes before that may
+/// look like a port, but a bucket has none.
 fn has_user(url: &str) -> bool {
     let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
     let (host, path) = rest.split_once(['/', '?']).unwrap_or((rest, ""));
     let has_port = host.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-    host.contains('@') || (host.contains(':') && !has_port && path.contains('@'))
+    let is_address = host.starts_with('[') || (has_port && url.starts_with("http"));
+    host.contains('@') || (host.contains(':') && !is_address && path.contains('@'))
 }
 
 fn object_path(object: &ObjectName) -> String {
@@ -154,4 +156,14 @@ fn object_path(object: &ObjectName) -> String {
 /// Runs work that reads `len` bytes, on another thread if that is many.
 async fn compute<T: Send + 'static>(len: usize, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
     if len <= INLINE_HASH { Ok(work()) } else { unblock(move || Ok(work())).await }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_at_sign_in_a_path_or_an_option_is_no_user() {
+        let sound =
+            ["file:///home/a@b:c", "s3://bucket/a@b", "s3://bucket?k=a:b@c", "http://host:9/a@b", "http://[::1]/a@b"];
+        assert_eq!(sound.into_iter().find(|url| super::has_user(url)), None);
+    }
 }
