@@ -87,3 +87,16 @@ def test_another_user_needs_a_key_for_all_of_the_page_but_its_health(cluster, to
         assert code(path, socket.socket) != 403
         assert (code(path, socket_of_another_user) == 403) == (not token)
     assert code("/", socket.socket) == code("/", socket_of_another_user if token else socket.socket) == 200
+
+
+def test_the_jobs_own_user_is_served_on_a_socket_that_is_bound_to_the_loopback_interface(cluster):
+    """As that of `curl --interface lo` is."""
+    cluster.env["INSTEP_TOKEN"] = ""
+    address = cluster.free_address()
+    cluster.coordinator(http=address)
+    cluster.status()
+    with socket.socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+        connection.connect(split(address))
+        connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        assert connection.makefile().readline().split()[1] == "200"

@@ -21,3 +21,8 @@ token to operate the job, or to read its page and metrics.
 that wake from a pause then failed in four runs of seven, and in none of six once the table was read only where the query never works.
 
 **Review.** An independent review read the change, and found no fault. It ran no further case.
+
+**A review of the page's check** got `/health` as another user, and `/metrics` as the job's user with `HEAD`, from an IPv6 socket, from another loopback
+address, after closing its sending side, and 2,000 times in a row. Only a socket that is bound to the interface, as by `curl --interface lo`, was wrongly
+refused, since the query to the kernel named none. It now names loopback, and the last test of `tests/test_other_users.py` fails without that. A scraper of
+another user needs a token, as documented.

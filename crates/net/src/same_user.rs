@@ -34,6 +34,8 @@ fn query(from: SocketAddr, to: SocketAddr) -> io::Result<Option<Socket>> {
     const SOCK_DIAG_BY_FAMILY: u16 = 20;
     const NLM_F_REQUEST: u16 = 1;
     const IPPROTO_TCP: u8 = 6;
+    /// With it, the kernel finds a socket that is bound to that interface as well as one that is bound to none.
+    const LOOPBACK_INTERFACE: u32 = 1;
     const REQUEST_BYTES: u32 = 72;
     const ANSWER_BYTES: usize = 88;
 
@@ -43,7 +45,7 @@ fn query(from: SocketAddr, to: SocketAddr) -> io::Result<Option<Socket>> {
     };
     let family = if from.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let ports = [from.port().to_be_bytes(), to.port().to_be_bytes()].concat();
-    let (sequence_and_sender, every_state, any_interface, no_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let (sequence_and_sender, every_state, no_cookie) = ([0; 8], [0xff; 4], [0xff; 8]);
     let request = [
         &REQUEST_BYTES.to_ne_bytes()[..],
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -54,7 +56,7 @@ fn query(from: SocketAddr, to: SocketAddr) -> io::Result<Option<Socket>> {
         &ports,
         &padded(from.ip()),
         &padded(to.ip()),
-        &any_interface,
+        &LOOPBACK_INTERFACE.to_ne_bytes(),
         &no_cookie,
     ];
     let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
