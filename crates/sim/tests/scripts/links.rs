@@ -160,6 +160,19 @@ fn nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps() {
     cut_off_in_turn(Finish::Advance);
 }
 
+#[test]
+fn among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off() {
+    for faulty in 0..2 {
+        Setup { hosts: 3, store: true, ..Setup::default() }.play(|job| {
+            let healthy = 1 - faulty;
+            job.cut(&nodes(&[faulty]), &nodes(&[healthy, 2]));
+            job.expect_throughout(secs(15), "the healthy hosts stay", |job| {
+                names(&[healthy, 2]).iter().all(|host| member_hosts(job).contains(host))
+            });
+        });
+    }
+}
+
 /// A limit: journal/bugs/407-healthy-hosts-removed-for-a-faulty-one.md.
 #[test]
 #[should_panic(expected = "the healthy host stays")]

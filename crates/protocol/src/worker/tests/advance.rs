@@ -94,6 +94,15 @@ fn a_flush_leaves_a_snapshot_for_later_while_the_state_is_borrowed() {
 }
 
 #[test]
+fn a_flush_ends_and_keeps_the_state_if_nothing_can_prove_the_snapshot_that_it_waits_for() {
+    let mut script = Script::ahead();
+    assert_eq!(script.flush(), Poll::Pending);
+    assert_eq!(script.hear([ToWorker::SnapshotFailed { is_unproved: true }]).flush(), Poll::Ready(false));
+    assert_eq!(script.hear([committed(6)]).flush(), Poll::Ready(true));
+    assert_eq!(script.receipts(), [1, 2]);
+}
+
+#[test]
 fn a_flush_ends_if_its_commit_waits_for_a_snapshot_that_the_borrowed_state_prevents() {
     for (is_borrowed, expected) in [(true, Poll::Ready(false)), (false, Poll::Pending)] {
         let mut script = Script::ahead();
