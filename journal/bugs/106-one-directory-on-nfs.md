@@ -22,3 +22,6 @@ the job waited for workers that were "on their way". Such a host now exits with 
 what another machine had saved there meanwhile. It now refuses to write if that file has appeared
 (`a_host_that_could_not_create_the_lock_file_writes_nothing_after_another_machine_has`). Both tests fail without these changes. No real NFS server was
 used.
+
+**A second review** read those changes for sound uses that they refuse, and found none. A host whose disk is full or read-only still starts, and a failed look
+for `lock` is repeated at the next write.

@@ -18,3 +18,5 @@ without the fix. Scenario 205 passes.
 failed after 5 s. With `--join` and `--timeout`, a command now waits that long for a leader
 (`test_a_command_with_a_timeout_waits_for_a_coordinator_that_is_down`, which fails without that). It also no longer says that nothing has been changed
 if its last question went unanswered.
+
+**A second review** read that change, and found no fault. With `--join` and `--timeout`, a wrong address is now reported only after that time, as documented.

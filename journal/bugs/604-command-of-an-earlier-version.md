@@ -18,3 +18,5 @@ change for which somebody forgets to raise the version.
 coordinator, and the other way round. But its Python package was accepted by a new agent, which then could not decode its messages, since that link
 compared only the package's version, which had not changed. The link now has a number of its own, and the old worker fails with "the agent is of
 another version". `test_an_agent_is_not_of_the_version_that_an_older_worker_accepts` fails without that.
+
+**A second review** read that change, and found no fault. Nothing makes a developer raise the link's number.

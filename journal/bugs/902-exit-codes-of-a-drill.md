@@ -15,4 +15,7 @@ that is named for `--start-at`. A job without that object is refused (`crates/dr
 
 **Cost.** One empty object in the store. A control machine that can't use the store for 10 s before the drill exits with 2.
 
-**Review.** An independent review found the used store on many machines still open, and fixed it as above. Nobody else has reviewed that part.
+**Review.** An independent review found the used store on many machines still open, and fixed it as above.
+
+**A second review** read the check of the mark, and ran nothing. Every machine that runs `instep init` has put the mark first, and one that is late does
+neither.

@@ -15,3 +15,6 @@ it keeps the offset in `--out` with the machine's boot id, and takes it up if it
 **Test.** `tests/test_drill_clock.py` moves the time of day both ways with a preloaded library. Its tests fail without the fix.
 
 **Cost.** None. `--start-at` is still a time of day, so the clocks must agree when the drills are first started, and after a machine's restart.
+
+**Review.** An independent review read the fix, and ran nothing. The monotonic clock stands still while a machine is suspended, so a drill on many machines
+would then be behind the others on that one. No fault of a drill does that.

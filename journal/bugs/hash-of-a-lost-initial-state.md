@@ -13,3 +13,6 @@ compared with the old one's hash.
 **Test.** `a_job_that_has_gone_back_to_step_0_and_then_lost_that_state_takes_a_new_one` in `crates/sim/tests/scripts/recover.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** An independent review added a restart of the leader between the two losses, an emptied ledger after them, and a host that was about to fetch the
+lost state. The job began anew in all five variations.

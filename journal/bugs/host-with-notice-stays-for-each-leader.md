@@ -12,3 +12,6 @@ stay for over 30 s, and their replacements don't start meanwhile.
 **Test.** `a_host_with_notice_does_not_stay_longer_for_each_new_leader` in `crates/sim/tests/scripts/notice.rs`, which fails without the fix.
 
 **Cost.** None under one leader. After a change of leader, a host's copies may have less time to be replaced than they had by chance before.
+
+**Review.** An independent review gave notice to one of three hosts without a store, on slow lines, and restarted the leader 0.5, 2.9 and 9 s later. The job
+settled each time, and the oracle had no objection.

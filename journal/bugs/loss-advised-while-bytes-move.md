@@ -14,3 +14,5 @@ These were the seeds 500083518 (everyday), 501029522 and 501053278 on `05eda2c`.
 **Cost.** None.
 
 **Attempts that failed.** Naming no command while bytes move would hide the way out for ever on a slow line, since puts that the store refuses are repeated.
+
+**Review.** An independent review ran the dry run while the download moved. It answers, and names `--accept-data-loss`, so the way out is not hidden.

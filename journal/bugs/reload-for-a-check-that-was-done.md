@@ -12,3 +12,6 @@ Another term begins right after that step, and the worker loads the state again 
 **Test.** `no_check_is_left_to_do_once_the_worker_has_taken_part_in_a_step` in `crates/protocol/src/host/state_checks.rs`, which fails without the fix. There is no script. The seed passes with it.
 
 **Cost.** None.
+
+**Review.** An independent review read the fix, and played no script. A worker is offered a step only once its replay has been checked (`Worker::poll_checked`),
+so the note that is cleared stands for no check that is still due.

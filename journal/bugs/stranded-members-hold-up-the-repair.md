@@ -13,3 +13,7 @@
 **Test.** `spares_that_can_never_get_the_last_step_do_not_hold_up_the_one_that_has_it` in `crates/sim/tests/scripts/repairs.rs`, which fails without the fix.
 
 **Cost.** A member that was admitted a step behind is removed after three failed downloads, so after about 0.3 s and not after a second or more. It is admitted again once it has caught up.
+
+**Review.** An independent review played nine variations with six timings each: one, most or all of the spares behind, `--min-workers` of 1 to 3, `advance` or
+`commit`, a restart of the leader, and a store that had lost the step or was only away. The job went on wherever a worker or the store had the step, and no
+member was removed and admitted in a loop.

@@ -1,0 +1,33 @@
+# Second readings: the changes since 05eda2c
+
+An independent review, which wrote none of these changes, read every commit since `05eda2c` that replaces a test, or removes a line from a test, the simulator or `verification/`. It left out `ff5dc91`.
+The rule is that of [second-readings.md](second-readings.md). **Three changes had lost a check, and those are back.** A planted bug was run only where a row says so.
+
+| commit | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `012c44a`, two hosts wait for the second | Yes. It forbade a wait that the promises describe. | It is **a little wider than the rule,** since it also excuses a wait for a host that has said goodbye. With that bug planted, neither form objected in 600 seeds with notices, and three scripts failed. Eleven fail if a failing disk is waited for. |
+| `1637d25`, the time of a large copy | Yes. Its credit depended on when the bytes were inspected. | Yes. Bytes still earn no more than their time at the allowed rate, and the oracle catches `copies-at-half-the-rate`. |
+| `6116d0e`, a lone member's other tensors | Yes. There is nobody to differ from. | Yes. Only an attempt with one member is excused, and not for a tensor that is submitted twice. |
+| `0128deb`, a fence is judged once | Yes. A repeated put is no decision. | Yes. A record's id covers the step that its fence keeps, so another decision is judged anew. |
+| `9a69cde`, another job's record | Yes. | Yes. The same records of our job count. |
+| `c6e2f6c`, a finish beyond `until` | Yes. It forbade what docs/api.md describes. | It was **weaker:** a job that had run past the `until` of its own workers excused one that was restarted and finished there. **Tightened** to steps that their worker's `until` allows. A made-up record shows the difference, and `run_again_one_step_short` still holds. |
+| `5f58f51`, a sound state is proved | Yes. Three scripts demanded the bug. | The scripts are. But **a check was lost:** with a flush that ignores an unproved snapshot, every script and every other test of the protocol passed. A unit test with the old script's name now fails on that. No script was found that still reaches the case. |
+| `c2e8c74`, steps are given up for a host with the state | Yes. Its fixture demanded that the only state be dropped. | Yes. The assertions are the same. |
+| `7a8e03d`, a leader whose clock stood still | Yes. Their set-up relied on the bug. | Yes. They reach the same two histories. |
+| `7b79520`, a learner that a reported hash can check | Yes. It demanded a needless reload. | Stricter. Both old rows are kept, and a third forbids the reload. |
+| `986c710`, writes beside a failing one | Yes. No right fix could pass it. | Stricter. It demands progress in every second, and a second test guards the other side. |
+| `eb188cd`, an export keeps its snapshot | Yes. It contradicted the bound on the log. | Yes. It holds the snapshot for over the same 180 steps, and also demands that the log and the hold end. |
+| `bf3ad7e`, a reserve that lacks a step | Yes. It met its case by luck. | Stricter. The faults and the assertion are the same. |
+| `3d76fa6`, a worker dies while its snapshot is written | Yes. It took a time for an event. | Yes. The faults and the assertions are the same. |
+
+## Commits with another subject
+| commit | change | verdict |
+| --- | --- | --- |
+| `7230ac7` | An expected failure gets another set-up | The old form had begun to pass, and **was dropped** in place of losing its mark. It is back as `among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off`. |
+| `9ec18dd` | `verdicts.py --allow-removals` | **Looser, for grey alone,** whose run removed 112 workers. docs/drill.md counts a host under `cut_control` as healthy. The script is new and is no part of the tests, the drill's own verdict is unchanged, and docs/performance.md gives the count. |
+| `91a4eb2` | A lone veteran reloads in place of getting an error | No assertion has changed. But it ends a needless wait at the price of a change that is dropped in silence, which is now a known issue. |
+| `02cc78e` | The simulated loop waits until a result is hashed | It follows the worker's shell. The loop borrows, changes and flushes as before. |
+| `e904105`, `f9ff3f2`, `113a1eb` | The simulator, the model and a planted bug follow a new field or name | No check has changed. |
+| `62ee642`, `00ec20b`, `ff01d33`, `f868db7` | Tests get a helper, an argument or further cases | The old cases keep their sizes, limits and assertions. |
+
+All other commits only add tests, or remove the mark of an expected failure.
