@@ -124,7 +124,8 @@ fn a_learner_that_is_admitted_between_two_steps_is_checked_before_it_computes() 
         job.make_drift(2, 0);
         job.run_steps(1);
         job.run_until("the result's hash is saved", |job| job.ledger().hash_after(job.ledger().agreed).is_some());
-        assert!(is_current(job) && job.count("drifts healed") == 0, "it can't afford to hash yet");
+        job.expect_within(ms(50), "the spare has the step", is_current);
+        assert_eq!(job.count("drifts healed"), 0, "it can't afford to hash yet");
         job.kill_host(1);
         job.expect_within(ms(300), "its drift is found", |job| job.count("drifts healed") == 1);
         job.settle();
