@@ -75,7 +75,7 @@ last comparison then used to stay unchecked, unless the last one's hash was save
 15 GiB drifted, the two members died, and it committed steps from the wrong state. Hashing at once is no help, since the newest saved
 hash is of the state before the last step. So such a worker now loads the state again (`StateChecks::is_beyond_checking`). At 15.8 GB
 that costs one restore, and only when every member is lost at once. If the saved data is lost too, the job waits for its operator,
-although the worker's state was probably right.
+although the worker's state was probably right. Without a store, such a worker now [stays a step behind](bugs/spare-drops-an-unchecked-state.md), where it can always be checked.
 
 If receipts come to trail the steps, a commit record can carry the hash of its own last result, which would close that gap.
 

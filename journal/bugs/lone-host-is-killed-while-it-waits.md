@@ -8,7 +8,7 @@ last host's workers have the only whole state. They are killed, or reach their `
 **Cause.** Only a commit record names a snapshot, and one with a single copy must not replace the snapshot that the absent hosts have.
 
 **Fix.** The lone host saves the snapshot all the same, and an entry in the ledger names it as the *reserve* (`crates/protocol/src/reserve.rs`). It releases nothing. `instep recover` goes on from it if nothing
-else rebuilds the committed steps. It is forgotten once a commit record names a new snapshot, or one of its steps is agreed anew. If members wait in `commit` for a record that the absent hosts
+else rebuilds the committed steps. It is forgotten once a commit record names a snapshot that is as new, or one of its steps is agreed anew. If members wait in `commit` for a record that the absent hosts
 never synced, the snapshot is of the step before.
 
 **Test.** `a_lone_host_that_is_killed_before_a_second_arrives_has_saved_the_state` in `crates/sim/tests/scripts/lone_disk.rs`, which fails without the fix.

@@ -1,6 +1,6 @@
 # The last host saved no reserve after a restart of the leader, or if it was a spare with a notice
 
-**Status:** partly fixed. The job is no longer lost, but the reserve of a spare with a notice can lack the newest steps, and a fix for that is left to try.
+**Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [the reserve](no-reserve-in-four-cases.md). In a job without a store, all hosts but one were lost with their disks.
 
@@ -15,14 +15,17 @@ In both cases `instep recover` gave up every committed step.
 don't interrupt it (`host/own_reserve.rs`), and whichever coordinator leads then puts it in the ledger. A worker that waits in the middle of a step may have the state borrowed, so it is refused that step first.
 If the worker has not heard of the last commit, the host writes that step's results from its memory too.
 
-A spare whose disk lacks a piece stays after its notice until a later step shows that the members are alive, or its state is saved (`host/workers/last_copy.rs`). The leader orders a snapshot from such
-workers if the members are gone.
+A spare whose disk lacks a piece stays after its notice until a later step shows that the members are alive, or its state is saved (`host/workers/last_copy.rs`). It goes on replaying meanwhile.
+The leader orders a snapshot from such workers if the members are gone, and from a spare that can get its next step from nowhere.
 
 **Test.** `the_last_host_saves_a_reserve_although_the_leader_restarts_with_the_wave` and `a_spare_that_is_left_alone_saves_a_reserve_before_it_obeys_its_own_notice` in
 `crates/sim/tests/scripts/reserve.rs`, which fail without the fix. The scripts after them vary the moment and the loop. `tests/test_lone_host.py` restarts a real coordinator.
 
 **Cost.** A message, and a field in a host's answer. Without a store, a spare leaves two steps after its notice. If no step runs, that takes 6 s or six steps' time, and as long as a snapshot is being written.
 
-**What is left.** A spare applies nothing after its notice. If another step is committed before the wave, or the spare was behind, `instep recover` gives that step up.
-`so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step` shows that, as an expected failure. Writing the step's results beside the reserve was tried, and failed: the host lets go of them once no worker
-is to apply them. It could keep them for as long as the spare stays, or the spare could go on replaying. Neither has been tried.
+**Attempts that failed.** At first a spare applied nothing after its notice, so its reserve lacked a step that was committed before the wave (`so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step`).
+Writing that step's results beside the reserve failed, since the host lets go of them once no worker is to apply them.
+
+**Review.** An independent review made the spare go on replaying, and found two more losses. A spare that had missed the newest step saved nothing, so the whole job was lost with that step
+(`a_spare_that_can_not_get_the_newest_step_saves_the_one_before`). And [an older snapshot could displace the reserve](older-snapshot-displaces-the-reserve.md). Both are fixed. No reserve was saved of a spare that had drifted,
+and a spare's worker left within 10 s of its notice although no step ran or no leader answered. A step whose results were only on the lost hosts is still lost.

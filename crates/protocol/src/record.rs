@@ -378,7 +378,8 @@ impl Record {
             Body::Commit(update) => {
                 self.commit = Arc::new(self.commit.updated(update));
                 self.pending.retain(|pending| pending.step > self.commit.step);
-                self.reserve.take_if(|_| update.snapshot.is_some());
+                let saved = update.snapshot.as_ref().map(|new| new.manifest.step);
+                self.reserve.take_if(|reserve| saved >= Some(reserve.snapshot.step));
             }
             Body::Reserve(reserve) => self.reserve = Some(reserve.clone()),
             Body::Finish => self.finished = true,

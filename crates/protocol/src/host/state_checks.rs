@@ -63,7 +63,7 @@ struct Tie {
 
 impl StateChecks {
     /// Whether the worker is to hash its state as it replays `step`. `newest` is the last step that it can be given.
-    /// `is_awaited`: it is a member, or a spare that reports.
+    /// `is_awaited`: it is a member, or a spare that reports or stays after its notice.
     ///
     /// | case | hash |
     /// | --- | --- |
@@ -73,18 +73,12 @@ impl StateChecks {
     /// | no member has the state to compare with | yes |
     /// | it has been admitted, and computes the next step | yes |
     /// | it is a spare that reports the result's hash | yes |
+    /// | it is a spare that stays after its notice | yes, since it may have to save its state at once |
     /// | it is the job's last step | yes |
     /// | otherwise, so while it follows the members | as often as it can afford |
     pub fn replays(&mut self, record: &Record, step: Step, newest: Step, is_awaited: bool) -> bool {
-        let state_bytes = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        let is_affordable = |last: Step| {
-            let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(record.typical_ms.into());
-            record.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
-        };
         let has_veterans = record.membership.len() > record.newcomers.len();
-        let is_last = step == record.agreed && record.is_over();
-        let is_due =
-            step == newest && (!has_veterans || is_awaited || is_last || self.compared.is_none_or(is_affordable));
+        let is_due = step == newest && self.is_due_at_newest(record, step, is_awaited);
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
         (self.is_deferred, self.has_replayed, self.verification) = (step < newest && !is_due, true, None);
         self.has_skipped |= !is_due;
@@ -93,6 +87,28 @@ impl StateChecks {
             self.compared = Some(step);
         }
         is_due
+    }
+
+    fn is_due_at_newest(&self, record: &Record, step: Step, is_awaited: bool) -> bool {
+        let state_bytes = record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
+        let is_affordable = |last: Step| {
+            let elapsed_ms = step.0.saturating_sub(last.0).saturating_mul(record.typical_ms.into());
+            record.typical_ms == 0 || elapsed_ms >= state_bytes / CHECKED_BYTES_PER_MS
+        };
+        let has_veterans = record.membership.len() > record.newcomers.len();
+        let is_last = step == record.agreed && record.is_over();
+        !has_veterans || is_awaited || is_last || self.compared.is_none_or(is_affordable)
+    }
+
+    /// The last of the steps up to `released` that the worker is to replay for now.
+    ///
+    /// Without a store, its state may become the job's only one at any moment, and must then not be
+    /// [beyond checking](Self::is_beyond_checking). So a step that it would not hash waits until the hash of its result is saved.
+    pub fn last_to_replay(&self, record: &Record, released: Step, is_awaited: bool) -> Step {
+        let is_unhashed = released == record.agreed
+            && record.hash_after(released).is_none()
+            && !self.is_due_at_newest(record, released, is_awaited);
+        if is_unhashed && record.commit.store.is_none() { Step(released.0.saturating_sub(1)) } else { released }
     }
 
     /// The worker is given a step that it took part in.

@@ -7,7 +7,7 @@ use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind, ToHost, ToLeader};
 use instep_protocol::piece::PieceKind;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{Node, Request, Script, Setup, ms, secs};
 
 /// Six members, of which no disk has every piece.
 fn six_hosts(finish: Finish) -> Setup {
@@ -248,9 +248,7 @@ fn a_spare_that_is_left_alone_with_a_large_state_saves_a_reserve() {
     }
 }
 
-/// An open bug: journal/bugs/spare-drops-an-unchecked-state.md.
 #[test]
-#[should_panic(expected = "are given up")]
 fn so_does_one_whose_members_never_reported_the_hash_of_their_last_result() {
     Setup { spares: 1, state_bytes: 1 << 30, ..six_hosts(Finish::Commit) }.play(|job| {
         job.run_steps(30);
@@ -293,9 +291,7 @@ fn the_reserve_has_a_step_whose_commit_only_the_lost_hosts_had_heard_of() {
     });
 }
 
-/// An open bug: journal/bugs/no-reserve-after-a-restart-or-a-notice.md.
 #[test]
-#[should_panic(expected = "are given up")]
 fn so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step() {
     Setup { spares: 1, ..six_hosts(Finish::Commit) }.play(|job| {
         job.run_for(secs(5));
@@ -309,4 +305,121 @@ fn so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step() {
         job.run_for(secs(15));
         expect_recovery(job, 6);
     });
+}
+
+#[test]
+fn a_spare_with_a_large_state_keeps_every_step_whenever_the_wave_comes() {
+    for (finish, does_leader_restart) in [Finish::Commit, Finish::Advance].map(|it| [(it, false), (it, true)]).concat()
+    {
+        for moment in moments() {
+            Setup { spares: 1, state_bytes: 1 << 30, timings: 1, ..six_hosts(finish) }.play(|job| {
+                job.run_steps(30);
+                job.run_for(moment);
+                (0..6).for_each(|host| job.lose_disk(host));
+                if does_leader_restart {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                job.run_for(secs(25));
+                expect_recovery(job, 6);
+            });
+        }
+    }
+}
+
+/// The newest step is on no disk that is left, so it is lost. The steps before it need not be.
+#[test]
+fn a_spare_that_can_not_get_the_newest_step_saves_the_one_before() {
+    for has_notice in [false, true] {
+        Setup { spares: 1, steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+            job.run_steps(30);
+            let members: Vec<_> = (0..6).map(Node::Host).collect();
+            let cut = job.cut(&[Node::Host(6)], &members);
+            let before = job.committed();
+            job.run_steps(3);
+            (0..6).for_each(|host| job.lose_disk(host));
+            if has_notice {
+                job.give_notice(6);
+            }
+            job.run_for(secs(25));
+            job.end(cut);
+            let reserve = job.ledger().reserve.as_ref().map(|reserve| reserve.snapshot.step.0);
+            assert!(reserve >= Some(before - 1), "the reserve is of step {reserve:?}, and {before} was committed");
+        });
+    }
+}
+
+#[test]
+fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
+    for has_leader in [true, false] {
+        Setup { spares: 1, state_bytes: 1 << 30, ..six_hosts(Finish::Advance) }.play(|job| {
+            job.run_steps(30);
+            if has_leader {
+                (0..6).for_each(|host| job.make_slow_once(host, 0, secs(12)));
+                job.run_for(secs(1));
+            } else {
+                job.kill_coordinator(0);
+            }
+            job.give_notice(6);
+            job.expect_within(secs(10), "the worker has left", |job| job.applied_on(6).is_empty());
+            job.settle();
+        });
+    }
+}
+
+/// A new host's worker loads the old snapshot, can't replay the log, and saves that state because of its notice.
+#[test]
+fn a_snapshot_of_an_older_step_does_not_displace_the_reserve() {
+    for is_alone in [false, true] {
+        Setup { copies: 2, timings: 8, ..six_hosts(Finish::Commit) }.play(|job| {
+            job.run_for(secs(3));
+            (1..6).for_each(|host| job.lose_disk(host));
+            job.run_until("a reserve is saved", |job| job.ledger().reserve.is_some());
+            job.kill_host(0);
+            (0..if is_alone { 1 } else { 3 }).for_each(|host| job.start_host(host));
+            job.run_for(secs(3));
+            job.give_notice(0);
+            job.run_for(secs(15));
+            expect_recovery(job, 0);
+        });
+    }
+}
+
+#[test]
+fn a_last_spare_that_has_drifted_unnoticed_saves_no_reserve() {
+    for (has_notice, does_leader_restart) in [(false, false), (true, false), (false, true), (true, true)] {
+        Setup { spares: 1, state_bytes: 15 << 30, steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+            job.run_steps(30);
+            job.make_drift(6, 0);
+            job.run_steps(4);
+            (0..6).for_each(|host| job.lose_disk(host));
+            if has_notice {
+                job.give_notice(6);
+            }
+            if does_leader_restart {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            job.run_for(secs(25));
+            assert!(job.ledger().reserve.is_none());
+        });
+    }
+}
+
+#[test]
+fn a_spare_with_a_large_state_and_a_notice_keeps_every_step_although_the_leader_restarts_too() {
+    for (finish, moment) in
+        [Finish::Commit, Finish::Advance].into_iter().flat_map(|it| moments().map(move |at| (it, at)))
+    {
+        Setup { spares: 1, state_bytes: 1 << 30, timings: 1, ..six_hosts(finish) }.play(|job| {
+            job.run_for(moment);
+            job.give_notice(6);
+            job.run_for(ms(60));
+            (0..6).for_each(|host| job.lose_disk(host));
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+            job.expect_within(secs(25), "the worker has left", |job| job.applied_on(6).is_empty());
+            expect_recovery(job, 6);
+        });
+    }
 }

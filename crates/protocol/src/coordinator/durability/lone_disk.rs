@@ -74,7 +74,12 @@ fn has_live_member(cx: &Context) -> bool {
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);
-    let is_due = !is_named && Wait::of(cx).is_some_and(|wait| lacks_a_piece(cx, wait.lone.info().id.disk));
+    let has_newer = |disk: DiskId| {
+        let newer = cx.record.reserve.as_ref().filter(|reserve| reserve.snapshot.step > saved.step);
+        newer.is_some_and(|it| it.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk == disk)))
+    };
+    let lone = || Wait::of(cx).map(|wait| wait.lone.info().id.disk);
+    let is_due = !is_named && lone().is_some_and(|disk| lacks_a_piece(cx, disk) && !has_newer(disk));
     is_due.then(|| Body::Reserve(Reserve::new(&cx.record, saved.clone())))
 }
 

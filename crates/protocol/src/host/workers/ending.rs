@@ -130,7 +130,10 @@ impl Host {
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
         let is_saving = self.saving.as_ref().is_some_and(Saving::is_under_way);
-        worker.update_stay(cx, is_saving);
+        if !member && !worker.ended && worker.rest.is_none() && worker.opened.is_none() {
+            worker.begin_stay(cx);
+        }
+        worker.update_stay(cx, member, is_saving);
         let current = worker.sent == Some(cx.record.agreed);
         if cx.leader.is_some() {
             worker.agreed_at_start.get_or_insert(cx.record.agreed);
@@ -148,7 +151,8 @@ impl Host {
                 worker.released = true;
                 cx.tell(serial, ToWorker::Released);
             }
-        } else if worker.going && worker.opened.is_none() && !(member && cx.record.can_step()) {
+        } else if worker.going && worker.opened.is_none() && worker.stay.is_none() && !(member && cx.record.can_step())
+        {
             worker.end(cx, serial, Ending::Preempted);
         } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {
             worker.end(cx, serial, Ending::Finished);

@@ -51,6 +51,17 @@ impl Worker {
             && (self.computed == disputed || (self.reported == disputed && record.veteran_count() == 0))
     }
 
+    /// Whether it is to hash its state at the newest step, whatever that costs.
+    fn must_hash(&self, cx: &Context, serial: Serial, step: Step) -> bool {
+        let is_member = cx.record.membership.contains(WorkerId { host: cx.id(), serial });
+        is_member || self.stay.is_some() || (step == cx.record.agreed && cx.record.is_checked_by_spares())
+    }
+
+    fn last_to_replay(&self, cx: &Context, serial: Serial) -> Step {
+        let released = cx.released();
+        self.checks.last_to_replay(&cx.record, released, self.must_hash(cx, serial, released))
+    }
+
     fn apply(&mut self, cx: &mut Context, serial: Serial, commit: &AgreedStep) {
         let AgreedStep { attempt, step, epoch, state_hash, .. } = *commit;
         let took_part = self.opened.take() == Some(attempt);
@@ -61,7 +72,8 @@ impl Worker {
             self.checks.handle_took_part();
             false
         } else {
-            self.checks.replays(&cx.record, step, cx.released(), is_member || reports)
+            let (newest, must_hash) = (self.last_to_replay(cx, serial), self.must_hash(cx, serial, step));
+            self.checks.replays(&cx.record, step, newest, must_hash)
         };
         let rounds = commit.buffers().map(|(buffer, _)| buffer).collect();
         self.confirm(cx, serial, step);
@@ -109,7 +121,7 @@ impl Host {
             supply.note_progress(cx.now);
         }
         if worker.is_done() || worker.opened.is_some() || (away && !cx.record.finished) {
-            worker.candidate = false;
+            (worker.candidate, worker.is_stranded) = (false, false);
             return;
         }
         // After a finish the other hosts are about to go, so the last snapshot is fetched even for one that is away.
@@ -121,6 +133,7 @@ impl Host {
             // A worker in a flush applies nothing. If a step that it was sent is given up, it must reload all the same.
             let is_flushing = worker.sent.is_some() && worker.waits_for_commit();
             match supply.next_for(cx, worker.sent, may_skip).filter(|_| has_room && !away && !is_flushing) {
+                Some(Feed::Apply(commit)) if commit.step > worker.last_to_replay(cx, serial) => break,
                 Some(Feed::Apply(commit)) => worker.apply(cx, serial, &commit),
                 Some(Feed::Load(manifest)) => {
                     let (image, healing) = (Buffer::Snapshot(manifest.id), std::mem::take(&mut worker.healing));
@@ -138,8 +151,9 @@ impl Host {
             // It may not be given the later steps yet, but its host may be the only one that can save them.
             supply.fetch_unsaved(cx, released);
         }
+        worker.is_stranded = worker.sent < Some(released) && supply.is_failing() && !member && !away;
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
-        let behind = released.0.saturating_sub(worker.reached.0);
+        let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
         worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended;
     }

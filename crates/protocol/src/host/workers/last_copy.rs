@@ -1,41 +1,55 @@
 //! A spare that has had its notice stays until it is known that it hasn't the job's only whole state.
 //!
 //! Without a store, the other hosts may have been lost with their disks a moment ago, which nobody has noticed yet. So if
-//! this disk lacks a piece, the worker is released only when one of these holds.
+//! this disk lacks a piece, the worker goes on replaying, and leaves only when one of these holds.
 //!
 //! - A step that began later has been agreed, so the members were alive.
 //! - The state is saved, in a new snapshot or in a [reserve](crate::reserve).
 //! - It has waited for long enough for the leader to have noticed a loss, and this host is saving no snapshot.
+//!
+//! A spare that can get its next step from nowhere offers its state for a snapshot too, with or without a notice.
 
 use std::time::Duration;
 
 use super::Worker;
+use crate::clock::ms;
 use crate::host::Context;
-use crate::message::Rest;
 use crate::notice::patience;
 use crate::saved::Manifest;
 use crate::{Step, Time};
 
 /// The leader gives a silent member's host one [`patience`], and a starting leader its hosts a little more.
 const PATIENCES: u32 = 2;
+/// A worker that stays is taken to have all the steps that it will get once it has replayed none for this long.
+const IDLE: Duration = ms(500);
 
-/// What the job was like when the worker's loop ended.
+/// What the job was like when the stay began.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stay {
     since: Time,
     agreed: Step,
     snapshot: Option<u64>,
-}
-
-impl Stay {
-    pub fn begin(cx: &Context, worker: &Worker, rest: Rest, applied: Step) -> Option<Self> {
-        let stay = Self { since: cx.now, agreed: cx.record.agreed, snapshot: cx.record.commit.snapshot_id() };
-        (rest == Rest::Left && worker.going && worker.reached == applied && worker.may_have_last_copy(cx))
-            .then_some(stay)
-    }
+    /// When the worker was last replaying a step.
+    replayed: Time,
 }
 
 impl Worker {
+    /// Begins the stay of a worker outside the membership, if one is due.
+    pub(super) fn begin_stay(&mut self, cx: &Context) {
+        if self.going && !self.has_stayed && self.may_have_last_copy(cx) {
+            let (agreed, snapshot) = (cx.record.agreed, cx.record.commit.snapshot_id());
+            self.stay = Some(Stay { since: cx.now, agreed, snapshot, replayed: cx.now });
+            self.has_stayed = true;
+        }
+    }
+
+    /// Whether a snapshot may be ordered of its state, although it is no member.
+    pub(super) fn offers_last_copy(&self, cx: &Context) -> bool {
+        let is_idle = |stay: Stay| self.is_done() || cx.since(stay.replayed) >= IDLE;
+        let is_stranded = self.is_stranded && self.sent == Some(self.reached) && self.may_have_last_copy(cx);
+        is_stranded || self.stay.is_some_and(is_idle)
+    }
+
     /// Whether it has replayed its state, and this disk alone could not rebuild that. Members are kept by the leader.
     fn may_have_last_copy(&self, cx: &Context) -> bool {
         let commit = &cx.record.commit;
@@ -46,12 +60,17 @@ impl Worker {
 
     /// How long a worker with a notice stays in a flush that stands still.
     pub(super) fn flush_patience(&self, cx: &Context) -> Duration {
-        patience(&cx.record) * if self.may_have_last_copy(cx) { PATIENCES } else { 1 }
+        patience(&cx.record) * if self.may_have_last_copy(cx) && !self.has_stayed { PATIENCES } else { 1 }
     }
 
     /// Ends the stay if one of the reasons above holds. `is_saving` says that slices are on their way to this disk.
-    pub(super) fn update_stay(&mut self, cx: &Context, is_saving: bool) {
-        let Some(stay) = self.stay else { return };
+    pub(super) fn update_stay(&mut self, cx: &Context, is_member: bool, is_saving: bool) {
+        let is_replaying = self.sent > Some(self.reached) && !self.is_done();
+        let Some(stay) = &mut self.stay else { return };
+        if is_replaying {
+            stay.replayed = cx.now;
+        }
+        let stay = *stay;
         let is_reserved = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.step >= self.reached);
         let is_new = |snapshot: &Manifest| Some(snapshot.id) != stay.snapshot && snapshot.step >= self.reached;
         let is_saved = is_reserved || cx.committed.snapshot.as_deref().is_some_and(is_new);
@@ -62,7 +81,8 @@ impl Worker {
             return;
         }
         let is_over = cx.since(stay.since) >= PATIENCES * patience(&cx.record) && !is_writing;
-        if cx.record.agreed > stay.agreed.next() || is_saved || is_over || self.sent.is_none() {
+        let is_needless = cx.record.agreed > stay.agreed.next() || is_member || cx.record.finished;
+        if is_needless || is_saved || is_over || self.sent.is_none() {
             self.stay = None;
         }
     }

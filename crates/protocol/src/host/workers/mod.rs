@@ -86,8 +86,12 @@ pub struct Worker {
     detained_since: Option<Time>,
     /// Since when it has been due to leave, and in a flush in which nothing has been committed or saved.
     flush_stalled_since: Option<Time>,
-    /// It is a spare that has obeyed its notice, and is kept in case it has the only whole state.
+    /// It is a spare that has had its notice, and is kept in case it has the only whole state.
     stay: Option<Stay>,
+    /// Such a stay has begun. There is only one, so that a notice is obeyed in time.
+    has_stayed: bool,
+    /// It is a learner whose next step can be fetched from nowhere.
+    is_stranded: bool,
     missed_end: MissedEnd,
     /// Steps could run at some time since it attached.
     has_seen_job_run: bool,
@@ -164,7 +168,7 @@ impl Worker {
 
     /// The last step in its state, if it waits for the commit or the snapshot of that. It applies nothing meanwhile.
     pub fn waits_at(&self, cx: &Context) -> Option<Step> {
-        let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx) || self.stay.is_some();
+        let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx) || self.offers_last_copy(cx);
         // It may have stopped before the step that checks its replay. A saved hash then tests the snapshot itself.
         let has_saved_hash = self.sent.is_some() && cx.record.hash_after(self.reached).is_some();
         (is_waiting && (has_saved_hash || self.is_sound())).then_some(self.reached)
@@ -335,7 +339,9 @@ impl Host {
                 if rest == Rest::Ended && worker.sent.is_some() && worker.reached == cx.record.agreed {
                     worker.finished_by = Some(cx.record.last_agreed);
                 }
-                worker.stay = Stay::begin(cx, worker, rest, applied).filter(|_| !self.crew.0.contains(&serial));
+                if rest == Rest::Left && worker.reached == applied && !self.crew.0.contains(&serial) {
+                    worker.begin_stay(cx);
+                }
                 worker.aborts = Aborts::default();
                 worker.checks.handle_rest();
                 (worker.rest, worker.released, worker.present, worker.candidate) = (Some(rest), false, false, false)
@@ -402,12 +408,15 @@ impl Host {
         self.follow_first_try();
         let mut workers = std::mem::take(&mut self.workers);
         let mut crews = None;
+        let newest = workers.values().filter_map(|worker| worker.sent).max();
         for (&serial, worker) in &mut workers {
             let member = self.crew.0.contains(&serial);
             self.settle_dropped(serial, worker, member);
             if self.poll_first_try(serial, worker) {
                 self.feed(serial, worker, member);
             }
+            // A lone host saves only one snapshot, which must be of its newest state.
+            worker.is_stranded &= worker.sent >= newest;
             worker.release_if_detained(&mut self.cx, serial);
             worker.end_stalled_flush(&mut self.cx, serial);
             self.offer(serial, worker, &mut crews);

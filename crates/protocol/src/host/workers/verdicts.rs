@@ -129,7 +129,10 @@ impl Host {
             }
             worker.checks.keep_shared(shared);
             // The step whose hash was to check the replay may be among those given up.
-            let is_unchecked = worker.checks.is_deferred() && worker.sent == Some(cx.record.agreed);
+            let newest = cx.record.agreed;
+            let has_lost_hash = old.hash_after(newest).is_some() && cx.record.hash_after(newest).is_none();
+            let is_unchecked = worker.sent == Some(newest)
+                && (worker.checks.is_deferred() || (has_lost_hash && !worker.checks.is_checked_at(newest)));
             if !shared.includes(worker.sent) {
                 worker.forget_state();
             } else if is_unchecked {
