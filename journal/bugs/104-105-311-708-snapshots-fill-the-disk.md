@@ -28,3 +28,5 @@ host renamed empty files as soon as it opened a directory, also another job's. I
 
 A second review read the rule against takeovers, holds and the reserve. In the simulator it cut a snapshot short by a blackout at twelve moments, restored an older ledger,
 and then lost the ledger in a second blackout, with one to three copies. It found nothing.
+
+A further review read the deletion after an accepted loss, and tried a second loss before any new snapshot (`a_second_loss_can_go_back_to_the_snapshot_from_before_the_first`). No needed snapshot was deleted. It ran no script with a change of store.

@@ -15,3 +15,5 @@ is taken once for each command (`allow_giving_up_store`).
 **Test.** `a_full_store_that_is_away_for_some_seconds_is_not_given_up_for_an_empty_one` and `nor_is_it_by_a_leader_that_is_still_starting` in `crates/sim/tests/scripts/leaving_a_store.rs`, which fail without the fix.
 
 **Cost.** Giving up a store that is really gone can take a few seconds longer.
+
+**Review.** A further independent review tried whether a starting leader can still give up a full store that then goes for good. It can (`a_starting_leader_gives_up_a_full_store_that_then_goes_for_good`).

@@ -20,3 +20,6 @@ loads. That takes about a second and one term more, after a blackout from which 
 
 **Attempts that failed.** At first the rule held only while the store was known to have lost objects, or had been changed. But a leader that is starting doesn't know that, and nor does one whose
 store is down. An independent review [found the second case](store-returns-empty-during-a-pause.md). It also tried a partition, mixed calls, members that wake one by one or never, and a loss that is noticed only during the pause.
+
+**Review.** A further independent review looked for a wait without end, with members that never return, a large state, `--min-workers`, two loops, a standby and a restart of the leader
+(`steps_of_members_that_never_return_are_given_up_without_an_operator`). It found none. The job `paused_and_new_leader` of the check of the promises broke nothing.

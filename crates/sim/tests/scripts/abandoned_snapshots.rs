@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use instep_protocol::message::{DecisionKind, SnapshotReport, ToLeader};
 use instep_protocol::piece::PieceKind;
-use instep_sim::script::{Hold, Request, Script, Setup};
+use instep_sim::script::{Hold, Request, Script, Setup, secs};
 
 /// The snapshots on any of these disks that are later than the ledger's.
 fn unrecorded(job: &Script, hosts: usize) -> BTreeSet<u64> {
@@ -54,5 +54,27 @@ fn so_is_the_first_snapshot_after_an_accepted_loss() {
         job.start_all();
         job.decide(DecisionKind::Recover, true);
         cut_a_snapshot_short(job, 1, reports);
+    });
+}
+
+#[test]
+fn a_second_loss_can_go_back_to_the_snapshot_from_before_the_first() {
+    Setup { hosts: 1, state_bytes: 64, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.black_out();
+        job.damage_disk(0, |disk| disk.pieces.retain(|key, _| key.step.0 <= 3));
+        for _ in 0..2 {
+            let reports = hold_snapshots(job);
+            job.start_all();
+            job.decide(DecisionKind::Recover, true);
+            assert!(job.snapshot().is_some(), "the job begins again");
+            job.run_for(secs(5));
+            job.black_out();
+            job.discard(reports);
+            let oldest = job.snapshot();
+            job.damage_disk(0, |disk| disk.pieces.retain(|key, _| Some(key.step.0) <= oldest));
+        }
+        job.start_all();
+        job.settle_with_operator();
     });
 }

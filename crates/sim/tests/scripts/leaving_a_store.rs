@@ -307,3 +307,48 @@ fn paused_members_keep_the_only_state_when_the_store_comes_back_without_its_obje
         job.run_steps(20);
     });
 }
+
+#[test]
+fn a_starting_leader_gives_up_a_full_store_that_then_goes_for_good() {
+    with_a_store().play(|job| {
+        job.run_steps(5);
+        let empty = job.new_store();
+        job.limit_store(0, false);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_for(secs(30));
+        job.stop_store();
+        job.run_for(secs(1));
+        let answer = job.decide(DecisionKind::Store(Some(empty.url())), true);
+        assert!(matches!(answer, Answer::Done(_)), "{answer:?}");
+        job.run_steps(3);
+    });
+}
+
+#[test]
+fn steps_of_members_that_never_return_are_given_up_without_an_operator() {
+    let setup = Setup { timings: 2, ..two_members_and_a_newcomer() };
+    let setups = [
+        Setup { state_bytes: 15 << 30, ..setup.clone() },
+        Setup { workers_per_host: 2, min_workers: 2, ..setup.clone() },
+        Setup { coordinators: 2, ..setup.clone() },
+        Setup { first_loop: Some(3), ..setup },
+    ];
+    for (setup, does_leader_restart) in setups.iter().flat_map(|setup| [(setup, false), (setup, true)]) {
+        setup.play(|job| {
+            job.run_steps(6);
+            let puts = hold_puts(job);
+            job.run_until("a step is only agreed", |job| !job.ledger().pending.is_empty());
+            job.run_for(ms(400));
+            (0..2).for_each(|host| job.power_off_host(host));
+            job.discard(puts);
+            if does_leader_restart {
+                let leader = job.leader().expect("the job has a leader");
+                job.kill_coordinator(leader);
+                job.start_coordinator(leader);
+            }
+            job.start_host(2);
+            job.run_steps(10);
+        });
+    }
+}
