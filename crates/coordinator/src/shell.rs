@@ -186,6 +186,7 @@ impl Shell {
                     Page { first: page.first, items: items.collect::<Result<_, _>>()?, pulse: page.pulse },
                 );
             }
+            Event::Uptime(uptime) => self.machine.handle_uptime(now, uptime),
             Event::Appended(landed) => self.machine.handle_appended(now, landed),
             // The store that an operator names is only refused, but with such a store of its own no coordinator can work.
             Event::Stored(id, StoreAnswer::Failed(failure))
@@ -224,6 +225,9 @@ impl Shell {
                 spawn(async move { desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await)) })
             }
             Action::Pulse => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
+            Action::ReadUptime => {
+                spawn(async move { desk.post(Event::Uptime(ledger.uptime().await.unwrap_or_default())) })
+            }
             Action::Compact { before, kept } => {
                 spawn(async move { or_later("compact the ledger", ledger.compact_before(before, kept).await) })
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::commit::StoreChange;
@@ -30,6 +31,7 @@ pub enum Input {
     Link(usize, Packet),
     Appended(bool),
     Page(Page),
+    Uptime(Duration),
     Store(u64, StoreAnswer),
     Command(Command),
     /// With the time at which the operator made it.
@@ -41,7 +43,7 @@ impl Input {
         match self {
             Self::Tick => 0,
             Self::Appended(_) => 1,
-            Self::Page(_) => 2,
+            Self::Page(_) | Self::Uptime(_) => 2,
             Self::Store(..) => 3,
             Self::Command(_) | Self::Decide(..) => 4,
             Self::Link(connection, _) => 5 + connection,
@@ -120,6 +122,7 @@ impl Control {
             Input::Link(connection, packet) => self.receive(world, connection, packet),
             Input::Appended(landed) => self.machine.handle_appended(now, landed),
             Input::Page(page) => self.machine.handle_page(now, page),
+            Input::Uptime(uptime) => self.machine.handle_uptime(now, uptime),
             Input::Store(id, answer) => {
                 trace!(world, Messages, "c{} <- store: {id} {answer:?}", self.seat);
                 if let StoreAnswer::Record(record) = &answer
@@ -285,6 +288,7 @@ impl Control {
             }
             Action::Read { from } => call(world, Request::Read(from)),
             Action::Pulse => call(world, Request::Pulse),
+            Action::ReadUptime => call(world, Request::Uptime),
             Action::Compact { before, kept } => call(world, Request::Compact(before, kept)),
             Action::Store { id, url, request } => {
                 trace!(world, Messages, "store <- c{seat}: {id} {request:?}");

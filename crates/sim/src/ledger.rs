@@ -36,6 +36,7 @@ pub enum Request {
     Append(u64, Option<u64>, Rc<Item>),
     Read(u64),
     Pulse,
+    Uptime,
     Compact(u64, Option<u64>),
 }
 
@@ -154,7 +155,7 @@ impl World {
             let latest = if self.one_in(4) { ms(12_000) } else { ms(1_500) };
             self.within(latest, Event::Ledger(Call { stray: true, ..call.clone() }));
         }
-        if self.is_shared(id) && !matches!(call.request, Request::Read(_)) {
+        if self.is_shared(id) && !matches!(call.request, Request::Read(_) | Request::Uptime) {
             let recent = &mut self.ledgers[id.0].recent;
             recent.truncate(RECENT_CALLS - 1);
             recent.push_front(call.clone());
@@ -201,6 +202,8 @@ impl World {
                 Input::Appended(landed)
             }
             Request::Read(from) => Input::Page(ledger.read(*from)),
+            // Any outage is taken to end with a restart or an election.
+            Request::Uptime => Input::Uptime(self.now - ledger.restored.max(ledger.down_until)),
             Request::Pulse => return ledger.pulse += 1,
             Request::Compact(before, _) if *before as usize > ledger.end() => return,
             Request::Compact(before, Some(kept))

@@ -49,6 +49,9 @@ pub enum Action {
         from: u64,
     },
     Pulse,
+    /// Try once to learn for how long the ledger has run without being restored, then call
+    /// [`super::Coordinator::handle_uptime`]. The answer may be too short, and is zero after a failure.
+    ReadUptime,
     Compact {
         before: u64,
         /// The [`Item::mark`] of the checkpoint in that slot. A ledger that has another history must drop nothing.

@@ -43,6 +43,8 @@ pub struct Context {
     /// This process has led the job, or stood by while another did, and has not seen the ledger go back since. See
     /// [`super::new_job`].
     pub has_seen_job_led: bool,
+    /// It has been out of touch with a new job for so long that the ledger may have been restored meanwhile.
+    pub has_lost_track: bool,
     /// This term begins no commit record before then.
     pub earliest_record: Time,
     pub fleet: Fleet,

@@ -108,6 +108,7 @@ pub struct Coordinator {
     own_claim: Option<u64>,
     /// How many more pages must be read before a change in the ledger shows a live leader.
     stale_pages: u32,
+    uptime_check: new_job::UptimeCheck,
 }
 
 impl Coordinator {
@@ -132,6 +133,7 @@ impl Coordinator {
             handover: Handover::default(),
             own_claim: None,
             stale_pages: 0,
+            uptime_check: Default::default(),
         }
     }
 
@@ -274,6 +276,7 @@ impl Coordinator {
             let is_recovering = matches!(self.role, Role::Recovering(_));
             self.read(self.position.saturating_sub(is_recovering.into()));
         }
+        self.ask_for_uptime();
         if self.cx.since(self.last_ping) >= PING_EVERY {
             self.last_ping = self.cx.now;
             self.cx.fleet.drop_silent(self.cx.now, &self.cx.record, &mut self.cx.out);
@@ -362,7 +365,7 @@ impl Coordinator {
         let Record { term, agreed, .. } = cx.record;
         cx.note(format!("leading term {term} of job {}, going on after step {agreed}", cx.record.commit.job));
         cx.fleet.begin_term(cx.now);
-        cx.has_seen_job_led = true;
+        (cx.has_seen_job_led, cx.has_lost_track) = (true, false);
         cx.earliest_record = new_job::earliest_record(cx, start, began);
         cx.lone_disk = Default::default();
         cx.lone_disk.is_accepted = start.outcome.is_some();

@@ -124,6 +124,7 @@ impl Coordinator {
     /// Our record may not be the ledger's, which is read anew. What we knew is a witness against a rollback.
     pub(super) fn start_over(&mut self) {
         self.cx.has_seen_job_led = false;
+        self.uptime_check.give_up();
         let known = std::mem::take(&mut self.cx.record);
         if self.remembered.as_ref().is_none_or(|remembered| remembered.commit.id <= known.commit.id) {
             self.remembered = Some(known);

@@ -1,7 +1,8 @@
 //! A job without a store between `instep init` and its first host, and a ledger that has gone back to that time.
 
 use instep_protocol::message::{Answer, DecisionKind};
-use instep_sim::script::{Script, Setup, secs};
+use instep_protocol::record::Item;
+use instep_sim::script::{Request, Script, Setup, secs};
 
 const WAIT: &str = "the ledger knows of none";
 
@@ -135,4 +136,59 @@ fn a_new_job_begins_by_itself_after_a_short_outage_of_the_ledger() {
             job.run_steps(3);
         });
     }
+}
+
+#[test]
+fn so_it_does_after_an_election_that_takes_several_rounds() {
+    Setup { etcd: true, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        let outage = job.stop_ledger();
+        job.run_for(secs(5));
+        job.end(outage);
+        job.start_all();
+        job.run_steps(3);
+    });
+}
+
+#[test]
+fn so_it_does_after_all_coordinators_on_etcd_were_paused() {
+    for coordinators in [1, 3] {
+        Setup { coordinators, etcd: true, cold: true, ..Setup::default() }.play(|job| {
+            create(job);
+            (1..coordinators).for_each(|coordinator| job.start_coordinator(coordinator));
+            job.run_for(secs(1));
+            for _ in 0..2 {
+                let pauses = Vec::from_iter((0..coordinators).map(|coordinator| job.pause_coordinator(coordinator)));
+                job.run_for(secs(30));
+                pauses.into_iter().for_each(|pause| job.end(pause));
+                job.run_for(secs(1));
+            }
+            job.start_all();
+            job.run_steps(3);
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_slept_while_its_fence_landed_does_not_begin_the_job_again() {
+    Setup { hosts: 1, late_hosts: 1, coordinators: 2, cold: true, ..Setup::default() }.play(|job| {
+        job.start_coordinator(0);
+        job.begin_decision(DecisionKind::Init, false);
+        let fence = job.intercept("the fence", |it| matches!(it, Request::Append { item: Item::Checkpoint(_), .. }));
+        job.start_coordinator(1);
+        job.run_for(secs(1));
+        let pause = job.pause_coordinator(0);
+        job.release(fence);
+        job.run_until("the job is created", |job| job.ledger().job.is_some());
+        let created = job.back_up_ledger();
+        job.start_host(0);
+        job.run_steps(10);
+        job.kill_coordinator(1);
+        job.kill_host(0);
+        job.restore_ledger(created);
+        job.end(pause);
+        job.start_host(1);
+        job.run_for(secs(30));
+        assert!(job.waiting_for().contains(WAIT));
+    });
 }

@@ -9,12 +9,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::chunks::{self, CHUNK_BYTES, Reference};
 use super::endpoints::{Endpoints, Pace};
+use super::uptime::Uptime;
 use super::{Appended, EtcdArgs, Page};
 use crate::{Error, Result};
 
@@ -29,6 +31,7 @@ pub struct Etcd {
     prefix: String,
     keep_history: bool,
     pulses: AtomicU64,
+    uptime: Uptime,
 }
 
 impl Etcd {
@@ -38,6 +41,7 @@ impl Etcd {
             prefix: args.prefix().to_owned(),
             keep_history: args.etcd_keep_history,
             pulses: AtomicU64::new(0),
+            uptime: Uptime::default(),
         })
     }
 
@@ -181,6 +185,10 @@ impl Etcd {
         ]);
         let response = self.run(Pace::Write, txn).await?;
         self.forget_history(&response).await
+    }
+
+    pub async fn uptime(&self) -> Result<Duration> {
+        self.uptime.read(&self.endpoints).await
     }
 
     pub async fn pulse(self: &Arc<Self>) -> Result<()> {

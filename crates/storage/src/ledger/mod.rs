@@ -5,9 +5,11 @@ mod chunks;
 mod embedded;
 pub(crate) mod endpoints;
 mod etcd;
+mod uptime;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use args::EtcdArgs;
 pub use chunks::Reference as ChunkReference;
@@ -107,6 +109,15 @@ impl Ledger {
         match self.0.clone() {
             Backend::Embedded(file) => unblock(move || file.compact(before, kept)).await,
             Backend::Etcd(etcd) => etcd.compact(before, kept).await,
+        }
+    }
+
+    /// For at least how long etcd has run without being restored. It is counted from the first call, and begins again after
+    /// a restart or an election. For an embedded ledger it is zero.
+    pub async fn uptime(&self) -> Result<Duration> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(Duration::ZERO),
+            Backend::Etcd(etcd) => etcd.uptime().await,
         }
     }
 

@@ -175,7 +175,7 @@ pub fn check_some_record_readable(listing: &Listing) -> Result<(), Holdup> {
 /// A record from before the first host names nobody to ask, and is also what a backup from just after `instep init` has.
 /// So without a store it is believed only by a process that has been following the job, or while that command still runs.
 pub fn check_job_is_new(cx: &Context, commit: &CommitRecord) -> Result<(), Holdup> {
-    let is_being_created = cx.decisions.current().is_some_and(|decision| decision.id == commit.job.0);
+    let is_being_created = cx.decisions.current().is_some_and(|it| it.id == commit.job.0) && !cx.has_lost_track;
     if commit.store.is_some() || commit.has_had_hosts() || is_being_created || cx.has_seen_job_led || cx.config.embedded
     {
         return Ok(());
