@@ -26,6 +26,7 @@ The leader orders a snapshot from such workers if the members are gone, and from
 **Attempts that failed.** At first a spare applied nothing after its notice, so its reserve lacked a step that was committed before the wave (`so_has_that_of_a_spare_whose_notice_came_before_it_could_apply_the_step`).
 Writing that step's results beside the reserve failed, since the host lets go of them once no worker is to apply them.
 
-**Review.** An independent review made the spare go on replaying, and found two more losses. A spare that had missed the newest step saved nothing, so the whole job was lost with that step
-(`a_spare_that_can_not_get_the_newest_step_saves_the_one_before`). And [an older snapshot could displace the reserve](older-snapshot-displaces-the-reserve.md). Both are fixed. No reserve was saved of a spare that had drifted,
+**Review.** An independent review made the spare go on replaying, and found three more losses. A host that had not heard of the last commit record did not write that step beside its reserve
+(`the_reserve_has_a_step_whose_record_only_the_lost_hosts_had_heard_of`). A spare that had missed the newest step saved nothing, so the whole job was lost with that step
+(`a_spare_that_can_not_get_the_newest_step_saves_the_one_before`). And [an older snapshot could displace the reserve](older-snapshot-displaces-the-reserve.md). All three are fixed. No reserve was saved of a spare that had drifted,
 and a spare's worker left within 10 s of its notice although no step ran or no leader answered. A step whose results were only on the lost hosts is still lost.

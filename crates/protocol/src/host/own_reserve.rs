@@ -118,13 +118,14 @@ impl Host {
         self.own_reserve = OwnReserve::Saving(Box::new(manifest), proof);
     }
 
-    /// Writes the results of the logged steps after a reserve's, as far as they are in memory. Its worker may not have
+    /// Writes the results of the agreed steps after a reserve's, as far as they are in memory. This host may not have
     /// heard of a commit that others have had receipts for. Nobody waits for this: `instep recover` looks for every piece.
     fn save_log_after(&mut self, step: Step, reserve: u64) {
         let held: Vec<AttemptId> = self.supply.held(step).collect();
-        let commit = self.cx.record.commit.clone();
-        let logged = (step.0..commit.step.0).map_while(|before| commit.logged(Step(before + 1)));
-        for (later, part) in logged.take_while(|later| held.contains(&later.attempt)).zip(0..) {
+        let record = &self.cx.record;
+        let agreed = (step.0..record.agreed.0).map_while(|before| record.step(Step(before + 1)).cloned());
+        let in_memory = Vec::from_iter(agreed.take_while(|later| held.contains(&later.attempt)));
+        for (later, part) in in_memory.iter().zip(0..) {
             let pieces = later.shards().map(|it| (it.key, Source::Shard { round: it.buffer, shard: it.number }));
             let id = WriteId::Part { segment: reserve, part };
             self.cx.write(Write { id, pieces: pieces.collect(), to_disk: true, to_store: None }, later.bytes());

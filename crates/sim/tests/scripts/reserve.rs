@@ -423,3 +423,23 @@ fn a_spare_with_a_large_state_and_a_notice_keeps_every_step_although_the_leader_
         });
     }
 }
+
+/// The other witnesses are enough to commit a record, so the last host may know the step only as agreed.
+#[test]
+fn the_reserve_has_a_step_whose_record_only_the_lost_hosts_had_heard_of() {
+    Setup { timings: 8, steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(6);
+        job.run_for(ms(20));
+        let news = job.intercept("the record of a step", |request| {
+            let Request::ToHost { host: 0, message: ToHost::Entry(entry), .. } = request else { return false };
+            matches!(&entry.body, Body::Commit(update) if !update.segments.is_empty())
+        });
+        job.run_until_committed(job.ledger().commit.step.0);
+        (1..6).for_each(|host| job.lose_disk(host));
+        job.kill_coordinator(0);
+        job.discard(news);
+        job.start_coordinator(0);
+        job.run_for(secs(10));
+        expect_recovery(job, 0);
+    });
+}
