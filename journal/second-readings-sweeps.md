@@ -19,6 +19,8 @@ The rule is that of [second-readings.md](second-readings.md). **Three changes ha
 | `eb188cd`, an export keeps its snapshot | Yes. It contradicted the bound on the log. | Yes. It holds the snapshot for over the same 180 steps, and also demands that the log and the hold end. |
 | `bf3ad7e`, a reserve that lacks a step | Yes. It met its case by luck. | Stricter. The faults and the assertion are the same. |
 | `3d76fa6`, a worker dies while its snapshot is written | Yes. It took a time for an event. | Yes. The faults and the assertions are the same. |
+| `c9f90f3`, a fleet's initial state is kept | Yes. It demanded bug 513. | Stricter. The result is the same, and a run without `--mended 0` must now fail first. |
+| `98e401b`, a spare applies a step after its hash is saved | Yes. It fixed an order of two events that nothing promises. | It allows the spare 50 ms more, before the fault. The limit of 300 ms is the same, and the script fails if a learner is offered a step unchecked. |
 
 ## Commits with another subject
 | commit | change | verdict |
@@ -27,7 +29,8 @@ The rule is that of [second-readings.md](second-readings.md). **Three changes ha
 | `9ec18dd` | `verdicts.py --allow-removals` | **Looser, for grey alone,** whose run removed 112 workers. docs/drill.md counts a host under `cut_control` as healthy. The script is new and is no part of the tests, the drill's own verdict is unchanged, and docs/performance.md gives the count. |
 | `91a4eb2` | A lone veteran reloads in place of getting an error | No assertion has changed. But it ends a needless wait at the price of a change that is dropped in silence, which is now a known issue. |
 | `02cc78e` | The simulated loop waits until a result is hashed | It follows the worker's shell. The loop borrows, changes and flushes as before. |
-| `e904105`, `f9ff3f2`, `113a1eb` | The simulator, the model and a planted bug follow a new field or name | No check has changed. |
-| `62ee642`, `00ec20b`, `ff01d33`, `f868db7` | Tests get a helper, an argument or further cases | The old cases keep their sizes, limits and assertions. |
+| `e904105`, `f9ff3f2`, `113a1eb`, `84935cd`, `aa300ef` | The simulator, the model and a planted bug follow a new field or name | No check has changed. |
+| `62ee642`, `00ec20b`, `ff01d33`, `f868db7`, `611e7cf`, `6c64f9f` | Tests get a helper, an argument or further cases | The old cases keep their sizes, limits and assertions. |
 
 All other commits only add tests, or remove the mark of an expected failure.
+The tightening of the judge (`544e45a`) is this review's own, and has had no second reader.
