@@ -161,7 +161,7 @@ SCRIPTED = [
     ),
     scripted(
         "unchecked-replay-reloaded",
-        [Edit(VERDICTS, "let is_unchecked = worker.checks", "let is_unchecked = false && worker.checks")],
+        [Edit(VERDICTS, "let is_unchecked = worker.sent", "let is_unchecked = false && worker.sent")],
         "a_learner_keeps_its_replay_when_the_unsaved_steps_after_it_are_given_up",
     ),
     scripted(
@@ -215,7 +215,7 @@ SCRIPTED = [
     ),
     scripted(
         "no-hash-without-members",
-        [Edit("protocol/src/host/state_checks.rs", "(!has_veterans || is_awaited ||", "(is_awaited ||")],
+        [Edit("protocol/src/host/state_checks.rs", "!has_veterans || is_awaited ||", "is_awaited ||")],
         "a_learner_hashes_at_once_when_no_member_has_the_state",
     ),
     scripted(
