@@ -25,7 +25,6 @@ def test_a_restart_does_not_hide_the_error_for_a_gan_that_does_not_freeze(cluste
     assert not cluster.events("ended")
 
 
-@pytest.mark.xfail(reason="a member that has taken too few steps to see the mistake passes for a sound one")
 def test_nor_does_a_member_that_has_joined_later(cluster):
     cluster.coordinator(store=cluster.store(), patience=600)
     hosts = [cluster.host(gan_that_freezes_only_its_generator, 1, {"until": 4, "waits_after": 1})]
@@ -36,6 +35,7 @@ def test_nor_does_a_member_that_has_joined_later(cluster):
     cluster.operate("resize", "--min-workers", 1)
     cluster.flag("go")
     assert [host.wait() for host in hosts] == [3, 3]
+    assert cluster.status()["committed"] == 3
 
 
 def loop_that_loses_gradients(how):

@@ -1,6 +1,6 @@
 # A restart hides the error for a GAN that doesn't freeze
 
-**Status:** partly fixed. A member that has joined later still goes on.
+**Status:** partly fixed. The last sentence says what is left.
 
 **How it showed.** An independent review ran [scenario 509](509-gan-that-freezes-its-generator.md) with the default of three restarts, where the scenario has none.
 The loop got its `UsageError` in step 4. The worker was restarted, and committed three more wrong steps before each further error, twelve in all. A job
@@ -21,6 +21,6 @@ after `commit`, and for a loop that accumulates gradients over its turns. The ad
 **Review.** An independent review ran the GAN on two hosts of two workers, with a store and without. Both hosts exited with 3, also when they were started again, and the mended program
 went on with `--mended`. A GAN that freezes both halves was not refused. By reading, a loop that catches an exception after `backward` and goes on, in two steps in a row, now also ends its host's run for good.
 
-**Open.** A member that has taken too few steps to see the mistake counts as sound, as if the other had had a fault of its own. It commits further wrong steps, and if the job ends within those, it exits with 0
-while the other host exits with 3. A fix must record these errors apart from a changed state, for all later steps, and before the failing member is removed. That has not been tried.
-`test_nor_does_a_member_that_has_joined_later` is expected to fail.
+It also found that a member which had joined later, and had taken too few steps to see the mistake, passed for a sound one. It committed further wrong steps, and finished with 0.
+No fault of one machine causes this error, so it now has a ledger entry of its own, after which every member gets the error. `test_nor_does_a_member_that_has_joined_later` fails without that.
+By reading, if the first worker to see the mistake stays in its `with` block until it is removed as late, or its host is lost just then, the others still go on until they see it themselves.

@@ -88,6 +88,12 @@ def changed_state(message: str) -> UsageError:
     return UsageError(message)
 
 
+def wrong_program(message: str) -> UsageError:
+    """Like `changed_state`, for a mistake that later members make too and have yet to see. It stops them all."""
+    _native.note_wrong_program()
+    return changed_state(message)
+
+
 def whole_number(name: str, value: Any, least: int = 0) -> int:
     """Checks an argument that counts something."""
     try:

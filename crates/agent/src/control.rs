@@ -208,7 +208,7 @@ impl Control {
     fn forget(&mut self, serial: Serial) {
         if let Some(local) = self.locals.remove(&serial) {
             if local.status.has_changed_state() {
-                self.machine.handle_changed_state(serial);
+                self.machine.handle_changed_state(serial, local.status.is_program_wrong());
             }
             self.unproven.remove(&serial);
             self.machine.handle_gone(serial);

@@ -366,6 +366,8 @@ pub struct Roster {
     pub closed_by: Option<AttemptId>,
     /// A worker that took part in this attempt has dropped out, with an error for changing the state after it.
     pub changed_state_after: Option<AttemptId>,
+    /// The same, if the error was for a mistake that every member makes.
+    pub wrong_program_after: Option<AttemptId>,
     /// Set while [`Record::has_changed_state`] holds.
     pub exempt: Option<Exempt>,
 }

@@ -84,6 +84,8 @@ pub enum Body {
     Reserve(Reserve),
     /// A loop has changed the state after the newest step, or a worker has failed before the first. See [`Record::has_changed_state`].
     StateChanged,
+    /// The same for a mistake that every member makes. See [`Record::is_program_wrong`].
+    ProgramWrong,
     /// See [`Record::failed_replay`].
     FailedReplay(HostId, ReplayLimit),
 }
@@ -211,6 +213,8 @@ pub struct Record {
     pub deserted: bool,
     /// The last agreed attempt after which a loop was found to have changed the state.
     pub changed_after: Option<AttemptId>,
+    /// The last one after which that was a mistake that every member makes.
+    pub wrong_after: Option<AttemptId>,
 
     /// The most that `--accept-data-loss` may give up. It holds until such a command is carried out or another step is
     /// agreed. One that found nothing lost is usually of a running job, and outlasts steps.
@@ -248,6 +252,11 @@ impl Record {
     /// Whether a loop has changed the state after the newest step, so that a worker which loads it would miss the change.
     pub fn has_changed_state(&self) -> bool {
         [self.changed_after, self.commit.changed_after].contains(&Some(self.last_agreed))
+    }
+
+    /// Whether that is a mistake which every member makes, so that not even one that has taken the newest step may go on.
+    pub fn is_program_wrong(&self) -> bool {
+        self.wrong_after == Some(self.last_agreed)
     }
 
     /// Whether a worker has failed before step 1, so that a later one may bring a mended initial state. That is recorded
@@ -386,6 +395,9 @@ impl Record {
             Body::LaterPieces(pieces) => self.later_pieces.clone_from(pieces),
             Body::Closed => self.closed = true,
             Body::StateChanged => self.changed_after = Some(self.last_agreed),
+            Body::ProgramWrong => {
+                (self.changed_after, self.wrong_after) = (Some(self.last_agreed), Some(self.last_agreed))
+            }
             Body::Deserted => self.deserted = true,
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
@@ -495,7 +507,7 @@ impl Body {
             Self::Agree { proposal, .. } | Self::Retry { proposal, .. } => proposal.as_ref(),
             Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
-            Self::Closed | Self::Deserted | Self::StateChanged => None,
+            Self::Closed | Self::Deserted | Self::StateChanged | Self::ProgramWrong => None,
         }
     }
 }

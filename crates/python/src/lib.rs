@@ -21,6 +21,11 @@ fn note_changed_state() {
 }
 
 #[pyfunction]
+fn note_wrong_program() {
+    instep_worker::status::note_wrong_program();
+}
+
+#[pyfunction]
 fn note_loop_left() {
     instep_worker::status::note_loop_left();
 }
@@ -29,6 +34,7 @@ fn note_loop_left() {
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
+    module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
     module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
     module.add_class::<job::Job>()?;
     module.add_class::<step::Submitter>()?;

@@ -309,6 +309,7 @@ fn describe(item: &Item, state: &Record) -> String {
         Body::Reserve(reserve) => format!("a reserve of step {}", reserve.snapshot.step),
         Body::Forecast(forecast) => format!("{forecast:?}"),
         Body::FailedReplay(_, limit) => format!("a replay fails after step {}", limit.step),
+        Body::ProgramWrong => "the program has a mistake".into(),
         Body::StateChanged => "a loop has changed the state".into(),
         Body::ReplayLimit(limit) => format!("replays end after {:?}", limit.map(|limit| limit.step)),
     };

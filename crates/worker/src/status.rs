@@ -43,6 +43,7 @@ struct Fields {
     activity: AtomicU64,
     timeout_seconds: AtomicU64,
     has_changed_state: AtomicU64,
+    is_program_wrong: AtomicU64,
     has_left: AtomicU64,
     /// One more than the exit code, or zero if there is none.
     exit_code: AtomicU64,
@@ -102,6 +103,11 @@ impl StatusPage {
         self.fields().has_changed_state.load(SeqCst) != 0
     }
 
+    /// The same for [`note_wrong_program`].
+    pub fn is_program_wrong(&self) -> bool {
+        self.fields().is_program_wrong.load(SeqCst) != 0
+    }
+
     /// For a process that has ended: whether its exit code was 0. If it had no time to record one, as after a signal
     /// or `_exit`, whether it had left the job cleanly.
     pub fn has_ended_well(&self) -> bool {
@@ -120,6 +126,7 @@ impl StatusPage {
             LoopPhase::Computing(step) => {
                 fields.step.store(step.0, SeqCst);
                 fields.has_changed_state.store(0, SeqCst);
+                fields.is_program_wrong.store(0, SeqCst);
                 fields.phase.store(COMPUTING, SeqCst);
             }
             LoopPhase::AfterStep(step) => {
@@ -146,6 +153,12 @@ impl StatusPage {
 /// restarted: a new one would load the state without the change, and train on as if the program had never made it.
 pub fn note_changed_state() {
     with_latest(|page| page.fields().has_changed_state.store(1, SeqCst));
+}
+
+/// To be called beside [`note_changed_state`] for a mistake that no fault of one machine can cause, and that the other
+/// members have made too if they have not seen it yet. If the process then fails, they don't go on either.
+pub fn note_wrong_program() {
+    with_latest(|page| page.fields().is_program_wrong.store(1, SeqCst));
 }
 
 /// To be called when the program breaks out of its loop, so that long work after that is not taken for a hang.

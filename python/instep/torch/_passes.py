@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import torch
 
-from .._errors import UsageError, changed_state
+from .._errors import UsageError, wrong_program
 
 _MOST_PATTERNS = 16
 """A loop that freezes layers at random has a new pattern in every step."""
@@ -84,7 +84,7 @@ class Passes:
             pattern.kinds[parameter].update(passes[number] for number in numbers)
             kinds = pattern.kinds[parameter].union(*(each.kinds[parameter] for each in recurring))
             if others := [wide.reached - own.reached for wide in kinds for own in kinds if wide.leaks_into(own)]:
-                raise changed_state(
+                raise wrong_program(
                     f"optimizer {self._owners[parameter]} has a loss of its own, and the backward() for optimizer "
                     f"{min(others[0])} has also added to its gradients\n{_HINT}"
                 )

@@ -11,6 +11,7 @@
 //! | is alive or paused, but no member | the others are kept out of the membership, and wait for it |
 //! | exists nowhere | every worker gets the error, also those that come later |
 //!
+//! Some mistakes, such as a GAN's, show only after several steps of one process. Having taken the last step then exempts nobody.
 //! A worker's failure before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
 
 use std::collections::BTreeSet;
@@ -31,15 +32,18 @@ const LONGEST_PAUSE: Duration = ms(35_000);
 pub struct ChangedState {
     /// The agreed attempt after which a host has last reported a change.
     reported: Option<AttemptId>,
+    /// The same for a mistake that every member makes.
+    reported_wrong: Option<AttemptId>,
     /// The workers that are alive and have been sent the error.
     told: BTreeSet<WorkerId>,
 }
 
 impl ChangedState {
     /// A worker that took part in attempt `after` has dropped out with an error for changing the state since.
-    pub fn handle_report(&mut self, cx: &Context, after: AttemptId) {
+    pub fn handle_report(&mut self, cx: &Context, after: AttemptId, is_program_wrong: bool) {
         if after == cx.record.last_agreed && cx.record.commit.snapshot.is_some() {
             self.reported = Some(after);
+            self.reported_wrong = is_program_wrong.then_some(after).or(self.reported_wrong);
         }
     }
 
@@ -57,6 +61,9 @@ impl ChangedState {
     /// Sends the error to whoever is due it. Returns the entry that records a change, or that removes the members which
     /// may not take the next step.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
+        if self.reported_wrong == Some(cx.record.last_agreed) && !cx.record.is_program_wrong() {
+            return Some(Body::ProgramWrong);
+        }
         if self.reported == Some(cx.record.last_agreed) && !cx.record.has_changed_state() {
             return Some(Body::StateChanged);
         }
@@ -113,6 +120,9 @@ pub fn is_blocking(cx: &Context) -> bool {
 pub fn cause(cx: &Context) -> String {
     match cx.record.agreed {
         Step(0) => "a worker has failed before step 1".into(),
+        step if cx.record.is_program_wrong() => {
+            format!("a worker has found a mistake in the program after step {step}")
+        }
         step => format!("a loop has changed the state after step {step}"),
     }
 }
@@ -125,7 +135,5 @@ pub fn describe(cx: &Context) -> String {
                 program's own state differs, start it with `instep run --mended 0`, or create a new job"
             .into();
     }
-    format!(
-        "a mended program, since a loop has changed the state after step {step}. Start it with `instep run --mended {step}`"
-    )
+    format!("a mended program, since {}. Start it with `instep run --mended {step}`", cause(cx))
 }

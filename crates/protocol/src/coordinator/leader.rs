@@ -140,9 +140,10 @@ impl Leader {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 self.replays.handle_roster(host, &roster);
                 let changed_after = roster.changed_state_after;
+                let is_program_wrong = roster.wrong_program_after == changed_after;
                 peer.take_roster(cx.now, *roster);
                 if let Some(attempt) = changed_after {
-                    self.changed_state.handle_report(cx, attempt);
+                    self.changed_state.handle_report(cx, attempt, is_program_wrong);
                 }
             }
             ToLeader::StoreFull => cx.room.handle_refused(cx.now),
@@ -574,7 +575,7 @@ impl Leader {
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.record.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.record.agreed)),
             Body::Closed => {}
-            Body::StateChanged => cx.note(format!("warning: {}", changed_state::cause(cx))),
+            Body::StateChanged | Body::ProgramWrong => cx.note(format!("warning: {}", changed_state::cause(cx))),
             Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.record.agreed)),
             Body::ReplayLimit(Some(limit)) => {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))

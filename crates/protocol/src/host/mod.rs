@@ -93,6 +93,8 @@ pub struct Host {
     changed_state_at: Option<Time>,
     /// The last agreed attempt at that time, if the worker had taken part in it; or that of step 0, if a worker has failed there.
     changed_state_after: Option<AttemptId>,
+    /// The same, if the error was for a mistake that every member makes.
+    wrong_program_after: Option<AttemptId>,
     /// The operator has said that this host's program no longer changes the state after this step.
     mended_after: Option<Step>,
     first_try: workers::first_try::FirstTry,
@@ -148,6 +150,7 @@ impl Host {
             first_slot: None,
             changed_state_at: None,
             changed_state_after: None,
+            wrong_program_after: None,
             mended_after: None,
             first_try: Default::default(),
             leaving: false,

@@ -73,6 +73,7 @@ pub fn resume(
         replay_limit: ledger.replay_limit,
         failed_replay: ledger.failed_replay,
         changed_after: changed_after.filter(|_| commit.snapshot.is_some()),
+        wrong_after: ledger.wrong_after.max(state.wrong_after),
         later_pieces: ledger.later_pieces.clone(),
         pending: steps.into(),
         commit,

@@ -29,13 +29,15 @@ impl Host {
     }
 
     /// A worker is dropping out with an error that says that its loop changed the state. A spare has not run that part
-    /// of the loop, and would train on without the change, so none is offered for a while.
-    pub fn handle_changed_state(&mut self, serial: Serial) {
+    /// of the loop, and would train on without the change, so none is offered for a while. `is_program_wrong`: the
+    /// other members may not go on either.
+    pub fn handle_changed_state(&mut self, serial: Serial, is_program_wrong: bool) {
         let (record, worker) = (&self.cx.record, WorkerId { host: self.cx.id(), serial });
         let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
         self.changed_state_at = Some(self.cx.now);
         if is_veteran || self.workers.get(&serial).is_some_and(|it| it.computed == Some(record.last_agreed)) {
             self.changed_state_after = Some(record.last_agreed);
+            self.wrong_program_after = is_program_wrong.then_some(record.last_agreed).or(self.wrong_program_after);
         }
     }
 
@@ -56,7 +58,7 @@ impl Host {
             return Some(Exempt { after, workers: self.workers.keys().copied().filter(|_| is_exempt).collect() });
         }
         let is_exempt = |worker: &Worker| {
-            let has_own_result = worker.has_taken_part_in(after);
+            let has_own_result = worker.has_taken_part_in(after) && !record.is_program_wrong();
             (has_own_result && worker.rest != Some(Rest::Left)) || self.mended_after == Some(record.agreed)
         };
         let workers = self.workers.iter().filter(|(_, worker)| is_exempt(worker));
@@ -120,6 +122,7 @@ impl Host {
             finished_by: self.finished_by,
             closed_by: self.closed_by,
             changed_state_after: self.changed_state_after,
+            wrong_program_after: self.wrong_program_after,
             exempt: self.exempt(),
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
