@@ -1,5 +1,6 @@
 """An average of the weights that the state leaves out is refused. Copies of the weights are not."""
 
+import collections
 import copy
 import gc
 import types
@@ -77,9 +78,7 @@ def train(keep, where, *, is_saved=False):
 
 
 @pytest.mark.parametrize("where", ["before", "on_apply", "after"])
-@pytest.mark.parametrize(
-    "keep", [stock, replacing, pytest.param(late, marks=pytest.mark.xfail(reason="it is made after the search"))]
-)
+@pytest.mark.parametrize("keep", [stock, replacing, late])
 def test_an_average_outside_the_state_is_refused(keep, where):
     with pytest.raises(instep.UsageError, match="an average of weight that is not in the state"):
         train(keep, where)
@@ -94,6 +93,75 @@ def test_an_average_in_the_state_is_not_refused_in_whatever_form_it_is_saved(kee
 @pytest.mark.parametrize("keep", [copying, one_step_behind])
 def test_a_copy_is_not_refused(keep, where):
     train(keep, where)
+
+
+def run(model, optimizer, before, steps=STEPS, **options):
+    """Every step has the same samples."""
+    gc.collect()
+    samples = torch.randn(4, 6)
+    with instep.torch.join(model, optimizer, batch=1, **options) as job:
+        for step in job.steps(steps):
+            before(step.number)
+            model(samples).square().mean().backward()
+            step.advance()
+
+
+def linear():
+    torch.manual_seed(0)
+    return nn.Linear(6, 6)
+
+
+def test_a_teacher_that_is_copied_from_a_saved_average_is_not_refused():
+    model, teacher = linear(), linear()
+    average = swa_utils.AveragedModel(model, multi_avg_fn=swa_utils.get_ema_multi_avg_fn(0.9))
+    run(
+        model,
+        torch.optim.AdamW(model.parameters()),
+        lambda _: teacher.load_state_dict(average.module.state_dict()),
+        extra_state={"average": average},
+        on_apply=lambda _: average.update_parameters(model),
+    )
+
+
+def test_an_old_copy_of_weights_that_move_in_a_straight_line_is_not_refused():
+    model, stale = linear(), linear()
+    history = collections.deque(maxlen=3)
+
+    def before(_):
+        history.append(copy.deepcopy(model.state_dict()))
+        stale.load_state_dict(history[0])
+
+    run(model, torch.optim.SGD(model.parameters(), 0.001), before)
+
+
+def test_a_weight_under_spectral_norm_is_not_refused():
+    model = nn.utils.spectral_norm(linear())
+    model.weight_orig.data *= 0.3
+    model.eval()(torch.ones(6))
+    run(model.train(), torch.optim.AdamW(model.parameters(), 1e-6), lambda _: None)
+
+
+def test_a_copy_in_an_8_bit_type_is_not_refused():
+    model = linear()
+    quantized = model.weight.detach().to(torch.float8_e4m3fn)
+    run(model, torch.optim.AdamW(model.parameters()), lambda _: quantized)
+
+
+def test_another_large_part_of_the_state_does_not_hide_an_average():
+    model = linear()
+    _, update = stock(model)
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), extra_state={"head": nn.Linear(9, 9)})
+
+
+@pytest.mark.parametrize(
+    "steps", [24, pytest.param(12, marks=pytest.mark.xfail(reason="the job ends before the next search"))]
+)
+def test_an_average_that_is_made_in_a_later_step_is_refused(steps):
+    model = linear()
+    _, update = late(model)
+    with pytest.raises(instep.UsageError, match="an average of weight"):
+        run(model, torch.optim.AdamW(model.parameters()), lambda number: number >= 5 and update(), steps)
 
 
 def train_with_a_stock_average():

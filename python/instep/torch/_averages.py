@@ -7,8 +7,9 @@ A copy moves all the way, and anything else moves in another direction. A few el
 import gc
 import weakref
 from collections import Counter
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -22,12 +23,30 @@ _PLAIN_TENSORS = torch.Tensor, torch.nn.Parameter
 _SAMPLED_ELEMENTS = 64
 _FEWEST_ELEMENTS = 8
 """Shorter vectors may be parallel by chance."""
-_LEAST_COSINE = 0.9999
+_LARGEST_SINE = 0.014
+_SMALLEST_SINE = 1e-6
+"""Anything less is rounding."""
+_MARGIN = 10
+"""A move must point this many times more exactly at the weights than in any direction that has another explanation."""
 _COPY_ERROR = 0.1
 """A tensor that ends this near the weights, as a share of its move, is a copy, perhaps in a coarser type."""
 _MOVES_NEEDED = 2
 _MOST_SEARCHES = 4
 """Each reads the list of all the process's objects. One is needed after each step that has replaced the average."""
+_EARLY_SEARCHES = 2, 16, 128
+_SEARCH_PERIOD = 1024
+"""An average may be made at any step. Every worker searches after the same steps, so that their pauses coincide."""
+
+
+class _Watched(NamedTuple):
+    """A tensor that may be an average."""
+
+    tensor: weakref.ref[torch.Tensor]
+    sample: torch.Tensor
+    moves: int = 0
+    """How often it, or a tensor that it has replaced, has moved as an average does."""
+    in_state: Sequence[torch.Tensor] = ()
+    """Samples of the state's tensors of its shape, at its last such move."""
 
 
 class Averages:
@@ -37,49 +56,65 @@ class Averages:
         usable = {
             name: parameter
             for name, parameter in training.parameters.items()
-            if parameter.requires_grad and parameter.numel() >= _FEWEST_ELEMENTS
+            if parameter.requires_grad and parameter.numel() >= _FEWEST_ELEMENTS and _is_like(parameter, parameter)
         }
         self._name = min(usable, key=lambda name: (shapes[usable[name].shape], -usable[name].dim()), default=None)
         self._searches = 0
-        self._watched: list[tuple[weakref.ref[torch.Tensor], torch.Tensor]] = []
-        """Each tensor that may be an average, with its sample at the last look."""
-        self._weights = torch.empty(0)
-        self._moves = 0
+        self._watched: list[_Watched] = []
+        self._weights: list[torch.Tensor] = []
+        """Samples of the parameter at the last three looks."""
 
     def begin_loop(self) -> None:
         if self._name is not None:
-            self._weights = _sample(self._training.parameters[self._name])
+            self._weights = [_sample(self._training.parameters[self._name])] * 3
             if not self._searches:
-                self._watched = [(weakref.ref(each), _sample(each)) for each in self._search(self._name)]
+                self._watched = [_Watched(weakref.ref(each), _sample(each)) for each in self._search(self._name)]
 
-    def check(self) -> None:
+    def check(self, step: int) -> None:
         """Called after each step. Raises `UsageError` once a tensor outside the state has moved as an average does."""
-        if self._name is None or not self._watched:
+        is_due = step in _EARLY_SEARCHES or step % _SEARCH_PERIOD == 0
+        if self._name is None or not (self._watched or is_due):
             return
-        # The loop may update its average before `advance`, or after it.
-        targets = self._weights, _sample(self._training.parameters[self._name])
-        self._weights = targets[1]
-        alive = [(tensor, sample) for ref, sample in self._watched if (tensor := ref()) is not None]
-        replaced = [sample for ref, sample in self._watched if ref() is None]
-        earlier = {id(tensor): [sample] for tensor, sample in alive}
-        may_search = replaced and self._searches < _MOST_SEARCHES
-        self._watched = []
-        for tensor in self._search(self._name) if may_search else [tensor for tensor, _ in alive]:
-            if not _is_like(tensor, self._training.parameters[self._name]):
-                continue
-            sample = _sample(tensor)
-            if any(_moves_towards(old, sample, targets) for old in earlier.get(id(tensor), replaced)):
-                if self._is_saved(tensor):
-                    continue
-                self._moves += 1
-            self._watched.append((weakref.ref(tensor), sample))
-        if self._moves >= _MOVES_NEEDED:
+        parameter = self._training.parameters[self._name]
+        self._weights = [*self._weights[1:], _sample(parameter)]
+        alive = [(tensor, each) for each in self._watched if (tensor := each.tensor()) is not None]
+        replaced = [each for each in self._watched if each.tensor() is None]
+        earlier = {id(tensor): [each] for tensor, each in alive}
+        if is_due:
+            self._searches = 0
+        may_search = (is_due or replaced) and self._searches < _MOST_SEARCHES
+        tensors = self._search(self._name) if may_search else [tensor for tensor, _ in alive]
+        followed = [
+            self._follow(each, earlier.get(id(each), replaced)) for each in tensors if _is_like(each, parameter)
+        ]
+        self._watched = [each for each in followed if each is not None]
+        if any(each.moves >= _MOVES_NEEDED for each in self._watched):
             raise changed_state(
                 f"the program keeps an average of {self._name} that is not in the state, so it would begin again on "
                 "every worker that joins or is restarted\n"
                 "hint: pass an object that has it in its state_dict in extra_state=, and update it in on_apply=. "
                 "That takes a new job, which may begin with this one's exported weights"
             )
+
+    def _follow(self, tensor: torch.Tensor, earlier: list[_Watched]) -> _Watched | None:
+        """`earlier` has the tensor at the last look, or those that it may have replaced. `None` means it is saved."""
+        now = _Watched(weakref.ref(tensor), _sample(tensor))
+        for old in earlier:
+            if torch.equal(old.sample, now.sample):
+                return old._replace(tensor=now.tensor)
+        for old in earlier:
+            if _moves_towards(old.sample, now.sample, self._weights):
+                arrays = dict(self._arrays_in_state())
+                in_state = [
+                    _sample(each).to(tensor.dtype).double() for each in arrays.values() if _is_like(each, tensor)
+                ]
+                # A copy of a saved average, such as a teacher, may be one step behind it.
+                if any(torch.equal(each, now.sample) for each in (*in_state, *old.in_state)):
+                    return None
+                if self._may_be_saved_in_another_form(tensor, arrays):
+                    return None
+                return now._replace(moves=old.moves + 1, in_state=in_state)
+        return now
 
     def _search(self, name: str) -> list[torch.Tensor]:
         """The process's tensors that are like the parameter, but for the memory of the model and of optimizers."""
@@ -100,14 +135,15 @@ class Averages:
         excluded = {each.data_ptr() for each in alike(trained)}
         return [each for each in alike(found) if each.data_ptr() not in excluded]
 
-    def _is_saved(self, tensor: torch.Tensor) -> bool:
-        """Whether the state has its values, or may have them in another form. A `state_dict` may return copies."""
+    def _may_be_saved_in_another_form(self, tensor: torch.Tensor, arrays: dict[str, torch.Tensor]) -> bool:
+        """Whether a part of `extra_state` may have the tensor's values in another shape or type."""
         shapes = {each.shape for each in self._training.model.state_dict().values() if isinstance(each, torch.Tensor)}
-        for name, leaf in self._arrays_in_state():
-            if _is_like(leaf, tensor) and torch.equal(_sample(leaf.to(tensor.dtype)), _sample(tensor)):
-                return True
+        values = _sample(tensor)[:2].tolist()
+        for name, leaf in arrays.items():
             if name.startswith("/extra/") and leaf.numel() >= tensor.numel():
-                if leaf.shape not in shapes or leaf.dtype != tensor.dtype:
+                if leaf.dtype != tensor.dtype or leaf.is_meta:
+                    return True
+                if leaf.shape not in shapes and all((leaf == value).any() for value in values):
                     return True
         return False
 
@@ -122,7 +158,9 @@ class Averages:
 
 def _is_like(tensor: torch.Tensor, other: torch.Tensor) -> bool:
     is_dense = tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
-    return is_dense and tensor.is_floating_point() and tensor.shape == other.shape and _has_memory(tensor)
+    # The 8-bit types are too coarse for an average, and lack most operations.
+    is_fine = tensor.is_floating_point() and tensor.itemsize > 1
+    return is_dense and is_fine and tensor.shape == other.shape and _has_memory(tensor)
 
 
 def _has_memory(tensor: torch.Tensor) -> bool:
@@ -139,10 +177,23 @@ def _sample(tensor: torch.Tensor) -> torch.Tensor:
     return tensor.detach().take(positions).cpu().double()
 
 
-def _moves_towards(old: torch.Tensor, new: torch.Tensor, targets: tuple[torch.Tensor, ...]) -> bool:
+def _moves_towards(old: torch.Tensor, new: torch.Tensor, weights: list[torch.Tensor]) -> bool:
     move = new - old
+    # The loop may update its average before `advance`, or after it.
+    targets = weights[-2:]
     # A copy that is one step behind moves part of the way towards the newer weights.
     if not move.any() or any((new - target).norm() <= _COPY_ERROR * move.norm() for target in targets):
         return False
+    # An older copy follows the weights' own path, which may be straight. A normalized weight may change in length.
+    others = [old, *(later - sooner for sooner, later in pairwise(weights))]
+    limit = min(_LARGEST_SINE, *(_sine(move, other) / _MARGIN for other in others))
     ways = [target - old for target in targets]
-    return any(move.norm() < way.norm() and move @ way > _LEAST_COSINE * move.norm() * way.norm() for way in ways)
+    return any(move.norm() < way.norm() and move @ way > 0 and _sine(move, way) < limit for way in ways)
+
+
+def _sine(move: torch.Tensor, direction: torch.Tensor) -> float:
+    """Of the angle between them."""
+    if not direction.any():
+        return 1.0
+    across = move - direction * (move @ direction) / (direction @ direction)
+    return max(float(across.norm() / move.norm()), _SMALLEST_SINE)

@@ -192,7 +192,7 @@ class Job:
                 raise changed_state(_TOO_LATE)
             self._training.buffers.carry_over()
             self._training.freezing.check_between_steps()
-            self._averages.check()
+            self._averages.check(step.number)
         elif step.refusal is None and self._gradients.has_any():
             # Once is a second try, as after an exception. A loop that accumulates over its turns does so in every step.
             if step.number <= self._last_dropped + 1:
