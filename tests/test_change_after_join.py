@@ -30,9 +30,7 @@ def test_a_change_between_join_and_the_first_step_is_an_error(cluster, change):
     assert not cluster.events("ended")
 
 
-@pytest.mark.parametrize(
-    "change", ["w", pytest.param("one element", marks=pytest.mark.xfail(reason="a later join compares only samples"))]
-)
+@pytest.mark.parametrize("change", ["w", "one element"])
 def test_such_a_change_is_an_error_in_a_resumed_job_too(cluster, change):
     cluster.finish(cluster.host(train, args={"change": None}, dir=cluster.dir / "job"))
     assert cluster.host(train, args={"change": change, "until": 4}, dir=cluster.dir / "job").wait() == 3

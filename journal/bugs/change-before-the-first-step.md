@@ -1,6 +1,6 @@
 # A change between `join` and the first step was undone
 
-**Status:** partly fixed. In a job that already has steps, a change to only a few elements of a large array is still undone, with no more than a line about a drift.
+**Status:** fixed.
 
 **How it showed.** Every worker loaded pretrained weights into the state after `join`, and before its loop. The job logged that
 their states had drifted, loaded the first state again, trained from that, and exited with 0.
@@ -9,10 +9,13 @@ their states had drifted, loaded the first state again, trained from that, and e
 change, and the difference from the snapshot's hash looked like a drift.
 
 **Fix.** As `join` returns, the worker notes the state's plain values and a checksum of each array (`_samples.py`). Its first loop
-compares them, and raises the error for a changed state. If the state is that of a later step than 0, the checksums cover only up to 128
-elements of each array, and the PyTorch adapter relies on its own samples.
+compares them, and raises the error for a changed state.
 
-**Test.** `tests/test_change_after_join.py`, which fails without the fix. The change to one element in a resumed job is expected to fail.
+**Test.** `tests/test_change_after_join.py`, which fails without the fix.
 
-**Cost.** A worker that loads the state of step 0 reads it twice more. By arithmetic, at 2 GB/s that is 16 s for 15.8 GB. Doing so in every
-join would close the rest, and would keep each replacement out for that long.
+**Cost.** Every worker reads the state twice more before its first step. Eight threads did 4 GB/s on a busy machine, so by arithmetic
+a replacement with 15.8 GB of state stays out for 8 s longer.
+
+**Review.** The first fix compared only 128 elements of each array in a resumed job, so a change to a few was still undone there. After an
+independent review every join takes whole checksums, on several threads. The review also ran loops that call `model.to`, `model.train`,
+`compile` or `tie_weights`, freeze a layer, seed again or make a warm-up pass after `join`. None was refused, and each ended like a plain loop.

@@ -9,7 +9,7 @@ from ._classes import Classes
 from ._context import ApplyContext
 from ._errors import StateMismatch, UnsupportedType, changed_state
 from ._origins import Origins
-from ._samples import samples
+from ._samples import summary
 from ._tensors import Array, Layout, adopt_layouts, is_torch_module
 
 
@@ -72,18 +72,12 @@ class Replica:
         return self._origins.kept_json
 
     def note_joined(self) -> None:
-        self._as_joined = self._summary()
-
-    def _summary(self) -> set[tuple[str, str]]:
-        """A program shows such a change in its first run, so later joins are spared reading the whole state twice."""
-        if self.applied and self.has_own_guard:
-            return set()
-        return set(samples(self.current(), is_complete=not self.applied))
+        self._as_joined = summary(self.current())
 
     def check_as_joined(self) -> None:
         """The hashes would take a change before the first step for a drift, and a new load would undo it."""
         before, self._as_joined = self._as_joined, None
-        if before is not None and (changed := before ^ self._summary()):
+        if before is not None and (changed := before ^ summary(self.current())):
             raise changed_state(
                 f'"{min(changed)[0]}" in the state was changed after join(), where the job would undo that\n'
                 "hint: load or initialize the state before join(), and change it later only in `apply`"

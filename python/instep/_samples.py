@@ -1,27 +1,40 @@
-"""A summary of a state: its plain values, and a checksum of each array or of a few of its elements."""
+"""A summary of a state: its plain values, and a checksum of each array."""
 
+import os
 import zlib
 from collections.abc import Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 
-from ._tensors import from_torch, is_torch
+from ._tensors import Array, from_torch, is_torch
 
-_SAMPLED_ELEMENTS = 64
+_PIECE_BYTES = 1 << 20
+_MOST_THREADS = 8
 
 
-def samples(value: Any, name: str = "", *, is_complete: bool) -> Iterator[tuple[str, str]]:
+def summary(state: Any) -> set[tuple[str, str]]:
     """Each entry's name and summary. A summary does not depend on where an array lies in memory."""
+    with ThreadPoolExecutor(min(_MOST_THREADS, len(os.sched_getaffinity(0)))) as pool:
+        return set(_entries(state, "", pool))
+
+
+def _entries(value: Any, name: str, pool: Executor) -> Iterator[tuple[str, str]]:
     if isinstance(value, dict | list | tuple):
         for key, item in value.items() if isinstance(value, dict) else enumerate(value):
-            yield from samples(item, f"{name}/{key}" if name else str(key), is_complete=is_complete)
+            yield from _entries(item, f"{name}/{key}" if name else str(key), pool)
     elif isinstance(value, np.ndarray) or is_torch(value):
         array = from_torch(value, name) if is_torch(value) else np.asarray(value)
-        # An odd stride, so that the samples of a matrix don't all fall in one column.
-        elements = array.ravel() if is_complete else array.flat[:: array.size // _SAMPLED_ELEMENTS | 1]
-        # A copy of a structured array may have other bytes in its padding.
-        summary = elements.tolist() if array.dtype.names else zlib.crc32(elements.view(np.uint8).data)
-        yield name, repr((array.shape, summary))
+        yield name, repr((array.shape, _checksums(array, pool)))
     else:
         yield name, repr(value)
+
+
+def _checksums(array: Array, pool: Executor) -> list[Any]:
+    if array.dtype.names:
+        # A copy of a structured array may have other bytes in its padding.
+        return [_checksums(array[field], pool) for field in array.dtype.names]
+    data = array.ravel().view(np.uint8)
+    pieces = [data[start : start + _PIECE_BYTES].data for start in range(0, len(data), _PIECE_BYTES)]
+    return list(pool.map(zlib.crc32, pieces) if len(pieces) > 1 else map(zlib.crc32, pieces))
