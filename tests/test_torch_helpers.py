@@ -3,9 +3,13 @@
 import argparse
 import copy
 import dataclasses
+import datetime
+import functools
 import io
 import itertools
+import logging
 import os
+import pathlib
 import time
 import types
 
@@ -146,6 +150,111 @@ def what_is_each_workers_own(optimizer):
     return rule
 
 
+class MetricLogger:
+    def __init__(self):
+        self.lines, self.total = [], torch.zeros(())
+
+
+def a_logger_that_the_loop_uses_too(optimizer):
+    optimizer.logger = MetricLogger()
+    return lambda _: optimizer.logger.lines.append(str(datetime.datetime.now())) or 1
+
+
+@dataclasses.dataclass
+class Config:
+    epochs: int = 2
+
+    @functools.cached_property
+    def steps(self):
+        return 10 * self.epochs
+
+
+class Settings:
+    __slots__ = ("values",)
+
+    def __init__(self, **values):
+        self.values = values
+
+    def __getattr__(self, name):
+        return self.values[name]
+
+
+def settings_that_raise_key_errors(optimizer):
+    optimizer.options = types.SimpleNamespace(settings=Settings(rate=0.9))
+    return lambda _: optimizer.options.settings.rate
+
+
+def a_cached_property_that_the_loop_reads_first(optimizer):
+    optimizer.config = Config()
+    return lambda _: optimizer.config.steps / 20
+
+
+def a_trainer_with_a_wrapped_model_and_generators(optimizer):
+    optimizer.runner = types.SimpleNamespace(model=nn.Sequential(optimizer.model), optimizers=[optimizer])
+    vars(optimizer.runner).update(batch=torch.ones(1), own=np.random.default_rng(), noise=np.random.default_rng(0))
+    optimizer.runner.checkpoint = optimizer.model.state_dict()
+    return lambda _: optimizer.runner.noise.random()
+
+
+def standard_values_that_a_step_works_out(optimizer):
+    optimizer.plan = None
+
+    def rule(parameter):
+        if optimizer.plan is None:
+            clamp = functools.partial(torch.clamp, min=0.5)
+            others = range(3), frozenset("ab"), b"ab", torch.finfo(parameter.dtype), logging.getLogger(__name__)
+            optimizer.directory = pathlib.Path("runs")
+            optimizer.plan = slice(1, None), clamp, *others
+        rows, clamp, numbers, letters, data, limits, logger = optimizer.plan
+        logger.debug("a step")
+        return clamp(parameter[rows].mean()) * numbers[-1] * len(letters) / (data[0] - 95) + limits.eps
+
+    return rule
+
+
+def attribute_of_a_class(_):
+    class Shared:
+        calls = 0
+
+        def __call__(self, _):
+            Shared.calls += 1
+            # A cache that no other worker could restore.
+            Shared.function = getattr(Shared, "function", lambda number: 1 / number)
+            return 1 + Shared.function(Shared.calls)
+
+    return Shared()
+
+
+calls_so_far, last_report = 0, 0.0
+
+
+def count_a_call():
+    global calls_so_far, last_report
+    calls_so_far += 1
+    if time.time() - last_report > 0.01:
+        last_report = time.time()
+    return calls_so_far
+
+
+def global_variable(_):
+    global calls_so_far
+    calls_so_far = 0
+    return lambda _: 1 + 1 / count_a_call()
+
+
+CALLS = {}
+
+
+def global_container(_):
+    CALLS["count"] = 0
+    return lambda _: CALLS.update(count=CALLS["count"] + 1) or 1 + 1 / CALLS["count"]
+
+
+def tensor_in_a_closure(_):
+    total = torch.zeros(())
+    return lambda parameter: 1 + total.add_(parameter.grad.norm()) / 10
+
+
 RULES = (
     helpers_by_parameter,
     late_helpers_that_share_an_object,
@@ -156,6 +265,13 @@ RULES = (
     arrays_by_module,
     trainer,
     what_is_each_workers_own,
+    a_logger_that_the_loop_uses_too,
+    a_cached_property_that_the_loop_reads_first,
+    a_trainer_with_a_wrapped_model_and_generators,
+    standard_values_that_a_step_works_out,
+    settings_that_raise_key_errors,
+    attribute_of_a_class,
+    global_variable,
 )
 
 
@@ -179,7 +295,7 @@ def plain_loop(rules, until):
 
 
 def train(until, killed_in=None):
-    model, optimizer = build(*RULES)
+    model, optimizer = build(*RULES, tensor_in_a_closure)
     # A large state keeps the log short beside it, so that no snapshot is taken and a kill leaves steps to replay.
     with instep.torch.join(model, optimizer, batch=1, extra_state={"ballast": nn.Linear(512, 512)}) as job:
         for step in job.steps(until):
@@ -188,9 +304,13 @@ def train(until, killed_in=None):
                 await_flag("never")
             optimizer.args.seen += 1
             optimizer.trainer.batch = torch.randn(2)
+            if step.number > 1:
+                optimizer.runner.checkpoint = None
+            optimizer.runner.batch = torch.tensor(optimizer.runner.own.random())
+            optimizer.logger.lines.append(optimizer.logger.total.add_(optimizer.config.steps).item())
             backward(model)
             step.commit()
-    log("ended", is_right=model.weight.tolist() == plain_loop(RULES, until))
+    log("ended", is_right=model.weight.tolist() == plain_loop([*RULES, tensor_in_a_closure], until))
 
 
 def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
@@ -203,7 +323,9 @@ def test_a_job_that_is_ended_and_killed_ends_like_a_plain_loop(cluster):
     assert [event.is_right for event in cluster.events("ended")] == [True] * 3
 
 
-@pytest.mark.parametrize("rule", RULES)
+@pytest.mark.parametrize(
+    "rule", [*RULES, pytest.param(global_container, marks=pytest.mark.xfail(reason="it may be the loop's statistics"))]
+)
 @pytest.mark.parametrize("saved_after", [0, 1])
 def test_a_worker_that_goes_back_forgets_what_later_steps_have_changed(rule, saved_after):
     model, optimizer = build(rule)
@@ -222,6 +344,17 @@ def test_a_worker_that_goes_back_forgets_what_later_steps_have_changed(rule, sav
     training.load_state_dict(saved)
     take_steps(3)
     assert model.weight.tolist() == plain_loop([rule], saved_after + 3)
+
+
+def test_a_worker_that_cannot_undo_a_write_does_not_go_on():
+    model, optimizer = build(tensor_in_a_closure)
+    options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])
+    training = Training(model, [optimizer], schedulers=[], extra_state={}, **options)
+    saved = copy.deepcopy(training.state_dict())
+    backward(model)
+    training._optimize()
+    with pytest.raises(instep.StateMismatch, match="of which there is no copy"):
+        training.load_state_dict(saved)
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 # 508: A hand-written optimizer was saved only in part
 
-**Status:** fixed.
+**Status:** partly fixed. The last paragraph says what is still not saved.
 
 **How it showed.** After a restart, generators in a list, of NumPy, or created by the first step began again, and so did a `deque`. Lists of
 float32 tensors came back in the parameter's bfloat16, so no worker could load the snapshot.
@@ -31,5 +31,18 @@ A step that stores what no worker could make again, such as a new lambda or modu
 tried and undone: a step that finds `None` often resets other state too. `tests/test_torch_helpers.py` and the cases `KeepingAnObject` and
 `MakingAnObjectLate` fail without this.
 
-It costs two more walks over those attributes in each step. An attribute that both the optimizer and the loop change is now an error. Global variables,
-attributes of classes, the insides of other libraries' objects, and arrays and objects that only a closure or a trainer holds are still not saved.
+It costs two more walks over those attributes in each step. An attribute that both the optimizer and the loop change is now an error.
+
+**Review.** A second independent review ran about 110 programs through an end, a kill and a late joiner. PyTorch's optimizers and schedulers, and those of
+`transformers`, held. These sound programs did not, and now do. `tests/test_torch_helpers.py` fails without that.
+- The optimizer held a logger that the loop used too, or that wrote dates. Classes whose names end in `Logger` or `Writer` are now left alone.
+- It held a trainer with a random generator, a compiled model or a list of optimizers. The trainer's batch and generator were taken for state.
+- A step kept a slice, a range, a path or a `partial`, or read a dataclass's cached property, after which the log could not be replayed.
+
+Numbers in classes and in global variables, and tensors and generators that a closure or a trainer holds, are now saved once a step changes them. A worker
+that must go back to before the first write to such a tensor raises `StateMismatch`, and is right after a restart. Still refused, with a hint, is a step that first
+makes a `datetime` or a compiled function. A configuration that holds 100,000 objects of the program's classes adds seconds to every step.
+
+**What is left.** Containers in classes and global variables, loggers, other libraries' objects, and objects and NumPy arrays that only a closure or a trainer holds are
+not saved. The case `global_container` is expected to fail. Watching every attribute of a class was tried and undone, since it takes lazily filled caches for state.
+Nothing tells a global container from the loop's own statistics. It remains to try saving one only if the loop has never changed it, which the workers would have to agree on in each step.

@@ -34,3 +34,7 @@ time begins again. A duration that a subclass adds to its `state_dict` after PyT
 optimizer that stops after a day, by its start, a deadline or a countdown, stopped at the first load, in silence. A
 duration in a group or in the optimizer's own `state_dict` ended the job with an error. A class that took `time.time` as
 an attribute during a step could never call it. A start in milliseconds later turned out to come back as a duration.
+
+A second review ran optimizers that write times to a file or a progress bar, or compile their step, and those held. A logger of the program's own that kept
+dates as strings stopped the job, and is now left alone ([508](508-optimizer-saved-in-part.md)). It made no attempt at times in arrays and strings. What is left to try
+there is to refuse such a step at once, by running the optimizer's first steps twice and comparing the states.

@@ -16,7 +16,7 @@ from torch.amp.grad_scaler import GradScaler
 from .._classes import copied
 from ._helpers import Helpers
 from ._optimizers import inner_optimizers, parameters_of
-from ._values import Unsavable, Values, _refilled, is_own_generator, load_generator, save_generator
+from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generator, load_generator, save_generator
 
 _PYTORCHS_OWN = ("defaults", "param_groups", "_optimizer_", "_opt_called", "_zero_grad_profile_name")
 _NOT_SEARCHED = torch.optim.Optimizer | torch.nn.Module | torch.Tensor | type | types.ModuleType | logging.Logger
@@ -34,7 +34,11 @@ class Attributes:
         self.helpers = Helpers(optimizer, model, [*parts, *self._parts.values()], _PYTORCHS_OWN)
         saved = self._parts.keys() | self._read(Values(parameters_of(optimizer))).keys()
         others = {name: value for name, value in self._candidates() if name not in saved}
-        self._generators = {path: value for path, value in contents("", others) if is_own_generator(value)}
+        found = list(contents("", others))
+        loops = tuple(f"{path}/" for path, value in found if self.helpers.is_the_loops(value))
+        self._generators = {
+            path: value for path, value in found if is_own_generator(value) and not path.startswith(loops)
+        }
 
     def state_dict(self) -> dict[str, Any]:
         values = Values(parameters_of(self._optimizer))
@@ -83,7 +87,7 @@ def contents(path: str, value: object, depth: int = _SEARCH_DEPTH) -> Iterator[t
     yield path, value
     if depth == 0 or isinstance(value, _NOT_SEARCHED):
         return
-    items: Any = value if isinstance(value, dict) else getattr(value, "__dict__", {})
+    items: Any = value if isinstance(value, dict) else instance_dict(value)
     if isinstance(value, list | tuple):
         items = dict(enumerate(value))
     for position, (key, item) in enumerate(items.items()):

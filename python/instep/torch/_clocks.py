@@ -23,6 +23,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
 from .._classes import copied
+from ._values import instance_dict
 
 _PLACEHOLDER = "instep: a time "
 _NO_TIME = 0.001
@@ -137,7 +138,12 @@ _BY_ORIGINAL = {id(clock.original): clock for clock in _CLOCKS.values()}
 
 def has_clock(holder: object) -> bool:
     """Whether one of its attributes is a clock, as after `from time import perf_counter`."""
-    return any(id(value) in _BY_ORIGINAL for value in getattr(holder, "__dict__", {}).copy().values())
+    return any(id(value) in _BY_ORIGINAL for value in instance_dict(holder).copy().values())
+
+
+def is_time(value: object) -> bool:
+    """Whether a step has computed it from a clock."""
+    return isinstance(value, _Measured)
 
 
 def unwrapped(value: Any) -> Any:
@@ -155,7 +161,7 @@ def marking_clocks(objects: Iterable[object]) -> Iterator[None]:
     places = [
         (vars(holder), name, _BY_ORIGINAL[id(value)])
         for holder in holders.values()
-        for name, value in getattr(holder, "__dict__", {}).copy().items()
+        for name, value in instance_dict(holder).copy().items()
         if id(value) in _BY_ORIGINAL
     ]
     token = _is_marking.set(True)

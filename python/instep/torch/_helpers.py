@@ -8,7 +8,8 @@ state, such as this worker's rank, or counters that the loop keeps. So not all o
 | one that has arrays or random generators at `join` | always, since a write to an array can't be seen |
 | any other | from the first step of the optimizer that changes it |
 
-A step that stores what no other worker could make, such as a new lambda, raises `UsageError`.
+All that a closure or a trainer holds counts as the second kind, and so do counters in classes and in global variables.
+Loggers are left alone. A step that stores what no other worker could make, such as a new lambda, raises `UsageError`.
 """
 
 import contextlib
@@ -17,6 +18,7 @@ import enum
 import io
 import itertools
 import operator
+import sys
 import types
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
@@ -29,11 +31,14 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader, Dataset, Sampler
 
 from .._classes import copied
-from .._errors import UsageError
+from .._errors import StateMismatch, UsageError
 from .._tensors import adopt_layouts
-from ._objects import Objects, Program, attributes_of, set_attribute
+from ._clocks import is_time
+from ._guard import leaves
+from ._objects import Objects, Program, attributes_of, is_logger, set_attribute
 from ._optimizers import inner_optimizers, parameters_of
-from ._values import Unsavable, Values, _refilled, is_own_generator
+from ._values import Unsavable, Values, _refilled, instance_dict, is_own_generator, load_generator, save_generator
+from ._variables import Variables, updated_globals
 
 _Slot = tuple[str, str]
 """The path of a helper, and the name of one of its attributes."""
@@ -63,13 +68,16 @@ class Helpers:
         self._paths: dict[int, str] = {}
         self._holders: dict[str, object] = {_ROOT: optimizer}
         self._outsiders: set[str] = set()
-        """Closures, and objects such as a trainer that hold both the model and the optimizer. They are only watched."""
+        """Closures, classes, modules, and trainers that hold the model and an optimizer. They are only watched."""
         self._modules: dict[str, torch.nn.Module] = {}
         self._saved: set[_Slot] = set()
         self._note_saved_elsewhere(parts)
         self._search_attributes(_ROOT)
+        self._search_variables()
         self._at_join = {slot: self._copy(value, slot) for slot, value in self._unsaved()}
         """For a load that goes back to before an attribute's first change."""
+        self._unsaved_tensors = self._find_unsaved_tensors()
+        """By identity, those that only a closure or a trainer held at `join`, each with its count of writes then."""
 
     @property
     def objects(self) -> list[object]:
@@ -79,6 +87,10 @@ class Helpers:
     def saves(self, name: str) -> bool:
         """Whether that attribute of the optimizer itself is saved here."""
         return (_ROOT, name) in self._saved
+
+    def is_the_loops(self, value: object) -> bool:
+        """Whether it is a trainer or a logger, whose random generators are each worker's own."""
+        return self._paths.get(id(value)) in self._outsiders or is_logger(value)
 
     def state_dict(self) -> dict[str, Any]:
         values = self._values()
@@ -100,7 +112,15 @@ class Helpers:
         values = self._values()
         values.remake(state["made"])
         for slot in self._saved - state["attributes"].keys():
-            self._set(slot, self._copy(self._at_join.get(slot, _ABSENT), slot))
+            first = self._copy(self._at_join.get(slot, _ABSENT), slot)
+            if any(each._version != self._unsaved_tensors.get(id(each), each._version) for each in _tensors(first)):
+                raise StateMismatch(
+                    f"the job has gone back to before a step wrote to {'.'.join(slot)}, of which there is no copy\n"
+                    "hint: start the worker again"
+                )
+            if is_own_generator(first):
+                first = load_generator(save_generator(first), self._get(slot))
+            self._set(slot, first)
         for slot, saved in state["attributes"].items():
             values.find(slot[0])
             self._set(slot, values.decode(saved[0], self._get(slot)) if saved else _ABSENT)
@@ -120,6 +140,9 @@ class Helpers:
         plain = Values(parameters_of(self._optimizer))
         for slot in before.keys() | after.keys():
             if before.get(slot) == after.get(slot):
+                continue
+            # Such as the time of the last report, which each worker's step sets at another moment.
+            if isinstance(self._known[slot[0]], Variables) and is_time(self._get(slot)):
                 continue
             # `Attributes` saves these.
             is_plain = slot[0] == _ROOT and all(
@@ -155,7 +178,7 @@ class Helpers:
             _refilled(old, value)
         elif value is not _ABSENT:
             set_attribute(holder, slot[1], value)
-        elif slot[1] in getattr(holder, "__dict__", ()):
+        elif slot[1] in instance_dict(holder):
             del vars(holder)[slot[1]]
         elif old is not _ABSENT:
             object.__delattr__(holder, slot[1])
@@ -218,11 +241,35 @@ class Helpers:
             for number, cell in enumerate(value.__closure__ or ()):
                 if self._program.has_module(value.__module__ or "builtins") and id(cell) not in self._paths:
                     self._add_holder(f"{path}.__closure__[{number}]", cell, is_outsider=True)
-        elif not isinstance(value, (*_NEVER_HELPERS, types.ModuleType)):
+        elif not isinstance(value, (*_NEVER_HELPERS, types.ModuleType)) and not is_logger(value):
             if self._program.has_class(type(value)) or hasattr(type(value), "state_dict"):
-                held = attributes_of(value).values()
-                is_trainer = any(each is self._model for each in held) and any(each is self._optimizer for each in held)
-                self._add_holder(path, value, is_outsider=is_trainer)
+                self._add_holder(path, value, is_outsider=self._is_trainer(value))
+
+    def _is_trainer(self, value: object) -> bool:
+        """It may hold a compiled model, a wrapper of the optimizer, or several of each."""
+        held: list[object] = []
+        for each in attributes_of(value).values():
+            held += each.values() if isinstance(each, dict) else each if isinstance(each, list | tuple) else [each]
+        optimizers = [each for each in held if id(each) in self._paths and isinstance(each, torch.optim.Optimizer)]
+        modules = [each for each in held if isinstance(each, torch.nn.Module)]
+        has_optimizer = bool(optimizers) or any(each is self._optimizer for each in held)
+        return has_optimizer and any(inside is self._model for module in modules for inside in module.modules())
+
+    def _search_variables(self) -> None:
+        functions = [each for each in self._known.values() if isinstance(each, types.FunctionType)]
+        helpers = {path: holder for path, holder in self._holders.items() if path not in self._outsiders}
+        classes: set[type] = set()
+        for path, holder in helpers.items():
+            for number, kind in enumerate(type(holder).__mro__):
+                if kind not in classes and self._program.has_module(kind.__module__):
+                    classes.add(kind)
+                    functions += vars(kind).values()
+                    self._add_holder(
+                        f"{path}.__class__.__mro__[{number}]", Variables(kind, vars(kind)), is_outsider=True
+                    )
+        for module, names in updated_globals(functions, self._program.has_module).items():
+            if module in sys.modules:
+                self._add_holder(f"module {module}", Variables(sys.modules[module], names), is_outsider=True)
 
     def _add_holder(self, path: str, holder: object, *, is_outsider: bool) -> None:
         self._note(path, holder)
@@ -239,20 +286,44 @@ class Helpers:
         return slot[0] not in self._outsiders or len(value) <= _LONGEST_WATCHED
 
     def _signature(self, value: Any, slot: _Slot, held: list[object]) -> object:
-        """Something that changes whenever the value does, apart from the insides of arrays and objects."""
+        """Something that changes whenever the value does, apart from the insides of objects and NumPy arrays."""
         if isinstance(value, _SCALARS):
             return type(value), repr(value)
         if self._is_opened(value, slot):
-            items = itertools.chain(*value.items()) if isinstance(value, dict) else value
+            items = [*value, *value.values()] if isinstance(value, dict) else list(value)
+            if len(items) > _LONGEST_WATCHED and set(map(type, items)) <= {int, float, str}:
+                # A vocabulary or a list of files would take a second in every step.
+                return type(value), items
             return type(value), [self._signature(item, slot, held) for item in items]
         if isinstance(value, _TIMES):
             return type(value)
+        if slot[0] in self._outsiders and is_own_generator(value):
+            state = leaves("", save_generator(value))
+            return [leaf.tolist() if isinstance(leaf, torch.Tensor | np.ndarray) else leaf for _, leaf in state]
         held.append(value)
+        if id(value) in self._unsaved_tensors:
+            return id(value), value._version
         is_watched_iterator = _is_iterator(value) and slot[0] not in self._outsiders
         return id(value), _position(value) if is_watched_iterator else None
 
+    def _find_unsaved_tensors(self) -> dict[int, int]:
+        watched = [
+            tensor
+            for slot, value in self._at_join.items()
+            if slot[0] in self._outsiders and (self._is_opened(value, slot) or isinstance(value, torch.Tensor))
+            for tensor in _tensors(value)
+        ]
+        if not watched:
+            return {}
+        # A trainer's checkpoint may share memory with the model and the optimizer.
+        saved = [self._attributes(path) for path in self._holders if path not in self._outsiders]
+        storages = {each.untyped_storage().data_ptr() for each in _tensors([*saved, *self._known.values()])}
+        return {id(each): each._version for each in watched if each.untyped_storage().data_ptr() not in storages}
+
     def _copy(self, value: Any, slot: _Slot) -> Any:
-        """A copy of the containers, with the same objects in them."""
+        """A copy of the containers, with the same objects in them, or of a trainer's random generator."""
+        if slot[0] in self._outsiders and is_own_generator(value):
+            return load_generator(save_generator(value), None)
         if not self._is_opened(value, slot):
             return value
         if isinstance(value, dict):
@@ -270,6 +341,13 @@ def _can_encode(values: Values, value: object) -> bool:
     except Unsavable:
         return False
     return True
+
+
+def _tensors(tree: object) -> list[torch.Tensor]:
+    """Those that have memory of their own, and count the writes to it."""
+    found = (leaf for _, leaf in leaves("", tree) if isinstance(leaf, torch.Tensor))
+    plain = (each for each in found if type(each) in (torch.Tensor, torch.nn.Parameter))
+    return [each for each in plain if each.layout == torch.strided and not each.is_inference()]
 
 
 def _is_iterator(value: object) -> bool:

@@ -3,7 +3,10 @@
 import abc
 import argparse
 import contextlib
+import dataclasses
 import functools
+import logging
+import pathlib
 import sys
 import sysconfig
 import types
@@ -17,7 +20,8 @@ import torch
 from .._errors import StateMismatch
 from .._names import find_named, name_of
 from ._clocks import has_clock, unwrapped
-from ._values import _KIND, Unsavable, Values
+from ._values import _KIND, Unsavable, Values, instance_dict
+from ._variables import Variables
 
 _KNOWN_KEY = "instep: the object "
 _NAMESPACES = types.SimpleNamespace, argparse.Namespace
@@ -61,11 +65,24 @@ def _is_library(module: str) -> bool:
 
 def attributes_of(holder: object) -> dict[str, Any]:
     """Those in its `__dict__` and in its `__slots__`."""
-    found = dict(getattr(holder, "__dict__", {}))
+    if isinstance(holder, Variables):
+        return holder.read()
+    found = dict(instance_dict(holder))
+    # The loop may be the first to read one on a member, and a step on a worker that replays.
+    for name in _cached_settings(type(holder)):  # type: ignore[arg-type]
+        if isinstance(found.get(name), int | float | str):
+            del found[name]
     for name in ["cell_contents"] if isinstance(holder, types.CellType) else _slots(type(holder)):  # type: ignore[arg-type]
         with contextlib.suppress(AttributeError, ValueError):
             found[name] = object.__getattribute__(holder, name)
     return found
+
+
+@functools.cache
+def _cached_settings(kind: type) -> list[str]:
+    """The cached properties of a dataclass, which are taken to follow from its fields."""
+    members = (item for base in kind.__mro__ if dataclasses.is_dataclass(kind) for item in vars(base).items())
+    return [name for name, member in members if isinstance(member, functools.cached_property)]
 
 
 @functools.cache
@@ -76,10 +93,17 @@ def _slots(kind: type) -> list[str]:
 
 def set_attribute(holder: object, name: str, value: object) -> None:
     """Runs none of the class's own code, which may forbid it, as that of a frozen dataclass does."""
-    if isinstance(holder, types.CellType) or name in _slots(type(holder)):  # type: ignore[arg-type]
+    if isinstance(holder, Variables):
+        setattr(holder.owner, name, value)
+    elif isinstance(holder, types.CellType) or name in _slots(type(holder)):  # type: ignore[arg-type]
         object.__setattr__(holder, name, value)
     else:
         vars(holder)[name] = value
+
+
+def is_logger(value: object) -> bool:
+    """Nothing but its name tells an object that only reports on the training from one that steers it."""
+    return any(kind.__name__.endswith(("Logger", "Writer")) for kind in type(value).__mro__)
 
 
 class Objects(Values):
@@ -124,6 +148,8 @@ class Objects(Values):
             return {_KIND: "method", "of": self.encode(value.__self__), "name": value.__name__}
         if isinstance(value, type | types.FunctionType | types.BuiltinFunctionType):
             return {_KIND: "named", "name": _name(value, self._program.modules)}
+        if call := _call_that_makes(value):
+            return {_KIND: "call", "function": _name(call[0], self._program.modules), "with": self.encode(call[1:])}
         if not self._program.can_make(type(value)):
             raise Unsavable
         if id(value) not in self._numbers_of_made:
@@ -168,6 +194,9 @@ class Objects(Values):
                 return find_named(saved["name"])
             case "method":
                 return getattr(self.decode(saved["of"], None), saved["name"])
+            case "call":
+                arguments, keywords = self.decode(saved["with"], None)
+                return find_named(saved["function"])(*arguments, **keywords)
             case "made":
                 return self._remade[saved["number"]]
         return super().decode(saved, old)
@@ -176,6 +205,25 @@ class Objects(Values):
         if path not in self._known:
             raise StateMismatch(f"the job's optimizer had an object as {path} at join(), and this worker's had none")
         return self._known[path]
+
+
+def _call_that_makes(value: Any) -> tuple[Any, tuple[Any, ...], dict[str, Any]] | None:
+    """The function, the arguments and the keywords, for some standard values that a step may work out and keep."""
+    if type(value) in (slice, range):
+        return type(value), (value.start, value.stop, value.step), {}
+    if type(value) is frozenset:
+        return frozenset, (set(value),), {}
+    if type(value) is bytes:
+        return bytes, (list(value),), {}
+    if type(value) is pathlib.PosixPath:
+        return pathlib.PosixPath, (str(value),), {}
+    if type(value) is functools.partial:
+        return functools.partial, (value.func, *value.args), value.keywords
+    if type(value) is torch.finfo:
+        return torch.finfo, (getattr(torch, value.dtype),), {}
+    if type(value) is logging.Logger and logging.getLogger(value.name) is value:
+        return logging.getLogger, (value.name,), {}
+    return None
 
 
 def _name(value: Any, modules: Container[str]) -> list[Any]:

@@ -140,6 +140,14 @@ class Values:
         return name
 
 
+def instance_dict(value: object) -> Any:
+    """Its `__dict__`, or an empty one. The `__getattr__` of a configuration may raise any error."""
+    try:
+        return object.__getattribute__(value, "__dict__")
+    except AttributeError:
+        return {}
+
+
 def _refilled(container: Any, items: Any) -> Any:
     container.clear()
     if isinstance(container, deque | list):
