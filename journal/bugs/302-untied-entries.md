@@ -26,3 +26,6 @@ as it does when steps are given up. It found that the count of references decide
 average lost its weights. An entry that lies where it lay at `join` now wins. The test is
 `test_a_worker_that_goes_back_to_tied_entries_keeps_the_memory_that_it_joined_with`, which calls the load directly and
 fails without that.
+
+A second review ended, killed and resumed jobs whose `apply` unties, ties and swaps entries by turns, as arrays, as tensors and in an
+object. Each ended like a plain loop.

@@ -29,3 +29,5 @@ resumed before. If the lambda returns a literal, as `lambda: 1` does, the litera
 A class or a function that was made when its module was imported is saved by its name (`_names.py`).
 `tests/test_late_default_dicts.py` fails without these. Any other function that a step makes is refused in that step, with
 a hint, since no other process has it until it runs the same line.
+
+A second review resumed late `defaultdict`s of a top-level function, in a plain state and in an optimizer, also after a kill. They held.

@@ -23,3 +23,6 @@ after a hidden `break`, which was still found. It found one more form: the progr
 weights in place and then calls `flush`. Now `flush` and `aside` ignore the version counters too, so a write to a few
 elements just before them is found by the hash of the state, whose error names no parameter.
 `test_weights_may_be_borrowed_before_a_flush_after_a_break_that_keeps_the_iterator` fails without that.
+
+A second review ran the scenario, and tied embeddings under both kinds of checkpointing through a kill and a late joiner. They held.
+It did not attack the change to `flush`.

@@ -17,3 +17,7 @@ could find that class, or if it has public attributes. The adapter compares the 
 
 **What held.** Weight norm in both forms, spectral norm, `orthogonal`, a hand-written parametrization, pruning, and parameters of
 subclasses were all resumed exactly, if the model had them at `join`.
+
+**Review.** An independent review ran a late tensor of a subclass, parameters with attributes, and buffers that `on_apply` replaces, through a kill
+and a late joiner. They held. An optimizer that puts a mere flag on a new tensor is refused, although it may be sound. That stays, since nothing shows
+whether a later step needs the attribute, and the old bug was a wrong model.
