@@ -8,7 +8,7 @@ and had at times a single member. Seven workers had ended with an error, and eac
 **Cause.** Attempts are counted for each worker, never for a sample. The sample is dealt again after each removal, and steps are committed while it is with nobody.
 
 **Fix.** The leader keeps the unconsumed samples that were in every one of some attempts that workers gave up (`coordinator/failing_samples.rs`). If that has gone on for 60 s, at three
-different steps and on three hosts, or on all if there are fewer, every worker gets a `UsageError` that names them. A data server that is down lets no step through, and a faulty host is only
+different steps and by three workers on three hosts, or by all if there are fewer, every worker gets a `UsageError` that names them. A data server that is down lets no step through, and a faulty host is only
 one, so neither counts. Workers are restarted as after any error, and fail again at the sample's next try, until `--restarts` is used up or the sample is consumed.
 No error is sent while the saved data can't rebuild the state.
 
@@ -17,3 +17,8 @@ hosts with eight workers each and `--restarts 1` all exited with 1.
 
 **Cost.** If a part of the data is out of reach for over a minute while the rest is consumed, and the loop gives its step up for that, the job ends. It used to limp on. A new leader
 counts afresh. There is one new message.
+
+**Review.** An independent review found that one faulty worker could end a sound job on a single host. With steps of 40 s it was back for every step, was dealt the samples that it had left,
+and gave them up again, so all four workers got the error. It now takes three workers too (`one_faulty_worker_on_the_only_host_does_not_get_its_samples_blamed`, which fails without that).
+On real processes, six workers that skipped three attempts in ten at random got no error in two minutes. With a data source that was down for two minutes, no sample was blamed either.
+Each worker then gets its own error for giving up every 20 s, as before, and so uses up `--restarts`.

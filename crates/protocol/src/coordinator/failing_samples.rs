@@ -3,8 +3,10 @@
 //! Each such worker is removed, and the sample goes to the next. So the job limps on, and few workers ever get the error
 //! for giving up. Here the attempts are counted for the samples, and all workers get an error.
 //!
-//! A faulty host doesn't count, since it takes several hosts. Nor does a data server that is down, since other samples must be
-//! consumed meanwhile. The count stays until the sample is consumed, so restarted workers fail again at its first try.
+//! A faulty host or worker doesn't count, since it takes several of each. Nor does a data server that is down, since other
+//! samples must be consumed meanwhile.
+//!
+//! The count stays until the sample is consumed, so restarted workers fail again at its first try.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +16,7 @@ use crate::cursor::Samples;
 use crate::record::Record;
 use crate::{HostId, Step, Time, WorkerId};
 
-/// The samples must have been given up at this many different steps, and on as many hosts if the job has them.
+/// The samples must have been given up at this many different steps, and by as many workers and hosts if the job has them.
 const LEAST_HOSTS_AND_STEPS: usize = 3;
 /// It outlasts the restart of a server that has only some of the data.
 const LEAST_TIME: Duration = ms(60_000);
@@ -28,6 +30,7 @@ pub struct FailingSamples {
 #[derive(Clone, Debug)]
 struct Suspect {
     samples: Samples,
+    workers: BTreeSet<WorkerId>,
     hosts: BTreeSet<HostId>,
     steps: BTreeSet<Step>,
     since: Time,
@@ -42,12 +45,15 @@ impl FailingSamples {
             !suspect.samples.is_empty()
         });
         let index = self.suspects.iter().position(|suspect| suspect.samples.overlaps(hand)).unwrap_or_else(|| {
-            let (hosts, steps) = Default::default();
-            self.suspects.push(Suspect { samples: hand.clone(), hosts, steps, since: now });
+            let (workers, hosts, steps) = Default::default();
+            self.suspects.push(Suspect { samples: hand.clone(), workers, hosts, steps, since: now });
             self.suspects.len() - 1
         });
         let suspect = &mut self.suspects[index];
         suspect.samples = suspect.samples.shared_with(hand);
+        if suspect.workers.len() < LEAST_HOSTS_AND_STEPS {
+            suspect.workers.insert(worker);
+        }
         if suspect.hosts.len() < LEAST_HOSTS_AND_STEPS {
             suspect.hosts.insert(worker.host);
         }
@@ -55,6 +61,7 @@ impl FailingSamples {
             suspect.steps.insert(record.agreed);
         }
         let is_widespread = suspect.steps.len() == LEAST_HOSTS_AND_STEPS
+            && suspect.workers.len() >= record.membership.len().min(LEAST_HOSTS_AND_STEPS)
             && suspect.hosts.len() >= record.membership.crews.len().min(LEAST_HOSTS_AND_STEPS);
         (is_widespread && now.saturating_sub(suspect.since) >= LEAST_TIME).then(|| suspect.samples.clone())
     }

@@ -32,6 +32,19 @@ fn a_sample_that_every_worker_gives_up_ends_the_job_with_an_error() {
     });
 }
 
+/// The faulty worker is back for every step, and as the first by rank it is dealt the samples that it has left.
+#[test]
+fn one_faulty_worker_on_the_only_host_does_not_get_its_samples_blamed() {
+    let setup = Setup { hosts: 1, workers_per_host: 4, store: true, compute: secs(40), ..Setup::default() };
+    for faulty in 0..4 {
+        Setup { samples: Some(1_000_000), steady: true, ..setup.clone() }.play(|job| {
+            job.make_give_up(0, faulty, 1_000);
+            job.run_for(secs(600));
+            assert_eq!(job.count("errors for a failing sample"), 0);
+        });
+    }
+}
+
 /// An open bug: journal/bugs/k29-k30-k32-takeovers.md.
 #[test]
 #[should_panic(expected = "workers have applied the step that they were refused")]
