@@ -23,3 +23,6 @@ the same wait, ended by the host as soon as the hash can't come.
 `a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail.
 
 **Cost.** Under `advance`, one more commit record in a step whose hash arrives while its record is on the way to the store.
+
+**Review.** An independent review found nothing to fix in the part that was kept. In the simulator it also holds among four, six and eight members with a store, of which one comes back alone
+(`a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_commit`). The attempt that is left was not made.

@@ -267,3 +267,70 @@ fn the_record_that_commits_an_applied_step_has_the_hash_of_its_result() {
         assert!(job.count("drifts healed") > 0, "a replay with another result was believed");
     });
 }
+
+/// Plays `fault` among four to eight members, just before they wait for a hash of every part of a result. The job must go
+/// on with the first `survivors` hosts, and none of those may be removed or be said to have drifted.
+fn play_while_members_wait_for_hashes(survivors: impl Fn(usize) -> usize, fault: impl Fn(&mut Script, usize)) {
+    for hosts in [4, 6, 8] {
+        for (store, finish) in
+            [(true, Finish::Advance), (true, Finish::Commit), (false, Finish::Advance), (false, Finish::Commit)]
+        {
+            Setup { store, finish, coordinators: 2, compute: ms(300), ..advancing(hosts) }.play(|job| {
+                job.run_steps(5);
+                let agreed = job.ledger().agreed;
+                job.run_until("a step is agreed", |job| job.ledger().agreed > agreed);
+                let healthy = Vec::from_iter((0..survivors(hosts)).map(|host| job.disk_id(host)));
+                fault(job, hosts);
+                let goal = job.committed() + 5;
+                job.expect_within(secs(15), "the job goes on", |job| {
+                    let members = Vec::from_iter(job.ledger().membership.workers().map(|worker| worker.host.disk));
+                    assert!(healthy.iter().all(|disk| members.contains(disk)), "a healthy member was removed");
+                    job.committed() >= goal
+                });
+                assert_eq!(job.count("drifts healed"), 0);
+            });
+        }
+    }
+}
+
+#[test]
+fn the_wait_for_hashes_outlasts_the_loss_of_a_member() {
+    let others = |hosts| hosts - 1;
+    play_while_members_wait_for_hashes(others, |job, hosts| job.kill_host(hosts - 1));
+    play_while_members_wait_for_hashes(others, |job, hosts| job.give_notice(hosts - 1));
+    play_while_members_wait_for_hashes(others, |job, hosts| _ = job.pause_host(hosts - 1));
+    play_while_members_wait_for_hashes(others, |job, hosts| _ = job.pause_worker(hosts - 1, 0));
+    play_while_members_wait_for_hashes(others, |job, hosts| _ = job.hang_worker(hosts - 1, 0));
+}
+
+#[test]
+fn the_wait_for_hashes_outlasts_notices_to_all_but_two_members() {
+    play_while_members_wait_for_hashes(|_| 2, |job, hosts| (2..hosts).for_each(|host| job.give_notice(host)));
+}
+
+#[test]
+fn the_wait_for_hashes_outlasts_a_takeover() {
+    play_while_members_wait_for_hashes(|hosts| hosts, |job, _| job.kill_coordinator(job.leader().unwrap()));
+    play_while_members_wait_for_hashes(|hosts| hosts, |job, _| _ = job.pause_coordinator(job.leader().unwrap()));
+}
+
+#[test]
+fn a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_commit() {
+    for hosts in [4, 6, 8] {
+        Setup { compute: secs(1), ..advancing(hosts) }.play(|job| {
+            job.run_steps(3);
+            let (puts, last) = (job.hold(|request| matches!(request, Request::Put { .. })), job.committed() + 1);
+            job.run_until("the step is applied", |job| (0..hosts).all(|host| job.applied_on(host)[0].0 == last));
+            job.run_for(ms(50));
+            job.release(puts);
+            job.run_until_committed(last);
+            job.black_out();
+            job.start_coordinator(0);
+            job.start_host(0);
+            job.run_until("one step is left to replay", |job| job.applied_on(0).iter().any(|it| it.0 + 1 == last));
+            job.make_drift(0, 0);
+            job.run_until_committed(last + 1);
+            assert!(job.count("drifts healed") > 0, "a replay with another result was believed");
+        });
+    }
+}
