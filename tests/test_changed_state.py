@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import local_rank, log
+from harness import await_flag, local_rank, log
 
 
 def train(change=None, changer=None):
@@ -154,8 +154,64 @@ def test_a_change_that_no_survivor_has_in_its_share_is_an_error_too(cluster, dyi
     assert host.wait() == 3 and not cluster.events("went on")
 
 
-@pytest.mark.xfail(reason="it is taken for a drift: see journal/bugs/drift-taken-for-a-change.md")
 def test_a_change_outside_the_share_of_the_only_survivor_is_an_error_too(cluster):
     args = {"dying_in_apply": (), "dying": (1, 2, 3, 4, 5)}
     host = cluster.host(change_a_large_state_as_its_hashers_die, 6, args, dir=cluster.dir / "job", patience=60)
+    assert host.wait() == 3 and not cluster.events("went on")
+
+
+def change_among_eight(survivors):
+    """Eight members hash a quarter of the state each. The first ranks change the last quarter, and the others die."""
+    state = {"frozen": np.zeros(64 << 20, np.uint8)}
+    has_changed = False
+    with instep.join(state, lambda update: None, batch=1) as job:
+        for step in job.steps():
+            membership = step.membership
+            is_due = len(membership.members) == 8 and step.number % 4 == 3 and step.number % 256 < 200
+            if not step.commit():
+                continue
+            if has_changed:
+                log("went on")
+                break
+            if is_due and membership.rank >= survivors:
+                os._exit(0)
+            if is_due:
+                state["frozen"][-1], has_changed = 1, True
+
+
+@pytest.mark.parametrize("survivors", [1, 2])
+def test_a_change_is_an_error_although_no_survivor_has_hashed_the_whole_result(cluster, survivors):
+    host = cluster.host(change_among_eight, 8, {"survivors": survivors}, dir=cluster.dir / "job", patience=60)
+    assert host.wait() == 3 and not cluster.events("went on")
+
+
+def change_after_two_waves_of_losses():
+    """Of six members, both hashers of the last third die in `apply`. In the next step, so do both of the last half."""
+    state = {"frozen": np.zeros(64 << 20, np.uint8)}
+    is_due = dies_in_apply = has_changed = False
+
+    def apply(update):
+        if dies_in_apply:
+            os._exit(0)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            members, rank = len(step.membership.members), step.membership.rank
+            is_due |= members == 6 and step.number % 3 == 0 and step.number % 256 < 200
+            dies_in_apply = is_due and members == 6 and step.number % 3 == 0 and rank in (1, 4)
+            if is_due and members == 4 and not has_changed:
+                if (rank + step.number) % 2 == 1:
+                    await_flag("both have changed it")
+                    os._exit(0)
+                state["frozen"][-1], has_changed = 1, True
+                log("changed")
+            if step.commit() and has_changed:
+                log("went on")
+                break
+
+
+def test_a_change_is_found_although_two_pairs_of_hashers_have_died_in_turn(cluster):
+    host = cluster.host(change_after_two_waves_of_losses, 6, dir=cluster.dir / "job", patience=60)
+    cluster.wait_events("changed", 2)
+    cluster.flag("both have changed it")
     assert host.wait() == 3 and not cluster.events("went on")

@@ -1,6 +1,6 @@
 # 303, 503: A change that every loop made got receipts, and could never be replayed
 
-**Status:** partly fixed. [A sole survivor](drift-taken-for-a-change.md) can still drop a change.
+**Status:** fixed.
 
 **How it showed.** Every worker's loop halved a learning rate in the state, or wrote to a few weights through `.data`. Nothing was said. After the next crash no
 replay had the saved hashes, every worker failed with `StateMismatch`, and the steps since the change were lost.
@@ -18,7 +18,8 @@ is [not restarted](501-restart-hides-a-usage-error.md), since it would train on 
 The members that hash a changed block may die, so that no survivor sees the change in its own share. Two rules cover that.
 - `advance` and `commit` return only once the leader has a hash of every block of the result, and has sent the sum to the hosts, which repeat it to a new leader. A member
   that has waited for 250 ms, or as long as hashing everything would take, hashes the whole result itself. So the wait is bounded, and needs no leader.
-- If two or more veterans remain, and all have one state, and that is not the reported one, they get the error. They used to load the state again, and so dropped the change in silence.
+- If the veterans that remain all have one state, and that is not the reported one, they get the error, unless [their own hashes show a drift](drift-taken-for-a-change.md). They used to load
+  the state again, and so dropped the change in silence.
 
 A replay of the step was considered in place of the wait. It would cost a restore amid a wave of preemptions, when the saved data may be out of reach.
 
@@ -36,3 +37,7 @@ takes 4 s at 15.8 GB, and the next step up to two whole hashes more.
 autocast, and none was refused. It found that a member which had replayed a disputed step took no hash before its next one, so a change within that step was
 committed. Now it takes one (`test_a_change_in_the_step_after_a_dispute_is_an_error_too`). It also found that
 [a newcomer's hashes made it late](newcomer-late-for-its-hashes.md).
+
+A second review tried the wait among four to eight members, with a store and without, under `advance` and `commit`. Kills, pauses, hangs, notices and takeovers caused no hang and removed no healthy
+member (`the_wait_for_hashes_outlasts_…` in `crates/sim/tests/scripts/result_hashes.rs`). Hashing takes no time in the simulator, and the real size was not run. It found that a member which had waited in vain
+forgot its whole hash when its share changed. If two more hashers then died, a change was committed (`test_a_change_is_found_although_two_pairs_of_hashers_have_died_in_turn`). Now it keeps that hash.

@@ -1,17 +1,22 @@
-# A member that has drifted and is left alone is blamed for a change by its loop
+# A sole survivor can't tell a drift from a change by its loop
 
-**Status:** partly fixed. The drift is healed again, and the opposite mistake is left.
+**Status:** partly fixed. No change is dropped any more. With eight or more members and a large state, a drift can still be taken for a change.
 
-**How it showed.** An independent review varied [scenario 702](702-lone-member-is-believed.md) so that only one element goes wrong in one member's `apply`, among four. The other three were killed.
-The survivor got the `UsageError` for a state that was changed outside `apply`, its host exited with 3, and the job waited for `instep run --mended`, although the program was sound.
-No wrong step was committed. On `05eda2c` the member loaded the state again and finished. That breaks D24.
+**How it showed.** Two mistakes, each of which needs the loss of every member that has hashed some part of a result.
+- Among four members, one element goes wrong in one's `apply`, and the other three are killed. The survivor got the `UsageError` for a state that was changed outside `apply`, and the
+  job waited for `instep run --mended`, although the program was sound. That breaks D24. Two survivors that had drifted alike got the error too.
+- A lone survivor was therefore made to load the state again. But if the loops had changed that part, it then trained on without the change, which is a wrong model ([303](303-503-loop-changes-the-state.md)).
 
-**Cause.** `Audit::find_unseen_change` in `crates/protocol/src/audit.rs`, which came with `02cc78e`. If all veterans have one state that differs from the result's hash, and none has seen its own
-share change, it takes that for a change by the loops. A lone veteran that has drifted in a block that only others hashed looks the same.
+**Cause.** A survivor that has hashed only its share right after `apply` doesn't know whether the rest was already wrong then. `Audit::find_unseen_change` guessed from the number of veterans.
 
-**Fix.** The error takes two veterans with the same state. A lone one loads the state again, unless it has seen its own share change.
+**Fix.** It no longer guesses. Among up to seven members, or with a state of up to 32 MiB, each member also hashes the whole result before its loop gets it. It then knows which of the two has
+happened. A survivor without such a hash says so, and gets the error, since an error is better than a wrong model.
 
-**What is left.** If all members but one are lost in the very step in which the loops change a part that the survivor has not hashed, it loads the state again and trains on without the change.
-The log stays replayable. Giving it the error was tried, and caused this bug. A fix is left to try: every member could hash the whole result, at 2 s a step for 15.8 GB.
+**What is left.** With eight or more members and a larger state, survivors that have all drifted alike, in the very step in which the hashers of that part are lost, get the error. No wrong step is
+committed, and `instep run --mended` goes on from the saved state. A whole hash by every member would close this too, but would take 2 s in every step at 15.8 GB, in place of 46 ms.
 
-**Test.** `tests/test_lone_drift.py`, which fails without the fix. `test_a_change_outside_the_share_of_the_only_survivor_is_an_error_too` in `tests/test_changed_state.py` is expected to fail.
+**Test.** `test_a_change_outside_the_share_of_the_only_survivor_is_an_error_too` and `test_a_change_is_an_error_although_no_survivor_has_hashed_the_whole_result` in `tests/test_changed_state.py`,
+and the case of two survivors in `tests/test_lone_drift.py`, fail without the fix. The case of eight members in that file is expected to fail.
+
+**Cost.** Four to seven members each hash the whole state once more in every step: 2 s at 15.8 GB, by arithmetic. In all, that is no more than three members pay. Larger jobs pay 4 ms at most.
+A member's hashes have one more field.

@@ -22,6 +22,10 @@ use crate::{Step, WorkerId};
 pub const BLOCK_BYTES: u64 = 256 << 10;
 /// The window covers the whole state in at most this many steps.
 const WINDOWS: u64 = 256;
+/// With this few shares, a whole hash on top of a member's own costs no more than three members pay anyway.
+const FEW_SHARES: u32 = 3;
+/// Hashing this much takes about 4 ms.
+const SMALL_STATE_BYTES: u64 = 32 << 20;
 
 /// A saved hash of the whole state, which a replay of one step can be compared with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -113,6 +117,7 @@ impl Plan {
             share: self.share,
             share_hash: hash(self.share_blocks),
             is_changed: false,
+            may_miss_change: false,
         }
     }
 }
@@ -126,16 +131,31 @@ pub struct Hashes {
     share_hash: u64,
     /// The member's own earlier hashes of this state show that it has changed since.
     pub is_changed: bool,
+    /// The member hashed only a share of this result before its loop got it, so it can't see every change.
+    pub may_miss_change: bool,
 }
 
 impl Hashes {
     /// Those of a state of one block.
     pub const fn of_one_block(state_bytes: u64, hash: u64) -> Self {
-        Self { state_bytes, window: hash, share: Share::WHOLE, share_hash: hash, is_changed: false }
+        Self {
+            state_bytes,
+            window: hash,
+            share: Share::WHOLE,
+            share_hash: hash,
+            is_changed: false,
+            may_miss_change: false,
+        }
     }
 
     pub fn state_bytes(&self) -> u64 {
         self.state_bytes
+    }
+
+    /// Whether a member with this share should also hash all of a result, by which it could later tell a drift from a
+    /// change by its loop. It needs that only if nearly all others are lost, which is likely only among a few.
+    pub fn is_whole_worthwhile(&self) -> bool {
+        self.share.count <= FEW_SHARES || self.state_bytes <= SMALL_STATE_BYTES
     }
 
     /// The hash of the whole state, if the member's share is all of it.
@@ -300,16 +320,17 @@ impl Audit {
     /// Finds a change that no member has seen in its own share, because those who hashed that part of the result have
     /// gone. `reported` is the sum of the hashes that were taken right after `apply`.
     ///
-    /// Several veterans with one other state have hardly drifted alike, so they get the error. A lone one may well have
-    /// drifted, and loads the state again.
+    /// Veterans that hashed all of the result know that their loops have left it alone, so they have drifted. Others may
+    /// have drifted too, but loading the state again could drop a change in silence, so they get the error.
     pub fn find_unseen_change(&self, record: &Record, reported: u64) -> Option<Finding> {
         let common = self.of_veterans(record).sum().filter(|common| *common != reported)?;
         if self.by_worker.values().any(|hashes| hashes.share != Share::WHOLE) {
             return Some(Finding::Disputed);
         }
         let culprits = self.by_worker.iter().filter(|(_, hashes)| hashes.share_hash == common);
+        let may_have_changed = culprits.clone().any(|(_, hashes)| hashes.may_miss_change);
         let culprits = culprits.map(|(worker, _)| *worker).collect();
-        Some(if record.veteran_count() > 1 { Finding::Changed(culprits) } else { Finding::Drifted(culprits) })
+        Some(if may_have_changed { Finding::Changed(culprits) } else { Finding::Drifted(culprits) })
     }
 
     /// Judges the hashes of any one state. `saved` is the hash that it must have, if that is known.

@@ -11,6 +11,8 @@ pub(super) struct Baseline {
     first: Option<(Duty, Hashes)>,
     /// The newest, if the duty has changed since.
     latest: Option<(Duty, Hashes)>,
+    /// The hash of all of a result, taken before the loop got it. It is compared only when the duty is the whole state.
+    whole_result: Option<u64>,
 }
 
 impl Baseline {
@@ -22,8 +24,37 @@ impl Baseline {
         self.all().find(|(other, _)| *other == duty).map(|(_, hashes)| hashes)
     }
 
-    pub fn newest(&self) -> Option<Hashes> {
-        self.all().next().map(|(_, hashes)| hashes)
+    /// The hashes of the whole state if there are any, or else the newest.
+    pub fn best(&self) -> Option<Hashes> {
+        self.of(Duty::Whole).or(self.all().next().map(|(_, hashes)| hashes))
+    }
+
+    pub fn has_whole_result(&self) -> bool {
+        self.whole_result.is_some()
+    }
+
+    /// Hashes a result that has just been applied, and returns the hashes of this duty.
+    pub fn hash_result<P: Process>(&mut self, process: &mut P, step: Step, duty: Duty) -> Result<Hashes, P::Error> {
+        let hashes = self.extend(process, step, duty)?;
+        self.whole_result = hashes.whole();
+        Ok(hashes)
+    }
+
+    /// Hashes all of that result too, at no cost to later comparisons.
+    pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
+        if self.whole_result.is_none() {
+            self.whole_result = process.audit(step, Duty::Whole)?.whole();
+        }
+        Ok(())
+    }
+
+    /// Hashes all of that result, for every later comparison, since nobody else may have a hash of some part.
+    pub fn widen<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
+        let hashes = process.audit(step, Duty::Whole)?;
+        self.whole_result = self.whole_result.or(hashes.whole());
+        // A later duty replaces `latest`, but never `first`.
+        self.latest = self.first.replace((Duty::Whole, hashes));
+        Ok(())
     }
 
     pub fn contains(&self, hashes: Hashes) -> bool {
@@ -33,7 +64,7 @@ impl Baseline {
     /// Hashes the state as it is now, and says in [`Hashes::is_changed`] whether any of the earlier hashes differ.
     pub fn compare<P: Process>(&self, process: &mut P, step: Step, duty: Duty) -> Result<Hashes, P::Error> {
         let mut hashes = process.audit(step, duty)?;
-        let mut is_changed = false;
+        let mut is_changed = self.whole_result.zip(hashes.whole()).is_some_and(|(earlier, now)| earlier != now);
         // The same whole hash vouches for every share.
         if !(hashes.whole().is_some() && self.contains(hashes)) {
             for (earlier_duty, earlier) in self.all() {

@@ -169,8 +169,11 @@ impl Replica {
         process.apply(results)?;
         self.origin = Origin::Committed;
         self.move_to(step);
-        let hashes = self.baseline.extend(process, step.next(), duty)?;
+        let hashes = self.baseline.hash_result(process, step.next(), duty)?;
         process.send(ToAgent::Hashed { attempt, hashes })?;
+        if hashes.is_whole_worthwhile() {
+            self.baseline.hash_whole_result(process, step.next())?;
+        }
         self.partly_hashed = hashes.whole().is_none().then_some(attempt);
         self.start_due_chores(process, false)
     }
@@ -181,12 +184,12 @@ impl Replica {
 
     pub fn wait_for_coverage(&self) -> Option<Duration> {
         self.partly_hashed.filter(|attempt| self.covered != Some(*attempt))?;
-        Some(ms(self.baseline.newest()?.state_bytes() / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT))
+        Some(ms(self.baseline.best()?.state_bytes() / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT))
     }
 
     pub fn hash_uncovered_result<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
         if self.partly_hashed.take().is_some_and(|attempt| self.covered != Some(attempt)) {
-            self.baseline.extend(process, self.applied.next(), Duty::Whole)?;
+            self.baseline.widen(process, self.applied.next())?;
         }
         Ok(())
     }
@@ -217,7 +220,9 @@ impl Replica {
     /// Hashes the state as the loop ends a step.
     pub fn audit<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<Hashes, P::Error> {
         process.refresh_state();
-        self.baseline.extend(process, self.applied.next(), duty)
+        let mut hashes = self.baseline.extend(process, self.applied.next(), duty)?;
+        hashes.may_miss_change = self.origin == Origin::Committed && !self.baseline.has_whole_result();
+        Ok(hashes)
     }
 
     /// The loop flushes or leaves, so it may have the state borrowed; or it asks for a step, and has put it back.
@@ -262,7 +267,7 @@ impl Replica {
         in_attempt: bool,
     ) -> Result<(Hashes, bool), P::Error> {
         let earlier = if in_attempt {
-            self.baseline.of(duty).or(self.baseline.newest())
+            self.baseline.of(duty).or(self.baseline.best())
         } else {
             // Whole hashes are asked for when no next step will notice a change since the last hashing.
             self.baseline.of(duty).filter(|_| duty != Duty::Whole)
