@@ -18,7 +18,7 @@ def new_state(size=1):
 def exported(cluster):
     """The step of the newest snapshot, and the weight in it."""
     path = cluster.dir / "state.safetensors"
-    result = cluster.command("export", "--dir", cluster.dir / "job", "--out", path)
+    result = cluster.command("export", "--dir", cluster.dir / "job", "--out", path, "--allow-older")
     assert result.returncode == 0, result.stderr
     with safe_open(path, "np") as file:
         return int(file.metadata()["step"]), file.get_tensor("w").item()
