@@ -1,12 +1,14 @@
 """One name in `--join` for several coordinators."""
 
 import shutil
+import socket
 import subprocess
+import time
 
 import pytest
 
 import instep
-from harness import log
+from harness import log, wait_until
 from harness.cluster import INSTEP, command_for
 
 PRIVATE_MOUNTS = ["unshare", "--mount", "--map-root-user"]
@@ -20,9 +22,13 @@ def train():
             step.commit()
 
 
-def test_a_host_finds_the_leader_among_the_addresses_of_one_name(cluster):
+@pytest.fixture(autouse=True)
+def need_private_mounts():
     if not shutil.which("unshare") or subprocess.run([*PRIVATE_MOUNTS, "true"], check=False).returncode:
         pytest.skip("it needs a mount namespace, for a list of host names of its own")
+
+
+def test_a_host_finds_the_leader_among_the_addresses_of_one_name(cluster):
     etcd, store = cluster.etcd(1), cluster.store()
     address, port = cluster.free_address().split(":")
     for number in 201, 202:
@@ -50,3 +56,29 @@ def test_a_host_finds_the_leader_among_the_addresses_of_one_name(cluster):
     leader.kill()
     step = cluster.wait_status(lambda it: it["leading"], "a new leader")["committed"]
     cluster.wait_status(lambda it: it["committed"] > step + 3 and len(it["members"]) == 2, "steps with both hosts")
+
+
+def test_a_host_does_not_keep_dialling_all_addresses_while_its_leader_waits_for_a_quorum(cluster):
+    leader = cluster.coordinator()
+    lost = cluster.host(train)
+    cluster.wait_committed(1)
+    leader.kill()
+    lost.kill()
+    leader.start()
+
+    address, port = leader.address.split(":")
+    other = f"{address.rpartition('.')[0]}.202"
+    names = cluster.dir / "names"
+    names.write_text(f"{address} control.example\n")
+    in_namespace = [*PRIVATE_MOUNTS, "sh", "-c", f'mount --bind "{names}" /etc/hosts && exec "$@"', "sh"]
+    run = [INSTEP, "run", "--join", f"control.example:{port}", "--workers", "1", "--dir", str(cluster.dir / "host")]
+    host = cluster.spawn("host", [*in_namespace, *run, "--", *command_for(train)])
+    wait_until(lambda: "instep recover" in host.output(), "the host to hear what the leader waits for")
+
+    with socket.create_server((other, int(port))) as listener:
+        listener.settimeout(60)
+        names.write_text(f"{address} control.example\n{other} control.example\n")
+        began = time.monotonic()
+        for _ in range(4):
+            listener.accept()[0].close()
+        assert time.monotonic() - began > 5

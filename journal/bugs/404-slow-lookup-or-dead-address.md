@@ -19,3 +19,6 @@ Scenario 404 fails without the fix, and passes with it.
 **Review.** An independent review tried two dead name servers and two dead addresses, with one and three hosts, a store or none, and the host joined. It did not if the name stood for
 a leader and its standbys: the host stayed with whichever had answered first. While no link is to a leader, a host now asks a name's other addresses four times a second, and moves to the one that
 leads its job (`crates/agent/src/coordinators.rs`). `tests/test_shared_name.py` fails without that. A list of names is still better, since a host then has a link to every standby before a takeover.
+
+A second review killed and paused the leader behind such a name, with a store and without, and steps went on within about 5 s. But while a starting leader waited for its quorum, each host dialled all three addresses
+four times a second, for as long as that lasted. It now does so every 5 s. The second test in that file fails without that.

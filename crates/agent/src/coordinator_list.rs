@@ -30,8 +30,17 @@ struct Entry {
     dialled: Dialled,
     /// The coordinator at the other end, while the link is up and not quiet.
     instance: Option<u64>,
-    /// Whether the coordinator at the other end leads, by its last word.
-    is_leading: bool,
+    role: Role,
+}
+
+/// What the coordinator at the other end of a link does, by its last word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// It is a standby or has no job, or the link is down or quiet.
+    Other,
+    /// It has claimed the office, and has yet to begin its term.
+    Starting,
+    Leading,
 }
 
 pub struct CoordinatorList {
@@ -46,7 +55,7 @@ impl CoordinatorList {
             address: address.clone(),
             dialled: Dialled::NotYet,
             instance: None,
-            is_leading: false,
+            role: Role::Other,
         };
         Self { entries: addresses.iter().map(entry).collect(), job }
     }
@@ -63,12 +72,12 @@ impl CoordinatorList {
         self.entries[link].instance = instance;
     }
 
-    pub fn set_leading(&mut self, link: Link, is_leading: bool) {
-        self.entries[link].is_leading = is_leading;
+    pub fn set_role(&mut self, link: Link, role: Role) {
+        self.entries[link].role = role;
     }
 
-    pub fn has_leader(&self) -> bool {
-        self.entries.iter().any(|entry| entry.is_leading)
+    pub fn highest_role(&self) -> Role {
+        self.entries.iter().map(|entry| entry.role).max().unwrap_or(Role::Other)
     }
 
     /// Whether this coordinator has the host's job or, if the host has none, that of the coordinator on `link`.

@@ -11,7 +11,7 @@ use instep_protocol::message::{Greeting, Identity, ToHost, ToLeader};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
-use crate::coordinator_list::{CoordinatorList, Dialled, Verdict};
+use crate::coordinator_list::{CoordinatorList, Dialled, Role, Verdict};
 use crate::desk::{Desk, Event};
 use crate::lock;
 
@@ -26,6 +26,8 @@ const FIRST_TRIES: Duration = Duration::from_secs(8);
 
 /// How often a name's other addresses are asked who leads, while no link is to a leader.
 const SEEK_EVERY: Duration = Duration::from_millis(250);
+/// The same while a link is to a starting leader. That may wait for hours, and a rival of it may lead already.
+const SEEK_RIVAL_EVERY: Duration = Duration::from_secs(5);
 
 /// Starts a task for each address. `job` is the one on the host's disk.
 pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security, desk: &Desk) {
@@ -33,6 +35,15 @@ pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security,
     for (link, address) in addresses.into_iter().enumerate() {
         let dialler = Dialler { link, address, security: security.clone(), desk: desk.clone(), list: list.clone() };
         tokio::spawn(dialler.keep_linked());
+    }
+}
+
+fn role_shown_by(message: &ToHost) -> Option<Role> {
+    match message {
+        ToHost::Ping { leading: true } | ToHost::Welcome { .. } => Some(Role::Leading),
+        ToHost::Inquiry(inquiry) if inquiry.job.is_some() => Some(Role::Starting),
+        ToHost::Ping { leading: false } | ToHost::Inquiry(_) => Some(Role::Other),
+        _ => None,
     }
 }
 
@@ -75,7 +86,7 @@ impl Dialler {
             };
             replacement = self.converse(connection).await;
             self.desk.post(Event::Unlinked(self.link));
-            lock(&self.list).set_leading(self.link, false);
+            lock(&self.list).set_role(self.link, Role::Other);
             if replacement.is_none() {
                 lock(&self.list).set_instance(self.link, None);
                 sleep(Duration::from_millis(20)).await;
@@ -127,11 +138,14 @@ impl Dialler {
     /// A name may stand for several coordinators, and a dial takes the first that answers. This waits until no link is to
     /// a leader and another of the name's addresses has one. `current` is the coordinator that this link is to.
     async fn seek_leader(&self, current: Option<u64>) -> Connection {
+        let mut last_try = Instant::now();
         loop {
             sleep(SEEK_EVERY).await;
-            if lock(&self.list).has_leader() {
+            let role = lock(&self.list).highest_role();
+            if role == Role::Leading || (role == Role::Starting && last_try.elapsed() < SEEK_RIVAL_EVERY) {
                 continue;
             }
+            last_try = Instant::now();
             let addresses = instep_net::look_up(&self.address).await.unwrap_or_default();
             if addresses.len() < 2 {
                 continue;
@@ -195,10 +209,8 @@ impl Dialler {
                     {
                         return None;
                     }
-                    if let ToHost::Ping { leading } = message {
-                        lock(&self.list).set_leading(link, leading);
-                    } else if matches!(message, ToHost::Welcome { .. }) {
-                        lock(&self.list).set_leading(link, true);
+                    if let Some(role) = role_shown_by(&message) {
+                        lock(&self.list).set_role(link, role);
                     }
                     desk.post(Event::Heard(link, message));
                     if std::mem::take(&mut quiet) >= QUIET_PINGS {
@@ -210,7 +222,7 @@ impl Dialler {
                     if quiet == QUIET_PINGS {
                         // Another address of this coordinator may still work.
                         lock(&self.list).set_instance(link, None);
-                        lock(&self.list).set_leading(link, false);
+                        lock(&self.list).set_role(link, Role::Other);
                     }
                     // Not before the greeting, which the control loop sends.
                     desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));
