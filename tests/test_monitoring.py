@@ -196,3 +196,24 @@ def test_a_mismatch_shows_in_the_metrics_and_on_the_page(cluster):
     after = fetch(page + "metrics" + query)[1]
     assert "\ninstep_mismatches_total 1\n" in after and f"\ninstep_last_mismatch_step {last['step']}.0\n" in after
     assert (last["kind"], last["tensor"]) == ("extra", "<b>loss")
+
+
+def count_steps():
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps():
+            step.commit()
+
+
+def test_a_new_leader_has_the_timeline_of_the_last_steps(cluster):
+    leader = cluster.coordinator(min_workers=3, store=cluster.store())
+    hosts = [cluster.host(count_steps) for _ in range(3)]
+    cluster.wait_committed(20)
+    hosts[0].kill()
+    cluster.wait_members(2)
+    leader.kill()
+    leader.start()
+    out = cluster.dir / "timeline.json"
+    command = "timeline", "--join", cluster.addresses(), "--out", out
+    wait_until(lambda: cluster.command(*command).returncode == 0, "a timeline", timeout=30)
+    names = {event["name"] for event in json.loads(out.read_text())["traceEvents"]}
+    assert f"step {cluster.status()['committed'] - 5}" in names

@@ -72,6 +72,8 @@ impl Control {
             match action {
                 // These only explain a wait, or look for a mismatch where there is none.
                 Action::Send(_, ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Inquire(_)) => {}
+                // Nothing is decided by a trace.
+                Action::Send(_, ToHost::Trace(_)) => {}
                 Action::Send(hosts, message) => {
                     if let ToHost::Inquiry(inquiry) = &message {
                         // A timer repeats it for ever, although the wire loses nothing.

@@ -208,6 +208,8 @@ pub enum ToLeader {
         /// What a leader has said in [`ToHost::ResultCovered`].
         sum: Option<u64>,
     },
+    /// What the host has kept of [`ToHost::Trace`], in answer to a welcome by a new leader.
+    Traces(crate::trace::Traces),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -701,6 +703,8 @@ pub enum ToHost {
     StateIsHere,
     /// Exports are reading the snapshots with these ids, so trims spare them for a while. Repeated while the exports go on.
     KeepSnapshots(Vec<u64>),
+    /// The trace of the step that the next entry agrees, to be kept for a later leader.
+    Trace(Arc<crate::trace::Trace>),
 }
 
 /// How often hosts speak. The leader's load is messages, so larger fleets speak less often.

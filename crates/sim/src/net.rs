@@ -1,6 +1,6 @@
 //! Links between nodes, as TCP has them: ordered, held up by a cut, and lossy only when a connection is reset.
 
-use instep_protocol::message::ToHost;
+use instep_protocol::message::{ToHost, ToLeader};
 use instep_protocol::{HostId, Time};
 
 use crate::world::{Event, Pid, World, ms};
@@ -74,6 +74,18 @@ impl Net {
 impl World {
     pub fn send(&mut self, from: usize, to: usize, event: Event) {
         let latency = self.about(self.scenario.latency);
+        self.send_with_latency(latency, from, to, event);
+    }
+
+    /// A trace travels in one packet with another message, so it has no random delay of its own.
+    fn send_on_link(&mut self, is_trace: bool, from: usize, to: usize, event: Event) {
+        match is_trace {
+            true => self.send_with_latency(Time::ZERO, from, to, event),
+            false => self.send(from, to, event),
+        }
+    }
+
+    fn send_with_latency(&mut self, latency: Time, from: usize, to: usize, event: Event) {
         let path = &mut self.net.paths[from * self.net.nodes + to];
         path.last_arrival = path.last_arrival.max(self.now.max(path.cut_until) + latency);
         let arrival = path.last_arrival;
@@ -82,14 +94,17 @@ impl World {
 
     pub fn send_up(&mut self, connection: usize, packet: control::Packet) {
         let Connection { agent, control, seat, .. } = self.net.connections[connection];
+        let is_trace = matches!(packet, control::Packet::Message(ToLeader::Traces(_)));
         let event = Event::Control(control, control::Input::Link(connection, packet));
-        self.send(self.homes[agent], self.net.seat(seat), event);
+        self.send_on_link(is_trace, self.homes[agent], self.net.seat(seat), event);
     }
 
     /// `None` closes the connection.
     pub fn send_down(&mut self, connection: usize, message: Option<ToHost>) {
         let Connection { agent, seat, .. } = self.net.connections[connection];
-        self.send(self.net.seat(seat), self.homes[agent], Event::Agent(agent, agent::Input::Link(connection, message)));
+        let is_trace = matches!(message, Some(ToHost::Trace(_)));
+        let event = Event::Agent(agent, agent::Input::Link(connection, message));
+        self.send_on_link(is_trace, self.net.seat(seat), self.homes[agent], event);
     }
 
     /// Each end learns of it in its own time, so the host may be back before the coordinator has missed it.

@@ -34,7 +34,7 @@ use crate::plan::Plan;
 use crate::record::{Body, Cause, Dispute, Entry};
 use crate::saved::AgreedStep;
 use crate::status::StepTimes;
-use crate::trace::{Trace, Traces};
+use crate::trace::{self, Trace, Traces};
 use crate::{Epoch, HostId, Step, Time, WorkerId};
 
 /// Steps whose times are kept for `instep status`.
@@ -136,6 +136,7 @@ impl Leader {
                 peer.committed_at_beat = cx.committed.step;
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
+            ToLeader::Traces(copies) => self.traces.merge(copies, cx.record.agreed),
             ToLeader::Roster(roster) => {
                 self.liveness.handle_roster(cx.now, host, &mut peer.beat, &roster);
                 self.replays.handle_roster(host, &roster);
@@ -623,7 +624,7 @@ impl Leader {
         Some(plan)
     }
 
-    fn time_step(&mut self, cx: &Context, step: &AgreedStep) {
+    fn time_step(&mut self, cx: &mut Context, step: &AgreedStep) {
         let before = std::mem::replace(&mut self.last_commit, cx.now);
         let planned = self.negotiation.as_ref().is_some_and(Negotiation::is_planned);
         let Some(Negotiation { trace, samples, membership, .. }) = &mut self.negotiation else { return };
@@ -650,7 +651,13 @@ impl Leader {
             straggler: cx.fleet.name(straggler),
         });
         self.steps.drain(..self.steps.len().saturating_sub(RECENT_STEPS));
-        self.traces.push(times, membership.clone());
+        let trace = Arc::new(times);
+        // On one machine, no host outlives the leader.
+        if !cx.config.embedded {
+            let keepers = membership.crews.iter().take(trace::COPIES).map(|crew| crew.host.id);
+            cx.out.push_back(super::Action::Send(keepers.collect(), ToHost::Trace(trace.clone())));
+        }
+        self.traces.push(trace, membership.clone());
     }
 }
 

@@ -57,6 +57,7 @@ use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
 use crate::record::{Body, Record};
 use crate::tensor::Signature;
+use crate::trace::Traces;
 use crate::transfer::{Failure, FailureKind, FetchFailure, Moved};
 use crate::{AttemptId, Epoch, HostId, JobId, Serial, Step, Time};
 
@@ -111,6 +112,8 @@ pub struct Host {
     trimmed: (Step, Vec<u64>),
     /// The snapshots that exports are reading, and when the leader last said so.
     exported: Option<(Vec<u64>, Time)>,
+    /// Copies of the leader's newest traces.
+    traces: Traces,
     /// The inquiry that was last given a promise, until that promise is written.
     inquiry: Option<(Link, Inquiry)>,
     must_reach: Vec<HostInfo>,
@@ -164,6 +167,7 @@ impl Host {
             witness: Witness::new(disk),
             trimmed: Default::default(),
             exported: None,
+            traces: Traces::default(),
             inquiry: None,
             must_reach: Vec::new(),
             gathering: None,
@@ -293,6 +297,7 @@ impl Host {
             }
             ToHost::ResultHash(result) => self.check_learners(result),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
+            ToHost::Trace(trace) => self.traces.push_copy(trace, self.cx.record.membership.clone()),
             ToHost::SkipSnapshot(step) => self.handle_skip_snapshot(step),
             ToHost::Progress => {
                 self.workers.values_mut().for_each(Worker::keep_waiting);
@@ -413,6 +418,7 @@ impl Host {
         if !self.witness.accepts(&record.commit) {
             return self.cx.out.push_back(Action::Send(link, ToLeader::Ahead));
         }
+        let is_new_leader = record.commit.ballot() != self.cx.record.commit.ballot();
         self.replace_record(record);
         (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
         self.cx.has_answered_inquiry = false;
@@ -423,6 +429,9 @@ impl Host {
         (self.roster_sent, self.crew.1) = (None, self.cx.record.epoch());
         self.follow_record();
         self.send_heartbeat();
+        if is_new_leader && !self.traces.is_empty() {
+            self.cx.send(ToLeader::Traces(self.traces.clone()));
+        }
     }
 
     /// A leader that can't begin its term says that the job has ended. Every step of such a job is committed, so its
@@ -450,6 +459,7 @@ impl Host {
         let shared = old.commit.lineage.shared_with(&self.cx.record.commit.lineage);
         self.give_up_steps(shared, &old);
         self.supply.keep_shared(shared);
+        self.traces.keep_shared(shared);
         if let Some(saving) = self.saving.take_if(|saving| saving.is_orphaned(&self.cx)) {
             saving.end(&mut self.cx);
         }

@@ -98,9 +98,7 @@ fn pieces_of_steps_that_were_given_up_do_not_stop_a_job_that_has_lost_one_record
     });
 }
 
-/// An open bug: journal/bugs/timeline-after-a-takeover.md.
 #[test]
-#[should_panic(expected = "the new leader has no timeline")]
 fn a_new_leader_has_the_timeline_of_the_last_steps() {
     Setup { coordinators: 2, min_workers: 3, ..Setup::default() }.play(|job| {
         job.run_steps(5);
