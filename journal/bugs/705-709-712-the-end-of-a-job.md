@@ -11,7 +11,7 @@ called finished (712). A dry run of `instep recover` on a finished job without a
 **Fix.** `finished` stays, since it releases the members. Two facts stand beside it.
 - `closed` is set when a worker that has had no notice closes the job after a loop's end at the newest step. While samples are left, `status` says "finished" only then.
 - `deserted` is set when the last members leave their loops early without a notice. A worker that has seen the job run, and can be offered no step for 10 s, ends as
-  `"stopped"`. So does a new worker that can't get the state, if its host last saw the job at an earlier step, by its memory or its disk. Any other new worker
+  `"stopped"`. So does a new worker that can't get the state, if its host last saw the job at an earlier step, by its memory or its disk, but only just before its `timeout`. Any other new worker
   waits, or no such job could be run again. A download anywhere in the job starts the 10 s again.
 
 A starting leader without its quorum tells hosts that are no witnesses, and are behind its ledger, where the job has finished, and those of them that took part in it also of an early stop. It sends the ledger's record, so a host that was paused can tell its
@@ -25,8 +25,7 @@ Each has the same disk, command and messages as the first host of another run, w
 
 **Cost.** Two kinds of ledger entry, two fields in the saved `Record`, and new messages. A spare below `--min-workers` no longer waits for replacements if every member has
 called `sys.exit(0)` without a notice. A job whose workers are killed after their last step, and before they close it, is called finished only after another run.
-If a job that stopped early is run again, a host that had dropped out of it ends as `"stopped"` if it starts 10 s before the hosts that have the state. Under a leader
-with a quorum that happens only once.
+A host that had dropped out, and is started after an early stop, waits for nearly all of its `timeout` before it exits with 0.
 
 **Review.** An independent review had three members `break` after different steps. With `--min-workers 1` all hosts exited with 0.
 With `--min-workers 3` the two that were left waited for a replacement until their `timeout`, as they do after any other
@@ -34,3 +33,7 @@ departure.
 
 A second review varied scenarios 709 and 712: one to five hosts, one or two of them late, killed, paused or with an empty disk, a store or none, `commit` or `advance`, and a restarted leader.
 Only a host that was paused after `advance` waited, under a leader without its quorum. That is fixed, and `test_a_host_that_was_paused_after_advance_ends_under_a_leader_without_a_quorum` tests it.
+
+A third review found that such a host at first ended after 10 s. If it was the first of another run, it left with 0, and the run lacked it.
+`test_a_host_that_had_dropped_out_may_be_the_first_of_another_run_after_an_early_stop` fails without the longer wait. The review found no harm in a host taking the record of a leader without a quorum: it doesn't
+vote or sync on that record, and shows it to the next leader. `crates/sim/tests/scripts/missed_ends.rs` tries that with a restored ledger.

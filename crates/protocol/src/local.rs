@@ -1,6 +1,7 @@
 //! What a worker and its agent say to each other. Submissions are not here: they go through shared memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,8 @@ pub struct Introduction {
     pub state_bytes: u64,
     /// Which of the agent's launches it comes from, if the agent started it.
     pub launch: Option<u32>,
+    /// The `timeout` of `join`.
+    pub timeout: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

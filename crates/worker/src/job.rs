@@ -65,7 +65,8 @@ impl<R: Replica> Job<R> {
         let (link, embedded) = connect(&mut options)?;
         link.status.set_timeout(options.timeout);
         let launch = std::env::var(LAUNCH_VARIABLE).ok().and_then(|launch| launch.parse().ok());
-        link.voice.say(&Introduction { pid: std::process::id(), batch, pace, state_bytes, launch })?;
+        let (pid, timeout) = (std::process::id(), options.timeout);
+        link.voice.say(&Introduction { pid, batch, pace, state_bytes, launch, timeout })?;
         let mut job = Self {
             machine: Worker::default(),
             process: RealProcess::new(state, link, notice),

@@ -3,11 +3,17 @@
 //! Without a store, a finished job's state is on the disks of hosts that have exited. Nothing is lost, but nothing says
 //! that they will be started again, so a worker that can't fetch that state is told so and decides whether to wait.
 
+use std::time::Duration;
+
 use super::Context;
+use crate::clock::ms;
 use crate::cursor::Pace;
 use crate::local::JobEnd;
-use crate::transfer::Flow;
+use crate::transfer::{Flow, STALL};
 use crate::{Step, Time};
+
+/// How long a worker takes to be told of an end once that is found, with some slack.
+pub const TIME_TO_END: Duration = STALL.saturating_add(ms(4_000));
 
 /// The end that a worker has missed, if it is given nothing more. `sent` is the last step that it has been sent.
 ///
@@ -83,7 +89,6 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::clock::ms;
 
     fn finished() -> Context {
         let mut cx = Context::default();

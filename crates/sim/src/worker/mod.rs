@@ -200,7 +200,8 @@ impl Worker {
         let batch = if pace.global_batch.is_some() { 0 } else { world.rng.u64(1..=3) };
         world.learning_until = world.learning_until.max(world.now);
         let state_bytes = words * world.scenario.word_bytes;
-        let introduction = Introduction { pid: pid as u32, batch, pace, state_bytes, launch: None };
+        let timeout = Duration::from_secs(600);
+        let introduction = Introduction { pid: pid as u32, batch, pace, state_bytes, launch: None, timeout };
         world.after(
             SOCKET_DELAY,
             Event::Agent(id.host.boot as Pid, agent::Input::Attached(id.serial, pid, introduction)),

@@ -20,6 +20,7 @@ mod lost_data;
 mod lost_records;
 mod lost_store;
 mod membership;
+mod missed_ends;
 mod needless_reloads;
 mod new_job;
 mod no_harm;

@@ -55,6 +55,12 @@ impl Worker {
         }
     }
 
+    /// A worker that was started after an early stop may be the first of another run. The others get nearly all of its
+    /// `timeout` to come, and it is told of the stop just in time to end without an error.
+    fn awaits_another_run(&self, cx: &Context) -> bool {
+        !self.has_seen_job_run && cx.since(self.attached) + missed_end::TIME_TO_END < self.introduction.timeout
+    }
+
     /// Whether it waits for a finished job's state, to take further steps.
     pub fn is_resuming(&self) -> bool {
         self.rest.is_none() && self.missed_end.resumes()
@@ -163,6 +169,7 @@ impl Host {
         let is_in_loop = worker.rest.is_none() && worker.silence(cx.now).is_none();
         worker.has_seen_job_run |= cx.record.can_step();
         let end = missed_end::find(cx, worker.sent, worker.introduction.pace, worker.has_seen_job_run);
+        let end = end.filter(|end| !end.is_deserted || !worker.awaits_another_run(cx));
         let is_idle = is_in_loop && worker.sent <= Some(worker.reached);
         let has_stalled = worker.missed_end.update(cx, end.is_some(), worker.sent, is_idle);
         if let Some(end) = end.filter(|_| has_stalled) {

@@ -36,6 +36,7 @@ const SILENT: Duration = ms(180);
 #[derive(Clone, Debug, Default)]
 pub struct Worker {
     introduction: Introduction,
+    attached: Time,
     heard: Time,
     /// The last step in its state once it has handled all that was sent, and the last that it is known to have.
     sent: Option<Step>,
@@ -203,8 +204,8 @@ impl Worker {
 impl Host {
     pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
         self.cx.now = self.clock.advance(now);
-        self.workers
-            .insert(serial, Worker { introduction, heard: self.cx.now, going: self.leaving, ..Worker::default() });
+        let (now, going) = (self.cx.now, self.leaving);
+        self.workers.insert(serial, Worker { introduction, attached: now, heard: now, going, ..Worker::default() });
         self.tend_workers();
     }
 
