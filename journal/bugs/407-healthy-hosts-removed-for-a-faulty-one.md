@@ -33,3 +33,5 @@ connection that already carries it, and those steps now take under 5 s.
 `test_a_link_that_has_become_slow_carries_no_chunk_twice` fails without that. With three hosts or more, copies still came by way of a third host, and one such step
 took 39 s. A host now asks by way of a relay only if no payload is part of the way in on that relay's line, since the copy would wait behind it. With three and five hosts,
 steps whose bytes take 8.7 s then took 9.0 to 9.2 s. That test's case with three hosts fails without this.
+
+A further review cut one or two links among three and five hosts, also with 2% of all other packets lost. The relays still carried the chunks, nobody was removed, and no step stood still for a second.

@@ -17,3 +17,5 @@ And while one of a host's writes fails every 30 s, none of its writes counts as 
 **Cost.** If requests are accepted and never answered for more than five minutes, the last of them may be waited for as long again. It was 160 s at most.
 
 **Review.** An independent review read the change, and found no fault. The limit grows only after a request that had moved has used all of it, so it stays in proportion to the outage.
+
+A further review read the rule for writes that finish, and found no way in which it keeps a `timeout` from ending. It ran no case of its own.

@@ -12,3 +12,5 @@ in the end fails with an error. It never writes a wrong file.
 **Test.** `without_a_store_an_export_keeps_its_snapshot_however_much_the_job_logs` in `crates/sim/tests/scripts/retention.rs`, which fails without the fix.
 
 **Cost.** One more message, `KeepSnapshots`, to each host every 2 s during an export.
+
+**Review.** An independent review read the fix, and found nothing. It ran no case of its own.

@@ -30,3 +30,6 @@ same step, and so has the state. `without_a_store_a_cut_just_as_the_third_host_r
 
 **Left.** Under `advance` the third host may be removed first, because it can't fetch the last steps. One link is then all that the leader has to judge by, and if the faulty host stays, nobody can
 fetch from it. Nothing is committed until the cut ends, and nothing is lost. `nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps` is expected to fail.
+
+A second review cut three to five hosts off in turn in 36 scripts, with a store or none, `commit` or `advance`, and a restart of the leader or of the removed host. No step was wrong or lost, and every job
+went on once the cut had ended. It did not try to fix what is left: the faulty host then has the only copy of agreed steps, so making way would give those up.

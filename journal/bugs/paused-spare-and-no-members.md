@@ -14,3 +14,5 @@ If only one other worker has the state and no hash is saved, it is still waited 
 **Test.** `a_paused_spare_does_not_hold_up_the_last_snapshot_after_the_members_have_died` in `crates/sim/tests/scripts/failed_copies.rs`, which fails without the fix.
 
 **Cost.** The paused spare's state is not compared for that snapshot.
+
+**Review.** An independent review varied that script 36 times: one to three members, a store or none, `commit` or `advance`, and a drift or a wrong replay. The simulator's oracles found nothing.
