@@ -139,3 +139,41 @@ def test_a_job_that_has_ended_without_its_last_snapshot_is_not_exported_until_it
     cluster.finish(member, spare)
     last = cluster.command("export", "--out", cluster.dir / "state.safetensors", *dirs(member, spare))
     assert last.returncode == 0 and "exported step 3" in last.stderr
+
+
+def count_and_break(breaks, changed=None):
+    """With `breaks`, it leaves its loop with a changed state, so the last step gets no snapshot."""
+    state = {"count": np.zeros(1 << 20)}
+
+    def apply(update):
+        state["count"] += 1
+
+    with instep.join(state, apply, batch=1, borrows_state=True) as job:
+        for step in job.steps(until=None if breaks else 3):
+            step.commit()
+            if breaks and step.number == 3:
+                state["count"][slice(None) if changed == "every element" else 12345] = -1
+                break
+
+
+@pytest.mark.parametrize("coordinator", ["of its own", "embedded"])
+@pytest.mark.parametrize("changed", ["one element", "every element"])
+def test_a_store_does_not_export_an_older_step_of_a_job_that_has_ended(cluster, coordinator, changed):
+    """The worker itself sees that every element has changed. One is found only by the snapshot's hash."""
+    store, out = cluster.store(), cluster.dir / "state.safetensors"
+    sources, flags = [("--store", store)], {"store": store}
+    if coordinator == "of its own":
+        cluster.coordinator(**flags)
+        sources, flags = [*sources, ("--join", cluster.addresses())], {}
+    first = cluster.host(count_and_break, 1, {"breaks": True, "changed": changed}, **flags)
+    cluster.finish(first)
+    for source in sources:
+        refused = cluster.command("export", "--out", out, *source)
+        assert refused.returncode == 1 and "at step 3" in refused.stderr, refused.stderr
+    older = cluster.command("export", "--out", out, "--store", store, "--allow-older")
+    assert older.returncode == 0 and "but only as a log" in older.stderr
+
+    cluster.finish(cluster.host(count_and_break, 1, {"breaks": False}, dir=first.dir, **flags))
+    for source in sources:
+        last = cluster.command("export", "--out", out, *source)
+        assert last.returncode == 0 and "exported step 3" in last.stderr, last.stderr

@@ -85,6 +85,32 @@ def test_a_host_that_has_been_told_of_an_early_stop_waits_for_the_others_when_th
     assert late.wait() != 0
 
 
+@pytest.mark.parametrize("leader", ["the same", "restarted"])
+def test_a_host_that_had_dropped_out_may_be_the_first_of_another_run_after_an_early_stop(cluster, leader):
+    late = start_and_lose_one(cluster, {"loops": [None], "stop_at": 40}, lambda host: host.kill())
+    others = [host for host in cluster.hosts if host is not late]
+    cluster.operate("resize", "--min-workers", 3)
+    if leader == "restarted":
+        cluster.coordinators[0].kill()
+        cluster.coordinators[0].start()
+    first = cluster.host(count, 1, {"loops": [50]}, dir=late.dir)
+    wait_until(lambda: "has been waiting" in first.output(), "the first host to wait")
+    time.sleep(10)
+    assert first.running, first.output()
+    cluster.finish(first, *(cluster.host(count, 1, {"loops": [50]}, dir=host.dir) for host in others))
+    assert outcomes(cluster, first) == ["finished"]
+
+
+def test_the_directory_of_a_host_that_has_missed_the_end_does_not_export_an_older_step(cluster):
+    late = start_and_lose_one(cluster, {"loops": [40]}, lambda host: host.kill())
+    cluster.coordinators[0].kill()
+    cluster.coordinators[0].start()
+    late.start()
+    cluster.finish(late, timeout=60)
+    export = cluster.command("export", "--dir", late.dir, "--out", cluster.dir / "state.safetensors")
+    assert export.returncode == 1 and "has ended at step 40" in export.stderr, export.stderr
+
+
 @pytest.mark.xfail(reason="a host with an empty disk can't be told from the first host of another run")
 def test_a_new_host_that_comes_after_an_early_stop_ends(cluster):
     args = {"loops": [None], "stop_at": 40, "timeout": 14}

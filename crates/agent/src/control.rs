@@ -173,6 +173,8 @@ impl Control {
         let record = self.machine.record();
         let stage = if record.has_ended() || record.is_over() {
             JobStage::Ended(LastStep { last: record.agreed, is_over: record.is_over() })
+        } else if let Some(last) = self.machine.reported_end() {
+            JobStage::Ended(LastStep { last, is_over: false })
         } else if record.job.is_some() && record.commit.snapshot.is_none() {
             JobStage::WithoutState
         } else {

@@ -60,6 +60,8 @@ pub struct CommitRecord {
     pub result_hash: Option<ResultHash>,
     /// A copy of [`crate::record::Record::changed_after`], which outlives the ledger.
     pub changed_after: Option<AttemptId>,
+    /// With a store, the last attempt after which the job has ended while that step had no snapshot.
+    pub ended_after: Option<AttemptId>,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -118,6 +120,7 @@ pub struct CommitUpdate {
     pub confirmed: Option<Step>,
     pub result_hash: Option<ResultHash>,
     pub changed_after: Option<AttemptId>,
+    pub ended_after: Option<AttemptId>,
     pub store: StoreChange,
 }
 
@@ -154,6 +157,11 @@ impl CommitRecord {
     /// The newest state that it can rebuild. `None` if the job has no initial state yet.
     pub fn state(&self) -> Option<Step> {
         self.snapshot.as_ref().map(|_| self.step)
+    }
+
+    /// Whether it says that the job has ended after its last step. An older snapshot is then not the job's result.
+    pub fn is_of_an_end(&self) -> bool {
+        self.ended_after == Some(self.position().attempt)
     }
 
     /// The id of its snapshot.
@@ -273,6 +281,7 @@ impl CommitRecord {
         next.confirmed_samples = update.confirmed.and_then(|step| self.samples_after(step)).unwrap_or_default();
         next.result_hash = update.result_hash.or(self.result_hash);
         next.changed_after = update.changed_after.or(self.changed_after);
+        next.ended_after = update.ended_after.or(self.ended_after);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);
         }

@@ -366,6 +366,8 @@ pub struct Roster {
     pub finished_by: Option<AttemptId>,
     /// The same for a worker that then closed the job, and had had no notice.
     pub closed_by: Option<AttemptId>,
+    /// A member has left its loop after this attempt without a notice, and has exited with no state to give.
+    pub left_by: Option<AttemptId>,
     /// A worker that took part in this attempt has dropped out, with an error for changing the state after it.
     pub changed_state_after: Option<AttemptId>,
     /// The same, if the error was for a mistake that every member makes.

@@ -211,7 +211,8 @@ impl<R: Replica> Job<R> {
                 self.process.name,
                 self.applied()
             ));
-            return Ok(());
+            // The job is to know that this was no crash. The worker doesn't stay, so it copies nothing.
+            return self.machine.leave(&mut self.process);
         }
         self.machine.leave(&mut self.process)?;
         self.await_release()

@@ -52,7 +52,7 @@ pub struct Args {
     /// The job's store.
     #[arg(long, value_name = "URL")]
     store: Option<String>,
-    /// If the job has ended and no snapshot of its last step can be read from --dir, write an older one instead of failing.
+    /// If the job has ended and no snapshot of its last step can be read from --dir or --store, write an older one instead of failing.
     #[arg(long, conflicts_with = "join")]
     allow_older: bool,
     #[command(flatten)]
@@ -68,7 +68,7 @@ struct Found {
     committed: Step,
     /// The last step in a commit record that not every host may have saved.
     recorded: Step,
-    /// The job's last step, if a host's directory says that it has ended.
+    /// The job's last step, if a host's directory or the store says that it has ended.
     ended_at: Option<Step>,
     warnings: Vec<String>,
 }
@@ -125,9 +125,10 @@ async fn newest(args: &Args) -> anyhow::Result<(Arc<Manifest>, Vec<u8>, Found)> 
             break;
         };
         if let Some(last) = found.ended_at.filter(|last| manifest.step < *last && !args.allow_older) {
+            let elsewhere = if store.is_some() { "" } else { "give the --dir of every host that it last ran on, or " };
             bail!(
-                "the job has ended at step {last}, and no snapshot of that step can be read here\nhint: give the --dir of \
-                 every host that it last ran on, or run it again to save that snapshot. --allow-older exports step {}",
+                "the job has ended at step {last}, and no snapshot of that step can be read here\nhint: {elsewhere}run it \
+                 again to save that snapshot, unless it is still saving it. --allow-older exports step {}",
                 manifest.step
             );
         }
@@ -207,7 +208,7 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>) -> anyhow::Result<Found
         record.snapshot.clone().filter(|snapshot| newest.contains(record, Some(snapshot.step)))
     };
     let manifests = records.iter().filter_map(kept_snapshot).collect();
-    let mut ended_at = None;
+    let mut ended_at = newest.is_of_an_end().then_some(newest.step);
     for disk in &disks {
         ended_at = ended_at.max(disk.last_step(&newest)?);
     }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::Context;
-use crate::commit::ResultHash;
+use crate::commit::{CommitRecord, ResultHash};
 use crate::message::{Rest, Roster};
 use crate::record::Record;
-use crate::{DiskId, Step};
+use crate::{AttemptId, DiskId, Step};
 
 /// A job is finished by its last sample, or by a member whose loop has reached its end. Members that leave before that,
 /// by a notice, a `break` or `sys.exit`, leave the job to whoever comes next.
@@ -49,6 +49,17 @@ pub fn is_deserted_by(cx: &Context, mut rests: impl Iterator<Item = Rest>) -> bo
     !cx.record.deserted && !cx.record.is_over() && !has_notice && rests.all(|rest| rest == Rest::Left)
 }
 
+/// Members that leave their loops with a changed state, such as averaged weights, can save no snapshot, and are gone before
+/// they are seen off. They have deserted the job all the same.
+pub fn is_deserted_without_members(cx: &Context) -> bool {
+    let record = &cx.record;
+    record.membership.is_empty()
+        && !record.has_ended()
+        && cx.committed.step >= record.agreed
+        && cx.fleet.awake(cx.now).any(|(_, roster)| roster.left_by == Some(record.last_agreed))
+        && is_deserted_by(cx, [Rest::Left].into_iter())
+}
+
 /// A joiner starts a finished or deserted job again, so it must have the last state: the hosts that could give it that may have left.
 /// The roster of a host that has just woken up may be from before the end.
 pub fn may_join(record: &Record, roster: &Roster) -> bool {
@@ -78,9 +89,18 @@ pub fn has_finished(cx: &Context) -> bool {
         || (cx.record.closed && is_at_an_end(cx) && cx.record.membership.is_empty())
 }
 
-/// Whether the job has finished, and has its last steps only as a log.
+/// Whether the job has finished or its members have left it, and it has its last steps only as a log.
 pub fn lacks_last_snapshot(cx: &Context) -> bool {
-    has_finished(cx) && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
+    let has_ended = has_finished(cx) || (cx.record.deserted && cx.record.membership.is_empty());
+    has_ended && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
+}
+
+/// The attempt after which a job with a store has ended without a snapshot, if `commit` has that step and doesn't say so.
+/// An export that has only the store would take an older snapshot for the result.
+pub fn unsaved_end(record: &Record, commit: &CommitRecord) -> Option<AttemptId> {
+    let has_ended = (record.has_ended() || record.is_over()) && commit.store.is_some() && commit.step == record.agreed;
+    let lacks_snapshot = commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < commit.step);
+    (has_ended && lacks_snapshot && commit.ended_after != Some(record.last_agreed)).then_some(record.last_agreed)
 }
 
 /// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.

@@ -336,6 +336,8 @@ impl Leader {
         // On one machine the leader exits with the host.
         let is_committing = is_committing || self.durability.is_snapshot_named_once();
         let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
+        let is_committing = is_committing || finish::is_deserted_without_members(cx);
+        let is_committing = is_committing || finish::unsaved_end(&cx.record, &cx.committed).is_some();
         let is_committing = is_committing || self.changed_state.is_unsaved(cx);
         let writers = self.durability.writers();
         for (host, since) in departing {
@@ -494,6 +496,9 @@ impl Leader {
     fn wind_down(&mut self, cx: &mut Context) -> Option<Body> {
         if finish::is_finished_without_members(cx) {
             return Some(Body::Finish);
+        }
+        if finish::is_deserted_without_members(cx) {
+            return Some(Body::Deserted);
         }
         let members = cx.record.membership.len();
         if members == 0 || self.census.resting < members {

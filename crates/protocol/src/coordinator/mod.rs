@@ -243,7 +243,7 @@ impl Coordinator {
             (_, Command::Decide(decision)) => self.handle_decision(decision),
             (_, Command::FinalSnapshot) => self.final_snapshot(),
             (Role::Leading(_), Command::Snapshot) if finish::lacks_last_snapshot(&self.cx) => Answer::Refused(format!(
-                "the job has finished at step {} without a snapshot of that step. To save one, run the job again",
+                "the job has ended at step {} without a snapshot of that step. To save one, run the job again",
                 record.agreed
             )),
             (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => {

@@ -123,6 +123,8 @@ pub struct Host {
     finished_by: Option<AttemptId>,
     /// The same for a worker that closed the job.
     closed_by: Option<AttemptId>,
+    /// See [`Roster::left_by`].
+    left_by: Option<AttemptId>,
     failed_replays: failed_replays::FailedReplays,
     roster_sent: Option<Roster>,
     last_heartbeat: Time,
@@ -173,6 +175,7 @@ impl Host {
             gathering: None,
             finished_by: None,
             closed_by: None,
+            left_by: None,
             failed_replays: Default::default(),
             roster_sent: None,
             last_heartbeat: Time::ZERO,
@@ -194,6 +197,11 @@ impl Host {
 
     pub fn record(&self) -> &Record {
         &self.cx.record
+    }
+
+    /// The job's last step, by the word of a leader that can't begin its term.
+    pub fn reported_end(&self) -> Option<Step> {
+        self.cx.reported_finish.as_ref().map(|last| last.step)
     }
 
     /// The job whose leader this process has followed.

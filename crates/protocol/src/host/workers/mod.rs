@@ -75,6 +75,8 @@ pub struct Worker {
     rest: Option<Rest>,
     /// Its loop has reached its end with the result of this attempt, and it has begun no other loop.
     finished_by: Option<AttemptId>,
+    /// It has left its loop early as a member, with the result of this attempt.
+    left_by: Option<AttemptId>,
     /// Its loop has ended with a state that was not being replaced already. Otherwise it is about to go on.
     has_result: bool,
     released: bool,
@@ -212,6 +214,8 @@ impl Host {
     pub fn handle_gone(&mut self, serial: Serial) {
         if let Some(worker) = self.workers.remove(&serial) {
             self.finished_by = worker.finished_by.or(self.finished_by);
+            let had_no_state = !worker.released || worker.healing;
+            self.left_by = worker.left_by.filter(|_| had_no_state && !worker.going).or(self.left_by);
             if let Some(tenure) = worker.tenure.filter(|_| self.crew.0.contains(&serial)) {
                 self.last_tenures.insert(serial, tenure);
             }
@@ -342,6 +346,9 @@ impl Host {
                 }
                 if rest == Rest::Left && worker.reached == applied && !self.crew.0.contains(&serial) {
                     worker.begin_stay(cx);
+                }
+                if rest == Rest::Left && applied == cx.record.agreed && self.crew.0.contains(&serial) {
+                    worker.left_by = Some(cx.record.last_agreed);
                 }
                 worker.aborts = Aborts::default();
                 worker.checks.handle_rest();

@@ -121,6 +121,7 @@ impl Host {
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,
             closed_by: self.closed_by,
+            left_by: self.left_by,
             changed_state_after: self.changed_state_after,
             wrong_program_after: self.wrong_program_after,
             exempt: self.exempt(),
