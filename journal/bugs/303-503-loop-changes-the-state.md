@@ -30,7 +30,8 @@ A replay of the step was considered in place of the wait. It would cost a restor
 the whole state (2 s) now follows its first computation. A state on an accelerator is copied twice in each step. Each host sends the leader one more message a step.
 `borrows_state` is still accepted, and has no effect. The messages have new fields, and nothing that is saved has changed.
 
-From four members on, the loop also waits in every step for the quicker hasher of each block, and for one round trip to the leader. If both hashers are lost, that
+A member that has hashed all of a result doesn't wait, since its own hash shows any change. Waiting in every case took the main job's goodput on one machine from 0.83 to 0.63.
+Otherwise the loop also waits in every step for the quicker hasher of each block, and for one round trip to the leader. If both hashers are lost, that
 takes 4 s at 15.8 GB, and the next step up to two whole hashes more.
 
 **Review.** An independent review tried PyTorch models with batch norm, spectral norm, weight norm, extra state, buffers that the forward pass replaces, and

@@ -12,7 +12,7 @@ pub(super) struct Baseline {
     /// The newest, if the duty has changed since.
     latest: Option<(Duty, Hashes)>,
     /// The hash of all of a result, taken before the loop got it. It is compared only when the duty is the whole state.
-    whole_result: Option<u64>,
+    whole_result: Option<Hashes>,
 }
 
 impl Baseline {
@@ -36,25 +36,24 @@ impl Baseline {
     /// Hashes a result that has just been applied, and returns the hashes of this duty.
     pub fn hash_result<P: Process>(&mut self, process: &mut P, step: Step, duty: Duty) -> Result<Hashes, P::Error> {
         let hashes = self.extend(process, step, duty)?;
-        self.whole_result = hashes.whole();
+        self.whole_result = hashes.whole().map(|_| hashes);
         Ok(hashes)
     }
 
     /// Hashes all of that result too, at no cost to later comparisons.
     pub fn hash_whole_result<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
         if self.whole_result.is_none() {
-            self.whole_result = process.audit(step, Duty::Whole)?.whole();
+            self.whole_result = Some(process.audit(step, Duty::Whole)?);
         }
         Ok(())
     }
 
-    /// Hashes all of that result, for every later comparison, since nobody else may have a hash of some part.
-    pub fn widen<P: Process>(&mut self, process: &mut P, step: Step) -> Result<(), P::Error> {
-        let hashes = process.audit(step, Duty::Whole)?;
-        self.whole_result = self.whole_result.or(hashes.whole());
-        // A later duty replaces `latest`, but never `first`.
-        self.latest = self.first.replace((Duty::Whole, hashes));
-        Ok(())
+    /// Has every later comparison use the hash of all of that result, since nobody else may have a hash of some part.
+    pub fn widen(&mut self) {
+        if let Some(hashes) = self.whole_result {
+            // A later duty replaces `latest`, but never `first`.
+            self.latest = self.first.replace((Duty::Whole, hashes));
+        }
     }
 
     pub fn contains(&self, hashes: Hashes) -> bool {
@@ -64,7 +63,8 @@ impl Baseline {
     /// Hashes the state as it is now, and says in [`Hashes::is_changed`] whether any of the earlier hashes differ.
     pub fn compare<P: Process>(&self, process: &mut P, step: Step, duty: Duty) -> Result<Hashes, P::Error> {
         let mut hashes = process.audit(step, duty)?;
-        let mut is_changed = self.whole_result.zip(hashes.whole()).is_some_and(|(earlier, now)| earlier != now);
+        let mut is_changed =
+            hashes.whole().is_some() && self.whole_result.is_some_and(|it| it.whole() != hashes.whole());
         // The same whole hash vouches for every share.
         if !(hashes.whole().is_some() && self.contains(hashes)) {
             for (earlier_duty, earlier) in self.all() {

@@ -182,16 +182,24 @@ impl Replica {
         self.covered = Some(attempt);
     }
 
+    /// A member that has hashed all of the result itself needn't wait.
     pub fn wait_for_coverage(&self) -> Option<Duration> {
-        self.partly_hashed.filter(|attempt| self.covered != Some(*attempt))?;
+        self.partly_hashed.filter(|attempt| self.covered != Some(*attempt) && !self.baseline.has_whole_result())?;
         Some(ms(self.baseline.best()?.state_bytes() / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT))
     }
 
     pub fn hash_uncovered_result<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {
-        if self.partly_hashed.take().is_some_and(|attempt| self.covered != Some(attempt)) {
-            self.baseline.widen(process, self.applied.next())?;
+        if self.wait_for_coverage().is_some() {
+            self.baseline.hash_whole_result(process, self.applied.next())?;
         }
         Ok(())
+    }
+
+    /// Comes before a comparison that must see every change. If the job has no hash of some part, this member's counts.
+    fn widen_if_uncovered(&mut self) {
+        if self.baseline.has_whole_result() && self.partly_hashed.take().is_some_and(|it| self.covered != Some(it)) {
+            self.baseline.widen();
+        }
     }
 
     /// The state is now that after `step`.
@@ -220,6 +228,7 @@ impl Replica {
     /// Hashes the state as the loop ends a step.
     pub fn audit<P: Process>(&mut self, process: &mut P, duty: Duty) -> Result<Hashes, P::Error> {
         process.refresh_state();
+        self.widen_if_uncovered();
         let mut hashes = self.baseline.extend(process, self.applied.next(), duty)?;
         hashes.may_miss_change = self.origin == Origin::Committed && !self.baseline.has_whole_result();
         Ok(hashes)
@@ -266,6 +275,7 @@ impl Replica {
         duty: Duty,
         in_attempt: bool,
     ) -> Result<(Hashes, bool), P::Error> {
+        self.widen_if_uncovered();
         let earlier = if in_attempt {
             self.baseline.of(duty).or(self.baseline.best())
         } else {
