@@ -56,6 +56,10 @@ fn the_last_host_of_a_wave_saves_a_reserve_before_it_obeys_its_own_notice() {
     for (finish, mixes_finishes) in [(Finish::Commit, false), (Finish::Advance, false), (Finish::Advance, true)] {
         Setup { compute: secs(1), mixes_finishes, ..six_hosts(finish) }.play(|job| {
             job.run_steps(6);
+            // A step that was taken without this host goes with the other disks, whatever this host does.
+            job.run_until("host 0 has no step to catch up with", |job| {
+                job.ledger().membership.len() == 6 && job.ledger().newcomers.is_empty()
+            });
             (1..6).for_each(|host| job.lose_disk(host));
             job.give_notice(0);
             job.expect_within(secs(30), "the host has left", |job| !job.is_running(0));
