@@ -353,6 +353,36 @@ fn a_spare_that_can_not_get_the_newest_step_saves_the_one_before() {
     }
 }
 
+/// Host 0 is cut off from its peers and removed. The others take one more step, and are lost.
+fn lose_all_but_a_removed_member(has_notice: bool) {
+    Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(30);
+        let others: Vec<_> = (1..6).map(Node::Host).collect();
+        let before = job.committed();
+        let cut = job.cut(&[Node::Host(0)], &others);
+        job.run_until_members(5);
+        (1..6).for_each(|host| job.lose_disk(host));
+        if has_notice {
+            job.give_notice(0);
+        }
+        job.run_for(secs(25));
+        job.end(cut);
+        let reserve = job.ledger().reserve.as_ref().map(|reserve| reserve.snapshot.step.0);
+        assert!(reserve >= Some(before - 1), "the reserve is of step {reserve:?}, and {before} was committed");
+    });
+}
+
+#[test]
+fn so_does_a_member_that_was_removed_just_before_its_notice() {
+    lose_all_but_a_removed_member(true);
+}
+
+#[test]
+#[should_panic(expected = "the reserve is of step None")]
+fn so_does_a_member_that_was_removed_and_has_no_notice() {
+    lose_all_but_a_removed_member(false);
+}
+
 #[test]
 fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
     for has_leader in [true, false] {

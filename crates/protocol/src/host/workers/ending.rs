@@ -136,6 +136,9 @@ impl Host {
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
         let is_saving = self.saving.as_ref().is_some_and(Saving::is_under_way);
+        if member || !worker.going {
+            worker.was_removed = !member;
+        }
         if !member && !worker.ended && worker.rest.is_none() && worker.opened.is_none() {
             worker.begin_stay(cx);
         }

@@ -50,12 +50,14 @@ impl Worker {
         is_stranded || self.stay.is_some_and(is_idle)
     }
 
-    /// Whether it has replayed its state, and this disk alone could not rebuild that. Members are kept by the leader.
+    /// Whether it has a state that this disk alone could not rebuild. A member with a notice is kept by the leader, but one
+    /// that was removed before its notice is a spare, also before it has replayed a step.
     fn may_have_last_copy(&self, cx: &Context) -> bool {
         let commit = &cx.record.commit;
         let has_state = self.sent.is_some() && commit.snapshot.as_ref().is_some_and(|it| it.step <= self.reached);
         let lacks_a_piece = || commit.needed_replicas().any(|hosts| hosts.iter().all(|host| host.disk != cx.id().disk));
-        commit.store.is_none() && has_state && self.computed.is_none() && !cx.record.has_ended() && lacks_a_piece()
+        let is_spare = self.computed.is_none() || (self.was_removed && self.going);
+        commit.store.is_none() && has_state && is_spare && !cx.record.has_ended() && lacks_a_piece()
     }
 
     /// How long a worker with a notice stays in a flush that stands still.

@@ -93,6 +93,8 @@ pub struct Worker {
     stay: Option<Stay>,
     /// Such a stay has begun. There is only one, so that a notice is obeyed in time.
     has_stayed: bool,
+    /// It has been outside the membership since before any notice.
+    was_removed: bool,
     /// It is a learner whose next step can be fetched from nowhere.
     is_stranded: bool,
     missed_end: MissedEnd,

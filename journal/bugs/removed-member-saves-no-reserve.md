@@ -1,0 +1,18 @@
+# A member that had just been removed saved no reserve
+
+**Status:** partly fixed. It is fixed for a worker that has a notice, and open for one that has none.
+
+**How it showed.** A script of [the reserve](no-reserve-after-a-restart-or-a-notice.md) failed after an unrelated change had shifted its timing. In a job without a store, one host was removed as a
+straggler, and the others took one more step and were lost with their disks. That host had a notice, and left at once with the only state. `instep recover` gave up every committed step.
+
+**Cause.** Only a worker that had replayed its last step counted as a spare. One that had been removed, and had replayed nothing since, was taken for a member, whom the leader keeps.
+
+**Fix.** A worker that was outside the membership before its notice stays as any spare does (`host/workers/last_copy.rs`). The steps that only the lost hosts had can't be saved.
+
+**Test.** `so_does_a_member_that_was_removed_just_before_its_notice` in `crates/sim/tests/scripts/reserve.rs`, which fails without the fix.
+
+**Cost.** Without a store, such a worker leaves up to two steps after its notice, or after 6 s if no step runs.
+
+**Open.** Without a notice, such a worker is asked for no snapshot (`so_does_a_member_that_was_removed_and_has_no_notice`, which is expected to fail). Offering its state in that case too made
+`without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_healthy_hosts_out` stand still, and was undone. Offering it only once the job has had no members for some seconds is left to try.
+Nor is a state saved that is older than the job's newest snapshot.
