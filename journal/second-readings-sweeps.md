@@ -1,6 +1,6 @@
 # Second readings: the changes since 05eda2c
 
-An independent review, which wrote none of these changes, read every commit since `05eda2c` that replaces a test, or removes a line from a test, the simulator or `verification/`. It left out `ff5dc91`.
+An independent review, which wrote none of these changes, read every commit from `05eda2c` to `a3908e1` that replaces a test, or removes a line from a test, the simulator or `verification/`. It left out `ff5dc91`.
 The rule is that of [second-readings.md](second-readings.md). **Three changes had lost a check, and those are back.** A planted bug was run only where a row says so.
 
 | commit | was the old one wrong? | is the new one as strict? |
@@ -21,16 +21,19 @@ The rule is that of [second-readings.md](second-readings.md). **Three changes ha
 | `3d76fa6`, a worker dies while its snapshot is written | Yes. It took a time for an event. | Yes. The faults and the assertions are the same. |
 | `c9f90f3`, a fleet's initial state is kept | Yes. It demanded bug 513. | Stricter. The result is the same, and a run without `--mended 0` must now fail first. |
 | `98e401b`, a spare applies a step after its hash is saved | Yes. It fixed an order of two events that nothing promises. | It allows the spare 50 ms more, before the fault. The limit of 300 ms is the same, and the script fails if a learner is offered a step unchecked. |
+| `80237da`, an older snapshot is asked for | Yes. Some cases relied on bug 706. | Yes. The steps and weights are the same, and new tests demand the refusal without the flag. |
+| `6b72dea`, the last host has the newest step | Yes. At one timing no copy of that step was left. | The limits and the demand are the same, and the set-up is narrower. The case that it leaves out has two scripts in `a3908e1`, of which the one without a notice is expected to fail. |
 
 ## Commits with another subject
 | commit | change | verdict |
 | --- | --- | --- |
 | `7230ac7` | An expected failure gets another set-up | The old form had begun to pass, and **was dropped** in place of losing its mark. It is back as `among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off`. |
 | `9ec18dd` | `verdicts.py --allow-removals` | **Looser, for grey alone,** whose run removed 112 workers. docs/drill.md counts a host under `cut_control` as healthy. The script is new and is no part of the tests, the drill's own verdict is unchanged, and docs/performance.md gives the count. |
-| `91a4eb2` | A lone veteran reloads in place of getting an error | No assertion has changed. But it ends a needless wait at the price of a change that is dropped in silence, which is now a known issue. |
+| `91a4eb2` | A lone veteran reloads in place of getting an error | No assertion has changed. But it ends a needless wait at the price of a change that is dropped in silence, which `9b57c53` has mended since. |
+| `08b1c50` | The new messages with traces have no random delay in the simulator | No older message and no check has changed. |
 | `02cc78e` | The simulated loop waits until a result is hashed | It follows the worker's shell. The loop borrows, changes and flushes as before. |
-| `e904105`, `f9ff3f2`, `113a1eb`, `84935cd`, `aa300ef` | The simulator, the model and a planted bug follow a new field or name | No check has changed. |
-| `62ee642`, `00ec20b`, `ff01d33`, `f868db7`, `611e7cf`, `6c64f9f` | Tests get a helper, an argument or further cases | The old cases keep their sizes, limits and assertions. |
+| `e904105`, `f9ff3f2`, `113a1eb`, `84935cd`, `aa300ef`, `52dfe55`, `5c562b4` | The simulator, the model and a planted bug follow a new field or name | No check has changed. |
+| `62ee642`, `00ec20b`, `ff01d33`, `f868db7`, `611e7cf`, `6c64f9f`, `35bf1f2`, `5a45937` | Tests get a helper, an argument or further cases | The old cases keep their sizes, limits and assertions. |
 
 All other commits only add tests, or remove the mark of an expected failure.
 The tightening of the judge (`544e45a`) is this review's own, and has had no second reader.
