@@ -1,5 +1,7 @@
 """A program that loads its weights after `join` gets an error, and doesn't train on without them."""
 
+import threading
+
 import numpy as np
 import pytest
 
@@ -38,3 +40,19 @@ def test_such_a_change_is_an_error_in_a_resumed_job_too(cluster, change):
 
 def test_the_state_may_be_borrowed_there(cluster):
     cluster.finish(cluster.host(train, 2, {"change": "borrowed"}))
+
+
+def train_after_the_main_thread():
+    def run():
+        threading.main_thread().join()
+        with instep.join({"w": np.zeros(1 << 19)}, lambda _: None, batch=1) as job:
+            for step in job.steps(2):
+                step.commit()
+        log("ended")
+
+    threading.Thread(target=run).start()
+
+
+def test_a_thread_may_join_after_the_main_thread_has_ended(cluster):
+    cluster.finish(cluster.host(train_after_the_main_thread))
+    assert cluster.events("ended")

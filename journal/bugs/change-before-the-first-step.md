@@ -19,3 +19,5 @@ a replacement with 15.8 GB of state stays out for 8 s longer.
 **Review.** The first fix compared only 128 elements of each array in a resumed job, so a change to a few was still undone there. After an
 independent review every join takes whole checksums, on several threads. The review also ran loops that call `model.to`, `model.train`,
 `compile` or `tie_weights`, freeze a layer, seed again or make a warm-up pass after `join`. None was refused, and each ended like a plain loop.
+A later review resumed jobs that evaluate or make a warm-up pass after `join`, and states with structured, empty and transposed arrays. Those held, but `join` failed in a thread
+that outlives the main thread, since a thread pool takes no work then. That thread now takes the checksums itself. `test_a_thread_may_join_after_the_main_thread_has_ended` fails without that.

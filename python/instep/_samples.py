@@ -1,5 +1,6 @@
 """A summary of a state: its plain values, and a checksum of each array."""
 
+import contextlib
 import os
 import zlib
 from collections.abc import Iterator
@@ -37,4 +38,8 @@ def _checksums(array: Array, pool: Executor) -> list[Any]:
         return [_checksums(array[field], pool) for field in array.dtype.names]
     data = array.ravel().view(np.uint8)
     pieces = [data[start : start + _PIECE_BYTES].data for start in range(0, len(data), _PIECE_BYTES)]
-    return list(pool.map(zlib.crc32, pieces) if len(pieces) > 1 else map(zlib.crc32, pieces))
+    if len(pieces) > 1:
+        # A pool takes no work once the main thread has ended, or if no thread can be started.
+        with contextlib.suppress(RuntimeError):
+            return list(pool.map(zlib.crc32, pieces))
+    return list(map(zlib.crc32, pieces))
