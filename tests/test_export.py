@@ -11,6 +11,7 @@ import chronicle
 import instep
 from chronicle import kill, start, state_after, stop_and_check, train
 from harness import await_flag, log
+from harness.store_proxy import StoreProxy
 
 BALLAST = 3 << 20
 
@@ -177,3 +178,32 @@ def test_a_store_does_not_export_an_older_step_of_a_job_that_has_ended(cluster, 
     for source in sources:
         last = cluster.command("export", "--out", out, *source)
         assert last.returncode == 0 and "exported step 3" in last.stderr, last.stderr
+
+
+def break_when_told():
+    state = {"count": np.zeros(1000)}
+
+    def apply(update):
+        state["count"] += 1
+
+    with instep.join(state, apply, batch=1, borrows_state=True) as job:
+        for step in job.steps():
+            if step.commit() and step.number == 3:
+                log("lingering")
+                await_flag("end")
+                state["count"][:] = -1
+                break
+
+
+@pytest.mark.xfail(reason="nothing in a store that took no writes says that the job has ended")
+def test_nor_does_a_store_that_took_no_writes_as_the_job_ended(cluster):
+    store = cluster.s3()
+    with StoreProxy(cluster) as proxy:
+        host = cluster.host(break_when_told, store=store)
+        cluster.wait_events("lingering")
+        proxy.fault = lambda method, _: (503, "SlowDown") if method == "PUT" else None
+        cluster.flag("end")
+        host.wait()
+        proxy.fault = lambda *_: None
+        result = cluster.command("export", "--out", cluster.dir / "state.safetensors", "--store", store)
+    assert result.returncode == 1 or "exported step 3" in result.stderr, result.stderr

@@ -123,6 +123,20 @@ def test_a_teacher_that_is_copied_from_a_saved_average_is_not_refused():
     )
 
 
+@pytest.mark.xfail(reason="a multiple of a saved average moves as an average does, and is no copy of it")
+def test_a_saved_average_with_its_bias_corrected_is_not_refused():
+    model, corrected = linear(), torch.zeros(6, 6)
+    average = nn.Module()
+    average.register_buffer("weight", torch.zeros(6, 6))
+    run(
+        model,
+        torch.optim.AdamW(model.parameters()),
+        lambda number: number > 1 and corrected.copy_(average.weight / (1 - 0.9 ** (number - 1))),
+        extra_state={"average": average},
+        on_apply=lambda _: average.weight.lerp_(model.weight.detach(), 0.1),
+    )
+
+
 def test_an_old_copy_of_weights_that_move_in_a_straight_line_is_not_refused():
     model, stale = linear(), linear()
     history = collections.deque(maxlen=3)

@@ -346,6 +346,16 @@ def test_a_worker_that_goes_back_forgets_what_later_steps_have_changed(rule, sav
     assert model.weight.tolist() == plain_loop([rule], saved_after + 3)
 
 
+@pytest.mark.xfail(reason="a global counter that only numbers log lines can't be told from one that steers the steps")
+def test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls():
+    model, optimizer = build(lambda _: lambda _: count_a_call() and 1)
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(3):
+            count_a_call()
+            backward(model)
+            step.commit()
+
+
 def test_a_worker_that_cannot_undo_a_write_does_not_go_on():
     model, optimizer = build(tensor_in_a_closure)
     options = dict.fromkeys(["scaler", "clip_grad_norm", "on_apply"])

@@ -38,6 +38,34 @@ def test_nor_does_a_member_that_has_joined_later(cluster):
     assert cluster.status()["committed"] == 3
 
 
+def gan_that_lingers_after_its_error():
+    generator, _ = model = nn.Sequential(nn.Linear(3, 3), nn.Linear(3, 3))
+    with instep.torch.join(model, [torch.optim.SGD(half.parameters()) for half in model], batch=1) as job:
+        try:
+            for step in job.steps(until=4):
+                generator.requires_grad_(step.number % 2 == 1)
+                model(torch.ones(1, 3)).sum().backward()
+                if step.commit() and step.number == 1:
+                    await_flag("go")
+        except instep.UsageError:
+            log("lingering")
+            await_flag("end")
+            raise
+
+
+@pytest.mark.xfail(reason="the others learn of the error only when the worker that has it leaves the job")
+def test_nor_does_a_first_worker_that_lingers_after_its_error(cluster):
+    cluster.coordinator(store=cluster.store())
+    cluster.host(gan_that_lingers_after_its_error)
+    cluster.wait_committed(1, 120)
+    cluster.operate("resize", "--min-workers", 2)
+    cluster.flag("go")
+    later = cluster.host(gan_that_freezes_only_its_generator, 1, {"until": 4})
+    cluster.wait_events("lingering", timeout=120)
+    cluster.operate("resize", "--min-workers", 1)
+    assert (later.wait(), cluster.status()["committed"]) == (3, 3)
+
+
 def loop_that_loses_gradients(how):
     model = nn.Linear(3, 3)
     with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1) as job:

@@ -43,6 +43,10 @@ Numbers in classes and in global variables, and tensors and generators that a cl
 that must go back to before the first write to such a tensor raises `StateMismatch`, and is right after a restart. Still refused, with a hint, is a step that first
 makes a `datetime` or a compiled function. A configuration that holds 100,000 objects of the program's classes adds seconds to every step.
 
+A third review resumed optimizers that count steps and add up durations in globals and in their class, which held. But a global counter that both a step and the loop raise, as in a function that numbers log lines,
+is now refused after step 1, although it steers nothing. Keeping it in an object whose class's name ends in `Logger` avoids that. `test_a_step_and_the_loop_may_call_one_function_that_counts_its_calls` is expected to fail.
+The fix stays, since without it a counter that does steer the steps gives a wrong model in silence.
+
 **What is left.** Containers in classes and global variables, loggers, other libraries' objects, and objects and NumPy arrays that only a closure or a trainer holds are
 not saved. The case `global_container` is expected to fail. Watching every attribute of a class was tried and undone, since it takes lazily filled caches for state.
 Nothing tells a global container from the loop's own statistics. It remains to try saving one only if the loop has never changed it, which the workers would have to agree on in each step.

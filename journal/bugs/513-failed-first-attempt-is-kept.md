@@ -29,5 +29,8 @@ to go on and how to begin anew (`host/workers/first_try.rs`). Nothing is deleted
 Refusing every other state while the job has neither a step nor a member would be simpler, but would stop a sound job whose first host is preempted. The rule costs this much: after a failure
 and the loss of all hosts of that time, an unchanged program with a random initial state needs the flag too. Each later host hashes its own state once.
 
+An independent review of this rule ran a program with a random state that failed through all its restarts. On a fleet the next run was refused with the hint, `--mended 0` finished the job, and a later run needed no flag.
+On one machine, with a store and without, the next run needed none either.
+
 **Open.** A first try that is killed or stopped by hand before any worker has failed is not recorded, and neither is the failure of a worker under `--attach`, which no launcher judges. A kill or a notice
 can't be told from a preemption. `test_a_mended_program_does_not_train_from_the_state_of_a_first_try_that_hung` shows it for Ctrl-C, and is expected to fail.

@@ -37,3 +37,4 @@ Only a host that was paused after `advance` waited, under a leader without its q
 A third review found that such a host at first ended after 10 s. If it was the first of another run, it left with 0, and the run lacked it.
 `test_a_host_that_had_dropped_out_may_be_the_first_of_another_run_after_an_early_stop` fails without the longer wait. The review found no harm in a host taking the record of a leader without a quorum: it doesn't
 vote or sync on that record, and shows it to the next leader. `crates/sim/tests/scripts/missed_ends.rs` tries that with a restored ledger.
+A fourth review started such a host alone. With a `timeout` of 20 s it exited with 0 after 17 s. With one of 5 s, which is shorter than the 10 s that it must wait in any case, it failed with `DataLost`, although nothing was lost.

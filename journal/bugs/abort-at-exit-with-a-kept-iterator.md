@@ -13,3 +13,5 @@ Reading a tensor then fails an assertion on reference counts in PyTorch 2.16.
 **Test.** `tests/test_torch_exit.py`, whose three cases abort without the fix. The program of scenario 509 now exits with 1.
 
 **Cost.** None.
+
+**Review.** An independent review ran and resumed two workers that keep their iterator in a global progress bar and leave by `break`. Both runs exited with 0, and each export had the last step.

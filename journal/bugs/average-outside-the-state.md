@@ -21,6 +21,9 @@ before the error are committed. They are right, but their part of the average is
 one kept a copy of the weights from some steps ago, and one used `spectral_norm` at a low rate. A copy in an 8-bit type crashed the check, and any large
 part of `extra_state` turned it off. Now a move counts only if it points ten times more exactly at the weights than along their own path or along
 the tensor itself, and a copy of a saved average is recognized. Each has a test that fails without that. The review also added the later searches.
+A second review resumed jobs with saved averages, a half-precision copy of one, a copy of one in the optimizer's state, and a copy of the best weights. All ended like an unbroken run.
+A tensor that the loop works out from a saved average in every step, by correcting its bias, is still refused. Passing it in `extra_state` and setting it in `on_apply` avoids that.
+`test_a_saved_average_with_its_bias_corrected_is_not_refused` is expected to fail. Letting multiples of saved tensors pass has not been tried: it must not hide a slow average that is still nearly equal to a saved copy of the first weights.
 
 **What is left to try.** A search after every step would find any late average, but reads every object of the process each time. Searching when the
 loop ends finds the tensor, but sees no move. It remains to try a refusal of `AveragedModel` and its like by their classes, which needs no move.

@@ -21,3 +21,4 @@ the two steps: the first has no snapshot, and was no member's `until`. Each step
 **Review.** The first fix took two steps whose epochs differ by at most one to be of one loop. An independent review tried a takeover, a second run and two resizes between them,
 and the last still exported step 0. By reading, the rule also erred the other way: a loop that ends [without its snapshot](../../crates/protocol/src/coordinator/last_snapshot.rs) keeps its epoch,
 so the first loop could have replayed a step of the second with the wrong settings. The recorded fact replaces the guess. That second case has only a unit test, in `ending.rs`.
+A second review killed a program with two loops one and two steps into the second. Run again, it applied each step with the settings of its own loop.

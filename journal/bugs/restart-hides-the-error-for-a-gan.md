@@ -1,6 +1,6 @@
 # A restart hides the error for a GAN that doesn't freeze
 
-**Status:** partly fixed. The last sentence says what is left.
+**Status:** partly fixed. The last two sentences say what is left.
 
 **How it showed.** An independent review ran [scenario 509](509-gan-that-freezes-its-generator.md) with the default of three restarts, where the scenario has none.
 The loop got its `UsageError` in step 4. The worker was restarted, and committed three more wrong steps before each further error, twelve in all. A job
@@ -23,4 +23,5 @@ went on with `--mended`. A GAN that freezes both halves was not refused. By read
 
 It also found that a member which had joined later, and had taken too few steps to see the mistake, passed for a sound one. It committed further wrong steps, and finished with 0.
 No fault of one machine causes this error, so it now has a ledger entry of its own, after which every member gets the error. `test_nor_does_a_member_that_has_joined_later` fails without that.
-By reading, if the first worker to see the mistake stays in its `with` block until it is removed as late, or its host is lost just then, the others still go on until they see it themselves.
+If the first worker to see the mistake stays in its `with` block until it is removed as late, the others still go on until they see it themselves, and may finish with 0 first: a second review ran that, and
+`test_nor_does_a_first_worker_that_lingers_after_its_error` is expected to fail. By reading, the same happens if its host is lost just then.
