@@ -383,6 +383,46 @@ fn so_does_a_member_that_was_removed_and_has_no_notice() {
     lose_all_but_a_removed_member(false);
 }
 
+/// The removed host has become the only member, but can't fetch the newest step. Only then does it get its notice.
+fn give_a_removed_member_a_late_notice(job: &mut Script) {
+    job.run_steps(30);
+    let others: Vec<_> = (1..6).map(Node::Host).collect();
+    let cut = job.cut(&[Node::Host(0)], &others);
+    job.run_until_members(5);
+    (1..6).for_each(|host| job.lose_disk(host));
+    job.run_for(secs(1));
+    job.give_notice(0);
+    job.run_for(secs(25));
+    job.end(cut);
+}
+
+#[test]
+#[should_panic(expected = "no reserve is saved")]
+fn so_does_a_member_that_was_removed_and_has_its_notice_a_second_later() {
+    Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+        give_a_removed_member_a_late_notice(job);
+        assert!(job.ledger().reserve.is_some(), "no reserve is saved");
+    });
+}
+
+#[test]
+#[should_panic(expected = "a second recovery gives up")]
+fn the_step_that_recover_has_kept_outlasts_a_worker_with_a_notice() {
+    Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+        give_a_removed_member_a_late_notice(job);
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_for(secs(10));
+        let reserve = job.ledger().reserve.as_ref().expect("the new leader has a reserve").snapshot.step.0;
+        job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step.0 >= reserve);
+        job.run_for(secs(20));
+        let answer = job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().commit.step.0 >= reserve, "a second recovery gives up step {reserve}: {answer:?}");
+        job.settle();
+    });
+}
+
 #[test]
 fn a_spare_obeys_its_notice_although_no_step_runs_or_no_leader_answers() {
     for has_leader in [true, false] {
