@@ -36,4 +36,15 @@ The rule is that of [second-readings.md](second-readings.md). **Three changes ha
 | `62ee642`, `00ec20b`, `ff01d33`, `f868db7`, `611e7cf`, `6c64f9f`, `35bf1f2`, `5a45937` | Tests get a helper, an argument or further cases | The old cases keep their sizes, limits and assertions. |
 
 All other commits only add tests, or remove the mark of an expected failure.
-The tightening of the judge (`544e45a`) is this review's own, and has had no second reader.
+The tightening of the judge (`544e45a`) is this review's own, and is read below.
+
+## A further reading
+Another independent review, which wrote none of these five, read them and accepts them.
+
+| commit | was the old one wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `544e45a`, the judge's excuse for a finish | Yes, too lenient. | Stricter. It only takes tries out of the list that bounds the excuse. |
+| `6b72dea`, the last host has the newest step | Yes. The old form was run again. At the failing timing the host was no member and had step 6, and no copy of step 7 was left. With `a3908e1` it gives up only that step. | The limits and the demand are the same. The old failure also showed a real bug, which is [only partly fixed](bugs/removed-member-saves-no-reserve.md), and whose scripts demand a reserve but no recovery from it. The review saw that recovery succeed in twelve runs. |
+| `c9f90f3`, a fleet's initial state is kept | Yes. It demanded that another rate is ignored in silence. | Stricter. The added check accepts any failure, and not only `StateMismatch`. |
+| `98e401b`, a spare applies a step later | Yes. Nothing promises that order. | Yes. The 50 ms are set-up, and both assertions and the limit of 300 ms are the same. |
+| `80237da`, an older snapshot is asked for | Yes, for the four exports of step 0 that are now refused without the flag. | The steps and weights are the same. It is **a little wider than it must be,** since twelve other exports get the flag too. All twelve succeeded without it, and `tests/test_export.py` has exports without it. |
