@@ -35,3 +35,6 @@ The report of `instep recover` for that wait was garbled, and is mended.
 
 A second review found that a pause of 2.5 s was enough for the wait, and added the question to etcd and the longer lease. It also found that a leader which was paused while its fence landed still committed steps twice. Such a leader now steps
 down too, and an `init` that it has not answered no longer vouches for the job. The last three scripts in `new_job.rs` fail without these changes, and `tests/test_new_job.py` pauses a real coordinator with and without a restore of etcd.
+
+A review of the lease on etcd found that its answer could come before the coordinator had read the ledger again. A restore within the next 550 ms then went unnoticed, and the job began again.
+An answer now counts only if it was asked for after such a read (`a_leader_that_wakes_just_before_a_restore_does_not_begin_the_job_again`, which fails without that). Nobody else has attacked this last change.

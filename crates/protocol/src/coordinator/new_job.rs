@@ -34,6 +34,8 @@ pub struct UptimeCheck {
     gap: Option<Gap>,
     question: Question,
     asked: Time,
+    /// How many more pages must arrive before one is sure to show what was written during the gap.
+    pages_due: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +50,7 @@ enum Question {
     #[default]
     None,
     Open,
-    /// Its answer may have been given before the end of the last gap.
+    /// Its answer may have been given before the ledger was read after the last gap, and a restore may come in between.
     Stale,
 }
 
@@ -56,6 +58,10 @@ impl UptimeCheck {
     /// The ledger is known to have gone back.
     pub fn give_up(&mut self) {
         self.gap = None;
+    }
+
+    pub fn handle_page(&mut self) {
+        self.pages_due = self.pages_due.saturating_sub(1);
     }
 }
 
@@ -83,6 +89,7 @@ impl Coordinator {
             let harmless_until = self.outside - gap + harmless;
             check.gap = Some(Gap { harmless_until, had_seen_job_led: self.cx.has_seen_job_led });
         }
+        check.pages_due = STALE_PAGES;
         if check.question == Question::Open {
             check.question = Question::Stale;
         }
@@ -98,7 +105,8 @@ impl Coordinator {
         let check = &mut self.uptime_check;
         let is_due = check.question == Question::None && self.cx.since(check.asked) >= ASK_UPTIME_EVERY;
         if is_due && self.last_contact.is_some() && is_in_doubt(&self.cx) {
-            (check.question, check.asked) = (Question::Open, self.cx.now);
+            check.question = if check.pages_due == 0 { Question::Open } else { Question::Stale };
+            check.asked = self.cx.now;
             self.cx.out.push_back(Action::ReadUptime);
         }
     }

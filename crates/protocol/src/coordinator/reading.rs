@@ -25,6 +25,7 @@ impl Coordinator {
         self.advance_clock(now);
         let Some(from) = self.reading.take() else { return };
         self.note_contact();
+        self.uptime_check.handle_page();
         if self.is_leader() {
             self.check_office(from, &page);
         } else if from == self.position && self.appending.is_none() {

@@ -1,5 +1,7 @@
 //! A job without a store between `instep init` and its first host, and a ledger that has gone back to that time.
 
+use std::time::Duration;
+
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_protocol::record::Item;
 use instep_sim::script::{Request, Script, Setup, secs};
@@ -191,4 +193,31 @@ fn a_leader_that_slept_while_its_fence_landed_does_not_begin_the_job_again() {
         job.run_for(secs(30));
         assert!(job.waiting_for().contains(WAIT));
     });
+}
+
+/// The only page that it gets before the restore was read before its pause.
+#[test]
+fn a_leader_that_wakes_just_before_a_restore_does_not_begin_the_job_again() {
+    for moment in (0..200).map(|index| Duration::from_micros(index * 400)) {
+        Setup { hosts: 1, late_hosts: 1, coordinators: 2, cold: true, timings: 1, ..Setup::default() }.play(|job| {
+            create(job);
+            job.start_coordinator(1);
+            job.run_for(secs(2) + moment);
+            let pause = job.pause_coordinator(0);
+            job.run_for(Duration::from_millis(100));
+            let created = job.back_up_ledger();
+            job.start_host(0);
+            job.run_steps(10);
+            job.kill_coordinator(1);
+            job.kill_host(0);
+            let claim = job.hold(|request| matches!(request, Request::Append { .. }));
+            job.end(pause);
+            job.run_for(Duration::from_millis(400));
+            job.restore_ledger(created);
+            job.release(claim);
+            job.start_host(1);
+            job.run_for(secs(30));
+            assert!(!job.waiting_for().is_empty() && job.ledger().agreed.0 == 0);
+        });
+    }
 }
