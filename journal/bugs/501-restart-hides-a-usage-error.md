@@ -30,3 +30,4 @@ Nothing is left that differs from a run of a program which never made it.
 **Review.** Independent reviews found that the error was hidden unless the newer of two workers of one launch had it, and that a spare went on if the member was slow to exit.
 Both have tests. A review of the saved error sent 14 faulty hosts, one after another, into a job of four sound ones, each followed by a kill or a takeover, with `advance` and `commit`, with a store and
 without. No sound host stopped. But while the only sound worker's host was paused, a spare got the error and left for good. It now waits, which has a test. So a host that vanishes just then delays the error by 35 s.
+A further review read that wait, and found it bounded also while hosts keep coming and going. It ran no script of its own.

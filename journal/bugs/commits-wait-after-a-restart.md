@@ -18,3 +18,6 @@ from a disk. [The benchmark of the real size](../../docs/performance.md#the-real
 
 **Cost.** A field in the heartbeat. A restarted host keeps the keys that it found until their pieces are deleted, and goes through the needed
 pieces once for each commit record meanwhile: about 1,000 slices and 1,200 shards a step at the real size.
+
+**Review.** An independent review restarted a host a second time, on an older disk, after its copies had been counted. They stopped counting, and no step was lost with a further disk
+(`no_copy_counts_on_a_disk_that_is_old_at_the_second_restart`).

@@ -1,6 +1,6 @@
 # K19: A sample that makes every worker give its step up doesn't end the job
 
-**Status:** fixed.
+**Status:** partly fixed. A faulty worker that is restarted can get a sound sample blamed.
 
 **How it showed.** In the simulator, whichever of 12 workers is dealt one sample gives its step up. Two minutes later the job had committed some 30 further steps without that sample,
 and had at times a single member. Seven workers had ended with an error, and each was restarted.
@@ -22,3 +22,7 @@ counts afresh. There is one new message.
 and gave them up again, so all four workers got the error. It now takes three workers too (`one_faulty_worker_on_the_only_host_does_not_get_its_samples_blamed`, which fails without that).
 On real processes, six workers that skipped three attempts in ten at random got no error in two minutes. With a data source that was down for two minutes, no sample was blamed either.
 Each worker then gets its own error for giving up every 20 s, as before, and so uses up `--restarts`.
+
+**What is left.** A second review found that a faulty worker which is restarted counts as a new worker each time. On a single host with long steps, its third process can get a sound sample blamed,
+and all workers get the error. Nothing wrong is committed. `one_faulty_worker_does_not_get_its_samples_blamed_although_it_is_restarted` is expected to fail. A fix is left to try: the leader
+would have to know which processes are restarts of one worker.

@@ -15,3 +15,5 @@ asks for six, and whatever is committed while a snapshot is saved, which was two
 **Cost.** Where steps take over two thirds of a second and are a third of the state, a snapshot comes every four steps instead of every six.
 
 **Limit.** With a state of less than three steps' size, up to two steps still come on top.
+
+**Review.** An independent review read the change, and found that it only moves the moment at which a snapshot is due. It ran no script of its own.

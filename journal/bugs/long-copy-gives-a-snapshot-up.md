@@ -15,3 +15,5 @@ report for progress. Hashing still shows none, so the leader's wait has half a s
 test makes a real copy last 10 s. [The benchmark of the real size](../../docs/performance.md#the-real-size-on-one-machine) does.
 
 **Cost.** A snapshot waits 7.5 s longer for a worker that hangs, at the real size. A copy that takes under a quarter of a second sends no further message.
+
+**Review.** An independent review read how batches are checked, placed and put together, and found nothing. It ran no script of its own.

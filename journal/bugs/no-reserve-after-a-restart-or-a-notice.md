@@ -30,3 +30,4 @@ Writing that step's results beside the reserve failed, since the host lets go of
 (`the_reserve_has_a_step_whose_record_only_the_lost_hosts_had_heard_of`). A spare that had missed the newest step saved nothing, so the whole job was lost with that step
 (`a_spare_that_can_not_get_the_newest_step_saves_the_one_before`). And [an older snapshot could displace the reserve](older-snapshot-displaces-the-reserve.md). All three are fixed. No reserve was saved of a spare that had drifted,
 and a spare's worker left within 10 s of its notice although no step ran or no leader answered. A step whose results were only on the lost hosts is still lost.
+A further review read the stay of a spare and the steps that are written beside its reserve, and tried a notice together with a stop. It found nothing.

@@ -19,4 +19,5 @@ If a new leader gives up the step that has the hash, the spare is compared befor
 **Attempts that failed.** At first the leader only sent the members' hash to the hosts once no member was left, as it still does. That is not enough, since nobody has the hash between the agreement of a step
 and the members' reports, and nor does a leader that has restarted.
 
-**Review.** An independent review of that first fix varied the moment of the wave, `commit` and `advance`, a notice and a restart of the leader, and wrote the present fix. Nobody else has attacked this one yet.
+**Review.** An independent review of that first fix varied the moment of the wave, `commit` and `advance`, a notice and a restart of the leader, and wrote the present fix. A second review tried a spare
+with 15 GiB that was needed for `--min-workers`, took over from members with notice, had drifted, or was left alone at a stop or at a loop's last step (`crates/sim/tests/scripts/large_spares.rs`). No step was lost, and nothing hung.

@@ -9,6 +9,7 @@ mod failover;
 mod fallback;
 mod full_store;
 mod handover;
+mod large_spares;
 mod lateness;
 mod later_pieces;
 mod learners;

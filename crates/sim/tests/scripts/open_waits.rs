@@ -151,3 +151,21 @@ fn recover_answers_within_20_s_of_a_lost_ledger_although_an_old_snapshot_gives_e
         job.settle_with_operator();
     });
 }
+
+/// An open bug: journal/bugs/k19-sample-that-every-worker-gives-up.md.
+#[test]
+#[should_panic(expected = "the samples are blamed")]
+fn one_faulty_worker_does_not_get_its_samples_blamed_although_it_is_restarted() {
+    let setup = Setup { hosts: 1, workers_per_host: 4, store: true, compute: secs(40), ..Setup::default() };
+    for faulty in 0..4 {
+        Setup { samples: Some(1_000_000), steady: true, ..setup.clone() }.play(|job| {
+            for _ in 0..20 {
+                job.make_give_up(0, faulty, 1_000);
+                job.run_for(secs(45));
+                job.kill_worker(0, faulty);
+                job.run_for(secs(5));
+            }
+            assert_eq!(job.count("errors for a failing sample"), 0, "the samples are blamed");
+        });
+    }
+}

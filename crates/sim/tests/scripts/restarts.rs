@@ -45,3 +45,26 @@ fn no_copy_counts_on_a_restarted_disk_that_lacks_a_piece() {
         });
     }
 }
+
+/// The copies of the restarted hosts are confirmed, and then one disk is replaced by its older self.
+#[test]
+fn no_copy_counts_on_a_disk_that_is_old_at_the_second_restart() {
+    for finish in [Finish::Advance, Finish::Commit] {
+        Setup { finish, ..Setup::default() }.play(|job| {
+            job.run_steps(2);
+            let old = job.back_up_disk(1);
+            let slices = kill_all(job, 3);
+            job.start_all();
+            job.run_steps(3);
+            job.kill_host(1);
+            job.restore_disk(1, &old);
+            job.start_host(1);
+            job.run_steps(3);
+            assert_eq!(job.status().copies, 2);
+            job.lose_disk(0);
+            job.black_out();
+            job.discard(slices);
+            job.settle();
+        });
+    }
+}
