@@ -42,3 +42,5 @@ committed. Now it takes one (`test_a_change_in_the_step_after_a_dispute_is_an_er
 A second review tried the wait among four to eight members, with a store and without, under `advance` and `commit`. Kills, pauses, hangs, notices and takeovers caused no hang and removed no healthy
 member (`the_wait_for_hashes_outlasts_…` in `crates/sim/tests/scripts/result_hashes.rs`). Hashing takes no time in the simulator, and the real size was not run. It found that a member which had waited in vain
 forgot its whole hash when its share changed. If two more hashers then died, a change was committed (`test_a_change_is_found_although_two_pairs_of_hashers_have_died_in_turn`). Now it keeps that hash.
+
+A third review read the exemption from that wait. A member without coverage compares its whole hash before it ends a step or hashes for a snapshot, so it found no change that could go unseen. It ran no script of its own.

@@ -20,3 +20,5 @@ and the case of two survivors in `tests/test_lone_drift.py`, fail without the fi
 
 **Cost.** Four to seven members each hash the whole state once more in every step: 2 s at 15.8 GB, by arithmetic. In all, that is no more than three members pay. Larger jobs pay 4 ms at most.
 A member's hashes have one more field.
+
+**Review.** An independent review read when the whole result is hashed and compared, also after a change of shares and for a snapshot, and found nothing. It ran no script of its own.
