@@ -101,3 +101,12 @@ In both other cases a later fix had taken the sting out of a script, which nobod
 | `silent-hasher-kept` | A snapshot stops waiting for a member that has been silent for 3 s. | A script with four members and a large state catches it. |
 
 So the whole run is needed after changes to the rules, and running each bug once when it is added is not enough.
+
+## Three bugs that the scripts had stopped catching
+On `b35971f` no script failed with any of these. The other bugs were not run then.
+
+| bug | why, by reading | now |
+| --- | --- | --- |
+| `no-hash-without-members` | A state that was not hashed is checked or loaded again before an offer, so the bug only costs a reload. | A new script counts the loads, and catches it. |
+| `no-hash-on-admission` | The same check before an offer finds the wrong replay a little later. | **Not caught.** `make planted` fails for it. |
+| `unchecked-replay-reloaded` | The commit record now has the hash of the step's result, so the script's learner needs no other. | **Not caught.** Two tries at a script whose last record lacks that hash failed. |

@@ -216,7 +216,7 @@ SCRIPTED = [
     scripted(
         "no-hash-without-members",
         [Edit("protocol/src/host/state_checks.rs", "!has_veterans || is_awaited ||", "is_awaited ||")],
-        "a_learner_hashes_at_once_when_no_member_has_the_state",
+        "a_learner_that_replays_the_newest_step_after_the_members_have_died_keeps_its_state",
     ),
     scripted(
         "unchecked-learner-succeeds",

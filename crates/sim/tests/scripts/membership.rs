@@ -273,3 +273,23 @@ fn an_evicted_worker_that_has_ignored_the_end_is_told_again() {
         job.settle();
     });
 }
+
+/// No hash of the newest result is saved, so only the replay of that step can check the learner's state.
+#[test]
+fn a_learner_that_replays_the_newest_step_after_the_members_have_died_keeps_its_state() {
+    let setup = Setup { hosts: 2, spares: 1, store: true, state_bytes: 15 << 30, ..Setup::default() };
+    Setup { finish: Finish::Commit, steady: true, ..setup }.play(|job| {
+        job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 5));
+        let pause = job.pause_worker(2, 0);
+        job.run_steps(10);
+        assert!(job.ledger().hash_after(job.ledger().agreed).is_none());
+        (0..2).for_each(|host| job.kill_host(host));
+        let loads = job.count("snapshots loaded");
+        job.run_until("the members have left", |job| job.ledger().membership.is_empty());
+        job.run_for(ms(100));
+        job.end(pause);
+        job.run_steps(3);
+        assert_eq!(job.count("snapshots loaded"), loads);
+        job.settle();
+    });
+}
