@@ -162,6 +162,13 @@ impl<B> Worker<B> {
             }
             ToWorker::Forgotten(attempt) if attempt == ours => local.outcome = Some(Outcome::Forgotten),
             ToWorker::Result { attempt, round } if attempt == ours => process.keep_results(attempt, round)?,
+            // The request may have crossed the end of the step, for which the host can still vote. The loop has put the state back.
+            ToWorker::Verify { .. } if local.is_closed() => {
+                self.handle_anytime(process, message)?;
+                if let Some(local) = self.attempt.as_mut().filter(|_| self.replica.is_wrong()) {
+                    local.outcome = Some(Outcome::Aborted(Refusal::ByJob));
+                }
+            }
             // The job has moved on without this attempt.
             ToWorker::Open(_) | ToWorker::Apply { .. } | ToWorker::Load { .. } | ToWorker::Verify { .. } => {
                 local.outcome = Some(Outcome::Aborted(Refusal::ByJob));

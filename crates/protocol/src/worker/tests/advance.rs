@@ -230,3 +230,13 @@ fn commit_cannot_take_over_from_an_interrupted_advance() {
     script.expect(&["send close #1", "apply 5"]);
     assert_eq!(script.receipts(), [0; 0]);
 }
+
+/// The host asks a resting worker for a check while that worker, unknown to it, has ended the step that it was offered.
+#[test]
+fn a_request_to_check_the_state_does_not_refuse_a_step_that_may_still_be_agreed() {
+    let mut script = Script::computing();
+    assert_eq!(script.advance(), Poll::Pending);
+    assert_eq!(script.hear([ToWorker::Verify { request: 1, step: Step(4), hash: SOUND }]).advance(), Poll::Pending);
+    assert!(script.hear([apply(1, 5, SOUND)]).advance().is_ready());
+    script.expect(&["send close #1", "send passed", "apply 5"]);
+}
