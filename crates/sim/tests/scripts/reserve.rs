@@ -406,7 +406,6 @@ fn so_does_a_member_that_was_removed_and_has_its_notice_a_second_later() {
 }
 
 #[test]
-#[should_panic(expected = "a second recovery gives up")]
 fn the_step_that_recover_has_kept_outlasts_a_worker_with_a_notice() {
     Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
         give_a_removed_member_a_late_notice(job);

@@ -164,7 +164,9 @@ impl Recovery {
         if !search.advance(cx) {
             return searching();
         }
-        best.kept = best.kept.max(reach(chosen, &search.found, limit));
+        // The newest state that can be rebuilt if the workers die.
+        let mut saved = reach(chosen, &search.found, limit);
+        best.kept = best.kept.max(saved);
         if best.kept == chosen.state() {
             return Ok(best);
         }
@@ -179,7 +181,7 @@ impl Recovery {
         for record in others {
             let kept = reach(&record, &search.found, limit);
             if kept > best.kept {
-                best = Salvaged { record, kept, ..best };
+                (best, saved) = (Salvaged { record, kept, ..best }, kept);
             }
         }
         // Only now, since it may have steps that were never committed.
@@ -187,8 +189,9 @@ impl Recovery {
         let reserve = states.max_by_key(|state| state.attempt.index).and_then(|state| state.reserve.as_ref());
         if let Some(record) = reserve.and_then(|reserve| reserve.in_place_of(chosen)) {
             let kept = reach(&record, &search.found, limit);
-            if kept > best.kept && best.kept < chosen.state() {
-                best = Salvaged { record, kept, ..best };
+            // It is taken even if a worker has as much, since the fence ends its use, and that worker may go.
+            if kept > saved && best.kept < chosen.state() {
+                best = Salvaged { record, kept: kept.max(best.kept), ..best };
             }
         }
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
