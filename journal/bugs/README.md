@@ -5,40 +5,38 @@ One file for each bug that has been found since `17b4704`: how it showed, its ca
 The README ranks [what is still open](../../README.md#known-issues).
 
 ## Open, or partly fixed
-- [104, 105, 311, 708: Snapshots that nobody needed filled the disk for good](104-105-311-708-snapshots-fill-the-disk.md) (partly fixed)
-- [302: Of two entries that once shared memory, the first by name kept it](302-untied-entries.md) (partly fixed)
-- [303, 503: A change that every loop made got receipts, and could never be replayed](303-503-loop-changes-the-state.md) (partly fixed)
-- [501: A restart hid the error for a loop that changed the state](501-restart-hides-a-usage-error.md) (partly fixed)
+- [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md) (partly fixed)
+- [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md) (partly fixed)
+- [409: A leader that heard one host of four kept its office](409-leader-that-hears-too-few.md) (partly fixed)
 - [508: A hand-written optimizer was saved only in part](508-optimizer-saved-in-part.md) (partly fixed)
-- [511: Two sound loops got a `UsageError`](511-sound-loops-refused.md) (partly fixed)
+- [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md) (partly fixed)
 - [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md) (partly fixed)
-- [902: `drill` and `check` gave wrong exit codes](902-exit-codes-of-a-drill.md) (partly fixed)
-- [A drill reports a hang if the machine's clock is set during it](drill-and-a-clock-step.md) (open)
+- [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md) (partly fixed)
+- [An average of the weights outside the state began again on every restart](average-outside-the-state.md) (partly fixed)
+- [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md) (open)
+- [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md) (partly fixed)
 - [A duration in a hand-written optimizer was hashed](duration-in-an-optimizer.md) (partly fixed)
-- [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md) (partly fixed)
-- [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md) (open)
+- [K19: A sample that makes every worker give its step up doesn't end the job](k19-sample-that-every-worker-gives-up.md) (partly fixed)
 - [K20: Progress that can't be seen is taken for none](k20-progress-that-is-not-seen.md) (partly fixed)
-- [K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted](k21-unreplayable-step-without-restarts.md) (open)
 - [K23: Steps that a minority committed are committed again after the ledger is restored](k23-minority-and-a-restored-ledger.md) (partly fixed)
 - [K28: A leader fenced another job's store whose records were all damaged](k28-store-without-a-readable-record.md) (partly fixed)
 - [K29, K30, K32: Three broken promises after several faults around a takeover](k29-k30-k32-takeovers.md) (open)
-- [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md) (open)
+- [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md) (open)
 - [L11: A step that an absent host has refused is committed](l11-refused-step-and-a-lost-fence.md) (open)
-- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md) (open)
+- [L16: A replay of the very last step is not checked](l16-result-of-the-last-step.md) (partly fixed)
 - [L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice](l3-l7-l8-minority-and-another-ledger.md) (open)
 - [L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone](l5-l9-l10-l12-l15-no-evidence-is-left.md) (open)
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
 - [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md) (partly fixed)
-- [The last host saves no reserve after a restart of the leader, or if it is a spare with a notice](no-reserve-after-a-restart-or-a-notice.md) (open)
-- [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md) (partly fixed)
-- [A paused spare holds up the last snapshot once the members have died](paused-spare-and-no-members.md) (open)
-- [Paused members drop the only state if the store comes back from an outage without its objects](store-returns-empty-during-a-pause.md) (open)
-- [`instep timeline` fails after a takeover](timeline-after-a-takeover.md) (open)
+- [`instep recover` can take more than 20 s to answer after a lost ledger](recover-after-a-lost-ledger-is-slow.md) (open)
+- [A member that had just been removed saved no reserve](removed-member-saves-no-reserve.md) (partly fixed)
+- [A restart hides the error for a GAN that doesn't freeze](restart-hides-the-error-for-a-gan.md) (partly fixed)
 
 ## Fixed
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
 - [103: A forgotten run wrote into the next run's directory](103-old-run-writes-into-a-new-directory.md)
+- [104, 105, 311, 708: Snapshots that nobody needed filled the disk for good](104-105-311-708-snapshots-fill-the-disk.md)
 - [106: A second machine emptied the files of a directory on NFS](106-one-directory-on-nfs.md)
 - [107: A finished job whose only snapshot was damaged exited with 0, untrained](107-lost-result-exits-with-0.md)
 - [108, 213: A command with `--dir` reached another directory's job](108-213-command-for-another-directory.md)
@@ -56,6 +54,8 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [211: An evicted worker that was paused joined again](211-evicted-host-that-was-paused.md)
 - [214: With all hosts gone, `export`, `stop` and `store` failed](214-commands-without-hosts.md)
 - [301: An array in Fortran order came back in C order](301-strides-are-restored.md)
+- [302: Of two entries that once shared memory, the first by name kept it](302-untied-entries.md)
+- [303, 503: A change that every loop made got receipts, and could never be replayed](303-503-loop-changes-the-state.md)
 - [304: A second submission of one name got the first one's sum](304-second-submission-gets-the-first-sum.md)
 - [305: A worker was offered the last step without samples](305-last-step-without-samples.md)
 - [306, 307: A busy log starved snapshots and learners, and filled the disk](306-307-busy-log.md)
@@ -63,7 +63,6 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [309: A late member was removed although the job could not go on without it](309-needed-member-removed.md)
 - [310: A transpose of a result stayed in the state, and changed under it](310-strided-view-of-a-result.md)
 - [312: A worker that was late once never got back](312-once-late-never-back.md)
-- [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
 - [322: `flush` returned `True` for a state that was never loaded](322-flush-vouches-for-an-untrained-state.md)
 - [323: A shell script was taken for the worker that it starts](323-worker-inside-a-script.md)
 - [324: Workers that never joined made a successful run](324-workers-that-never-join.md)
@@ -88,11 +87,10 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [403: A leader that was cut off from the store took 11 s to hand over](403-slow-handover.md)
 - [404: A host never joined if a lookup was slow or a name's first address was dead](404-slow-lookup-or-dead-address.md)
 - [406, 714: A host that could fetch nothing stopped every commit](406-714-spare-that-cannot-fetch.md)
-- [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [408: Neither `status` nor the worker's error said that a host can't be reached](408-no-reason-for-a-closed-port.md)
-- [409: A leader that heard one host of four kept its office](409-leader-that-hears-too-few.md)
 - [410: A host that listed one coordinator twice broke every attempt](410-coordinator-listed-twice.md)
 - [411: `status` and `export` believed a deposed leader](411-status-from-a-deposed-leader.md)
+- [501: A restart hid the error for a loop that changed the state](501-restart-hides-a-usage-error.md)
 - [502: A new job overwrote the checkpoint that `LOCAL_RANK` 0 had read](502-first-state-from-local-rank-zero.md)
 - [504: One parameter got another's moments](504-moments-by-position.md)
 - [505: A scheduler that `join` was not given began again after a restart](505-scheduler-not-saved.md)
@@ -100,8 +98,8 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [507: The first evaluation with `torch_ema` was an error](507-torch-ema-refused.md)
 - [509: A GAN that froze only its generator was never refused](509-gan-that-freezes-its-generator.md)
 - [510: A skipped step dropped a mask that the loop had set in it](510-buffer-in-a-skipped-step.md)
+- [511: Two sound loops got a `UsageError`](511-sound-loops-refused.md)
 - [512: `wire_dtype` dropped the imaginary part of a gradient](512-complex-gradients.md)
-- [513: The initial state of a failed first run replaced that of the mended program](513-failed-first-attempt-is-kept.md)
 - [514: The 127th `join` of a process found no addresses](514-many-jobs-in-one-process.md)
 - [601: Another user of the machine could operate a job that had no token](601-another-user-of-the-machine.md)
 - [602: A refusal at one address ended every new host and every command](602-refusal-at-a-standbys-address.md)
@@ -120,29 +118,59 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [702: A lone member that had drifted was believed](702-lone-member-is-believed.md)
 - [703, 711: After a `break`, a snapshot was saved on trust or not at all](703-711-snapshot-after-a-break.md)
 - [704, 716: A host that was left alone committed with one copy](704-716-one-copy.md)
-- [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md)
 - [707: A full store had no room for the next fence](707-no-room-for-a-fence.md)
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [713: A fence that gave only errors kept every new host from writing](713-fence-that-gives-errors.md)
 - [801: A member that waited in `commit` was removed as late](801-commit-taken-for-lateness.md)
 - [802: A flush waited for a snapshot that waited for the flush](802-flush-waits-for-its-own-snapshot.md)
 - [901: A wrong clock stopped a job whose store was a bucket](901-wrong-clock-and-a-bucket.md)
+- [902: `drill` and `check` gave wrong exit codes](902-exit-codes-of-a-drill.md)
 - [903: A drill replaced the user's files, or deleted another drill's disks](903-drill-deletes-what-is-not-its-own.md)
+- [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)
 - [A store that a job adopted was not tested for conditional puts](adopted-store-is-not-tested.md)
+- [A change between `join` and the first step was undone](change-before-the-first-step.md)
+- [A request to check the state refused a step that was then committed](check-refuses-an-ended-step.md)
+- [The check of the promises restarted a refused program, and demanded steps](check-restarts-a-refused-program.md) (not a bug)
+- [After a restart on sound disks, commits waited for a whole new snapshot](commits-wait-after-a-restart.md)
+- [A drill reported a hang if the machine's clock was set during it](drill-and-a-clock-step.md)
+- [A worker finishes with an entry that its loop has replaced after the last step](entry-replaced-after-the-last-step.md)
 - [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)
+- [A loop that ends one step short of a killed job finishes without a snapshot](finished-one-step-short.md)
+- [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)
+- [On one machine, workers waited a minute for one that was waiting for their snapshot](gathering-waits-for-a-commit.md)
 - [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
+- [A job that had lost its initial state rejected every new one](hash-of-a-lost-initial-state.md)
+- [A host with notice stayed another 10 s for each new leader](host-with-notice-stays-for-each-leader.md)
 - [K16: A member that could never get the last step kept the job from repairing its log](k16-member-that-is-one-step-behind.md)
+- [K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted](k21-unreplayable-step-without-restarts.md)
 - [K25: A snapshot that had been deleted took the place of a sound one](k25-deleted-snapshot-is-adopted.md)
 - [K27: The oracle reported a wrong answer when two leaders carried out one `instep recover`](k27-one-command-two-leaders.md)
+- [K31, K34, K37: Seeds that had not been traced](k31-k34-k37-seeds-that-were-not-traced.md) (not a bug)
+- [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
 - [L13: A damaged newest record was passed over although it had receipts](l13-damaged-newest-record.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
+- [The log was two steps longer than the documents say](log-keeps-two-more-steps.md)
+- [The log filled a tight disk between two snapshots](log-outruns-the-free-space.md)
+- [A snapshot was given up while a worker was still copying it](long-copy-gives-a-snapshot-up.md)
+- [The status of a full store advised accepting a loss while transfers were moving](loss-advised-while-bytes-move.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
+- [The last host saved no reserve after a restart of the leader, or if it was a spare with a notice](no-reserve-after-a-restart-or-a-notice.md)
 - [The last host of a wave saved no reserve in four cases](no-reserve-in-four-cases.md)
+- [A snapshot of an older step displaced the reserve](older-snapshot-displaces-the-reserve.md)
 - [A parameter that moved to other memory was taken for a changed one](parameter-that-moves.md)
+- [Members that were paused dropped the only copy of the state](paused-members-drop-the-only-state.md)
+- [A paused spare holds up the last snapshot once the members have died](paused-spare-and-no-members.md)
 - [A spare that was paused after its loop held up every try at the last snapshot](paused-spare-holds-up-the-last-snapshot.md)
+- [`instep recover` passes over the reserve for a state that is only in memory](recover-passes-over-the-reserve.md)
+- [A member loaded its state again for a check that it had already passed](reload-for-a-check-that-was-done.md)
 - [Data of an earlier version could have been misread](saved-format-3.md)
 - [A store whose syncs take 5.5 s committed nothing](slow-syncs-in-a-store.md)
 - [A second snapshot of a step had a later step's cursor](snapshot-with-a-later-cursor.md)
+- [A spare that was left alone dropped the only state, because it had not hashed it lately](spare-drops-an-unchecked-state.md)
 - [`instep status` gave the samples of a step that was not yet committed](status-samples-of-an-uncommitted-step.md)
+- [Paused members dropped the only state if the store came back from an outage without its objects](store-returns-empty-during-a-pause.md)
+- [Members that could never get the last step held up the only one that had it](stranded-members-hold-up-the-repair.md)
+- [A tensor that a step had made lost its class, and a late parametrization made a job unloadable](tensor-subclasses-and-parametrizations.md)
+- [`instep timeline` fails after a takeover](timeline-after-a-takeover.md)
