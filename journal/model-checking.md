@@ -4,7 +4,7 @@
 The simulator samples schedules. The rules for commits, fencing and the cursor fail in windows one message wide, which
 a sample can miss. `crates/model` tries every order in a small cluster, with stateright, on the real `Coordinator`,
 `Host` and `Record`. A separate specification would check what we meant, not what we wrote, so only
-[recovery](#two-abstract-models-for-recovery), which is too large for this, has one.
+recovery, which is too large for this, has one.
 
 ## The model
 Two coordinators share a ledger; two hosts have a worker each, and the job has no store. It is created with `init`, and

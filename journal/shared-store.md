@@ -32,7 +32,7 @@ in the middle of one. The second read each record of the last term, and this ter
 leader that fills exactly the numbers that the store has lost of this term. Every record is now read before it is deleted, four at a time. That
 costs one small request for each commit, off the step's path. A damaged record may be anybody's, and stays.
 
-One case is left: a deletion that is on its way while the store is emptied and given another job. Only the job's identity in a record's name
+A directory [reads each record again](bugs/deletion-follows-a-new-mount.md) as it deletes it. In a bucket one case is left: a deletion that is on its way while the store is emptied and given another job. Only the job's identity in a record's name
 would close it. We did not do that, since a fence works because every leader, of whatever job, competes for the same name. The
 new job loses an old record by it, or its fence, or its newest record, which its ledger and its hosts repair as they do any that the store has lost.
 

@@ -132,6 +132,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [A request to check the state refused a step that was then committed](check-refuses-an-ended-step.md)
 - [The check of the promises restarted a refused program, and demanded steps](check-restarts-a-refused-program.md) (not a bug)
 - [After a restart on sound disks, commits waited for a whole new snapshot](commits-wait-after-a-restart.md)
+- [A deletion that was under way removed a record of the job whose share had just been mounted](deletion-follows-a-new-mount.md)
 - [A drill reported a hang if the machine's clock was set during it](drill-and-a-clock-step.md)
 - [A worker finishes with an entry that its loop has replaced after the last step](entry-replaced-after-the-last-step.md)
 - [`instep export` ran out of descriptors](export-runs-out-of-descriptors.md)

@@ -127,4 +127,16 @@ impl Backend {
             Self::Bucket(bucket) => bucket.delete(folder, names).await,
         }
     }
+
+    /// A directory keeps a record that `is_foreign` by now. A bucket can't check and delete in one request.
+    pub async fn delete_records(
+        &self,
+        names: Vec<String>,
+        is_foreign: impl Fn(&[u8]) -> bool + Send + 'static,
+    ) -> Answer<()> {
+        match self {
+            Self::Directory(directory) if !names.is_empty() => directory.delete_records(names, is_foreign).await,
+            _ => self.delete(super::name::RECORDS, names).await,
+        }
+    }
 }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use rustix::fs::{AtFlags, Mode, OFlags};
 use tokio::sync::Semaphore;
 use url::Url;
 
@@ -154,13 +155,34 @@ impl Directory {
         self.run(move |root| {
             let dir = root.join(folder);
             fs::metadata(&dir).doing("open", &dir)?;
-            if folder == RECORDS {
-                mark_deletion(root)?;
-            }
             for path in names.iter().map(|name| dir.join(name)) {
                 match chunks::report(progress.as_ref(), 0).and_then(|()| fs::remove_file(&path)) {
                     Err(error) if error.kind() == ErrorKind::NotFound => {}
                     other => other.doing("delete", &path)?,
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Another job's share may have been mounted here since the caller read these records. So each is read again, and deleted
+    /// through the same open folder, which a later mount doesn't change.
+    pub async fn delete_records(
+        &self,
+        names: Vec<String>,
+        is_foreign: impl Fn(&[u8]) -> bool + Send + 'static,
+    ) -> Answer<()> {
+        let progress = Progress::current();
+        self.run(move |root| {
+            let dir = root.join(RECORDS);
+            fs::metadata(&dir).doing("open", &dir)?;
+            mark_deletion(root)?;
+            let folder = files::open(File::options().read(true), &dir).doing("open", &dir)?;
+            for name in &names {
+                match chunks::report(progress.as_ref(), 0).and_then(|()| delete_unless(&folder, name, &is_foreign)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    other => other.doing("delete", &dir.join(name))?,
                 }
             }
             Ok(())
@@ -180,6 +202,16 @@ impl Directory {
         };
         Ok(unblock(work).await?)
     }
+}
+
+fn delete_unless(folder: &File, name: &str, must_stay: impl Fn(&[u8]) -> bool) -> io::Result<()> {
+    let file = rustix::fs::openat(folder, name, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    let mut bytes = Vec::new();
+    files::refuse_pipe(file.into())?.read_to_end(&mut bytes)?;
+    if !must_stay(&bytes) {
+        rustix::fs::unlinkat(folder, name, AtFlags::empty())?;
+    }
+    Ok(())
 }
 
 /// A file that has been deleted since it was listed is kept, with no bytes. [`list_records`] relies on that.
@@ -375,7 +407,7 @@ mod tests {
                 return files::names(&root.path().join(RECORDS));
             }
             create(newest + 1);
-            runtime.block_on(directory.delete(RECORDS, vec![newest.to_string()])).unwrap();
+            runtime.block_on(directory.delete_records(vec![newest.to_string()], |_| false)).unwrap();
             newest += 1;
             Ok(Vec::new())
         });

@@ -51,6 +51,8 @@ struct Inner {
     whole_reads: Semaphore,
     /// The stores that objects have been copied from, by URL.
     sources: Mutex<BTreeMap<String, Store>>,
+    /// The job whose commit record this process has last put here.
+    job: std::sync::Mutex<Option<instep_protocol::JobId>>,
 }
 
 impl Store {
@@ -87,6 +89,7 @@ impl Store {
             requests: Requests::new(),
             whole_reads: Semaphore::new(PARALLEL_WHOLE_READS),
             sources: Mutex::default(),
+            job: Default::default(),
         };
         Ok(Self(Arc::new(inner), None))
     }

@@ -13,7 +13,7 @@ use super::backend::{Answer, Created, Unsuitable, classify};
 use super::name::{self, CONDITIONAL_PUT_CHECK, DATA, RECORDS};
 use super::{Store, compute, object, object_path};
 use crate::envelope::{self, Contents};
-use crate::{Error, Result, files, unblock};
+use crate::{Error, Result, files, lock, unblock};
 
 /// A running job may delete its newest record between our listing and our read.
 const NEWEST_RECORD_TRIES: usize = 8;
@@ -130,6 +130,7 @@ impl Store {
     /// A hedged copy is no different from a retry: it has the same bytes, and finding those counts as success.
     async fn create_record(&self, sequence: u64, record: Arc<CommitRecord>) -> Answer<StoreAnswer> {
         let path = record_path(sequence);
+        *lock(&self.0.job) = Some(record.job);
         let bytes = encode(sequence, record).await?;
         let create = async || {
             if self.0.backend.create(&path, bytes.clone()).await? == Created::Yes {
@@ -183,7 +184,12 @@ impl Store {
     /// Objects go first, since deleting records from a directory takes a little free space.
     async fn delete(&self, records: Vec<u64>, objects: Vec<ObjectName>) -> Answer<StoreAnswer> {
         self.0.backend.delete(DATA, objects.iter().map(name::of_object).collect()).await?;
-        self.0.backend.delete(RECORDS, records.into_iter().map(name::of_record).collect()).await?;
+        let ours = *lock(&self.0.job);
+        let is_foreign = move |bytes: &[u8]| match envelope::decode::<CommitRecord>(bytes) {
+            Contents::Sound { value, .. } => ours.is_some_and(|job| job != value.job),
+            Contents::Damaged | Contents::OtherVersion => false,
+        };
+        self.0.backend.delete_records(records.into_iter().map(name::of_record).collect(), is_foreign).await?;
         Ok(StoreAnswer::Done)
     }
 }

@@ -530,3 +530,27 @@ async fn a_renewed_hold_replaces_the_last_and_is_no_object() {
         assert_eq!(store.answer(StoreRequest::ListHolds).await, StoreAnswer::Holds(vec![]));
     }
 }
+
+#[tokio::test]
+async fn a_deletion_spares_the_record_of_another_job_whose_share_was_mounted_meanwhile() {
+    let dir = tempfile::tempdir().unwrap();
+    let mount = dir.path().join("mount");
+    let mut stores = Vec::new();
+    for (name, job) in [("theirs", JobId(2)), ("ours", JobId(1))] {
+        std::fs::create_dir(dir.path().join(name)).unwrap();
+        let _ = std::fs::remove_file(&mount);
+        std::os::unix::fs::symlink(name, &mount).unwrap();
+        let store = Store::open(&format!("file://{}", mount.display())).unwrap();
+        let record = Arc::new(instep_protocol::commit::CommitRecord { job, ..(*record(1, 0)).clone() });
+        assert_eq!(store.answer(Prepare).await, Done);
+        assert_eq!(store.answer(CreateRecord { sequence: 1, record }).await, Done);
+        stores.push(store);
+    }
+    let ours = &stores[1];
+    for (name, left) in [("theirs", vec![1]), ("ours", vec![])] {
+        std::fs::remove_file(&mount).unwrap();
+        std::os::unix::fs::symlink(name, &mount).unwrap();
+        assert_eq!(ours.answer(Delete { records: vec![1], objects: Vec::new() }).await, Done);
+        assert_eq!(ours.answer(ListRecords).await, Records(left), "{name}");
+    }
+}

@@ -1,0 +1,14 @@
+# A deletion that was under way removed a record of the job whose share had just been mounted
+
+**Status:** fixed for a directory. In a bucket it stays [the limit L12](l5-l9-l10-l12-l15-no-evidence-is-left.md), since a request can't check a record and delete it.
+
+**How it showed.** `test_nothing_is_deleted_from_another_jobs_store_that_is_mounted_in_the_place_of_ours` failed once in `make test`. The files' times showed that the leader had begun to delete its own
+record 2, and that the other job's store took the place of its own 15 ms later. That job's record 2 was gone, and the leader's was still there.
+
+**Cause.** The leader reads each record before it asks for its deletion, but the deletion looked the path up anew, after a sync.
+
+**Fix.** A directory reads the record again and deletes it through one open folder, which a later mount doesn't change. It keeps a sound record of any job other than the one whose records this process puts there.
+
+**Test.** `a_deletion_spares_the_record_of_another_job_whose_share_was_mounted_meanwhile` in `crates/storage/tests/storage/store.rs`, which fails without the fix. The test that first failed is unchanged.
+
+**Cost.** One more small read for each record that is deleted from a directory, off the step's path. A record that can't be read is not deleted.
