@@ -48,3 +48,15 @@ Another independent review, which wrote none of these five, read them and accept
 | `c9f90f3`, a fleet's initial state is kept | Yes. It demanded that another rate is ignored in silence. | Stricter. The added check accepts any failure, and not only `StateMismatch`. |
 | `98e401b`, a spare applies a step later | Yes. Nothing promises that order. | Yes. The 50 ms are set-up, and both assertions and the limit of 300 ms are the same. |
 | `80237da`, an older snapshot is asked for | Yes, for the four exports of step 0 that are now refused without the flag. | The steps and weights are the same. It is **a little wider than it must be,** since twelve other exports get the flag too. All twelve succeeded without it, and `tests/test_export.py` has exports without it. |
+
+## The job for a changed state
+An independent review, which wrote neither `7f32f50` nor the lock of `c1da8f6`, read both and accepts the replacement. It did not run the job.
+
+**The old job was wrong, and no frozen promise is broken.** Its program changes the state outside `apply`, which the documents of `17b4704` already forbid. The job allowed the refusal, but demanded that a plain restart undoes it.
+- D85 demands that the change is noticed. It is, and a restart no longer hides it.
+- B8 forbids a hang. The hosts exit with 3, and status names the command that ends the wait.
+- B17 and B19 forbid a wrong answer and the loss of saved data. There is neither.
+- B3 comes closest, since training does not resume by itself after the kill. But the refusal had stopped the job before that, and with the flag it resumes from the committed step. The need for the flag is a cost in availability, which docs/upgrading.md records.
+
+**The new job is as strict.** Without an error it is unchanged. After one it adds three demands: the exit code, no receipt, and the flag with the right step in status. The old demands then follow with the same limits,
+so a saved hash that no replay can match would still fail it. The only demand that is gone is that steps come without the flag.

@@ -26,7 +26,7 @@ Further fresh seeds ran after those corrections, while other fixes were landing.
 | `f18e309` | 50,000 of each, from 507,000,000 and 508,000,000 | none |
 | `cd04b98` | 50,000 of each, from 509,000,000 and 510,000,000 | 510039786. An earlier job's fence lands late in an emptied store. The leader rightly asks for the right store or ledger, and the oracle expects another wait. That is not corrected. |
 | `f94d6d0` | 20,000 of each, from 511,000,000 and 512,000,000 | none |
-| `b35971f` | 85,000 of each, from 600,000,000 and 601,000,000; 5,000 everyday with `--always huge-state`, from 602,000,000 | 601023375. A stray run begins a job anew that has committed no step, so the first run's workers must restart, which the oracle doesn't excuse. That is not corrected. 601079661. A worker is given up for three drifts after only two wrong replays. By its trace, a wrong hash for a snapshot was counted after it had loaded the state again. That is open. |
+| `b35971f` | 85,000 of each, from 600,000,000 and 601,000,000; 5,000 everyday with `--always huge-state`, from 602,000,000 | 601023375. A stray run begins a job anew that has committed no step, so the first run's workers must restart, which the oracle doesn't excuse. That is not corrected. 601079661. A worker is given up for three drifts after only two wrong replays. By its trace, a wrong hash for a snapshot was counted after it had loaded the state again. That is [open](bugs/one-wrong-replay-counts-twice.md). |
 | `a0becfc` with the fix of `a039e24` | 60,000 of each, from 600,500,000 and 601,500,000 | 601510843. **[A refused step was committed](bugs/check-refuses-an-ended-step.md).** That is fixed, and the seed passes. |
 | `dfe687d` with that fix | 5,000 full, from 603,000,000 | none |
 

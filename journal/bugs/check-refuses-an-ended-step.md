@@ -13,4 +13,5 @@ began a second loop, and ended the step that it had been offered. It was told th
 
 **Cost.** None.
 
-**Review.** Nobody has attacked this fix yet, and the case has not been run on real processes.
+**Review.** An independent review read the fix and added a script of the worker alone: the step is still refused if the check fails, or if the job aborts the step after the check. It found no bug.
+It did not test whether the host's vote can still commit a step whose check has failed, and the case has not been run on real processes.

@@ -37,4 +37,6 @@ A second review found that a pause of 2.5 s was enough for the wait, and added t
 down too, and an `init` that it has not answered no longer vouches for the job. The last three scripts in `new_job.rs` fail without these changes, and `tests/test_new_job.py` pauses a real coordinator with and without a restore of etcd.
 
 A review of the lease on etcd found that its answer could come before the coordinator had read the ledger again. A restore within the next 550 ms then went unnoticed, and the job began again.
-An answer now counts only if it was asked for after such a read (`a_leader_that_wakes_just_before_a_restore_does_not_begin_the_job_again`, which fails without that). Nobody else has attacked this last change.
+An answer now counts only if it was asked for after such a read (`a_leader_that_wakes_just_before_a_restore_does_not_begin_the_job_again`, which fails without that).
+
+**Review.** An independent review of this last change moved the restore from 0 to 1.5 s after the leader's waking, in steps of 25 ms, with and without an earlier pause of 7 s. The job waited in all 240 runs of the simulator. It did not use a real etcd.

@@ -14,3 +14,6 @@ That fence begins a new generation, and `Reserve::in_place_of` refuses a reserve
 **Cost.** None is known.
 
 **Test.** `the_step_that_recover_has_kept_outlasts_a_worker_with_a_notice` in `crates/sim/tests/scripts/reserve.rs`, which fails without the fix. Nothing was lost in scripts where the last host had the newest committed step and was killed just after `recover` had returned.
+
+**Review.** An independent review read the fix, and cut the power of every machine 0, 20 and 300 ms after `recover` had returned. The job went on from the reserve without another command
+(`the_step_that_recover_has_kept_outlasts_a_blackout`, which fails without the fix). It found no bug. It did not try a damaged reserve, a reserve that is older than the worker's state, or real processes.

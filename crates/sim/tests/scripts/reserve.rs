@@ -516,3 +516,23 @@ fn the_reserve_has_a_step_whose_record_only_the_lost_hosts_had_heard_of() {
         expect_recovery(job, 0);
     });
 }
+
+#[test]
+fn the_step_that_recover_has_kept_outlasts_a_blackout() {
+    for delay in [0, 20, 300] {
+        Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
+            give_a_removed_member_a_late_notice(job);
+            job.kill_coordinator(0);
+            job.start_all();
+            job.run_for(secs(10));
+            let reserve = job.ledger().reserve.as_ref().expect("the new leader has a reserve").snapshot.step.0;
+            job.decide(DecisionKind::Recover, false);
+            job.decide(DecisionKind::Recover, true);
+            job.run_for(ms(delay));
+            job.black_out();
+            job.start_all();
+            job.run_until_committed(reserve + 5);
+            job.settle();
+        });
+    }
+}

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use instep_protocol::local::Finish;
-use instep_protocol::message::ToLeader;
+use instep_protocol::message::{ToHost, ToLeader};
 use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
 
 /// Members that go on before their steps are committed, with a state that is too large to hash at no cost.
@@ -333,4 +333,30 @@ fn a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_comm
             assert!(job.count("drifts healed") > 0, "a replay with another result was believed");
         });
     }
+}
+
+/// An open bug: journal/bugs/one-wrong-replay-counts-twice.md. The snapshot is ordered in about one timing of eight.
+#[test]
+#[should_panic(expected = "has drifted from the job's 3 times")]
+fn a_wrong_replay_counts_once_if_both_a_snapshot_and_the_worker_find_it() {
+    Setup { hosts: 3, spares: 1, state_bytes: 64 << 20, steady: true, timings: 64, ..Setup::default() }.play(|job| {
+        job.run_until("the spare follows", |job| job.applied_on(3).iter().any(|step| step.0 > 5));
+        let pause = job.pause_worker(3, 0);
+        job.run_steps(3);
+        job.spoil_next_replay(3, 0);
+        let fetches = job.hold(|request| matches!(request, Request::Fetch { host: 3 }));
+        job.run_steps(10);
+        job.end(pause);
+        job.run_for(ms(500));
+        // The spare has a wrong state that it has not checked yet, and may be asked for a snapshot as the hosts return.
+        let verdict = job.hold(|request| matches!(request, Request::ToHost { message: ToHost::Heal(_), .. }));
+        (0..3).for_each(|host| job.kill_host(host));
+        job.run_for(secs(20));
+        job.spoil_next_replay(3, 0);
+        job.start_all();
+        job.release(fetches);
+        job.run_at_most(secs(20), |job| job.count("wrong replays loaded anew") == 2);
+        job.release(verdict);
+        job.run_for(secs(5));
+    });
 }

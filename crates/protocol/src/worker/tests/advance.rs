@@ -240,3 +240,17 @@ fn a_request_to_check_the_state_does_not_refuse_a_step_that_may_still_be_agreed(
     assert!(script.hear([apply(1, 5, SOUND)]).advance().is_ready());
     script.expect(&["send close #1", "send passed", "apply 5"]);
 }
+
+#[test]
+fn a_step_that_was_ended_before_a_check_is_refused_if_the_check_fails_or_the_job_aborts_it() {
+    let verify = |hash| ToWorker::Verify { request: 1, step: Step(4), hash };
+    let void = ToWorker::Void { attempt: start(1, 5).attempt, mismatch: None };
+    for messages in [vec![verify(!SOUND)], vec![verify(SOUND), void]] {
+        let mut script = Script::computing();
+        assert_eq!(script.advance(), Poll::Pending);
+        for message in messages {
+            script.hear([message]);
+        }
+        assert_eq!(script.advance(), REFUSED);
+    }
+}
