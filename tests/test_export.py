@@ -106,14 +106,15 @@ def count_and_linger():
 
     def apply(update):
         state["count"] += 1
+        # The step is committed by now, and its snapshot begins only when this returns.
+        if update.step == 3:
+            log("lingering")
+            await_flag("end")
 
     with instep.join(state, apply, batch=1) as job:
         for step in job.steps(until=3):
             await_flag("go")
             step.commit()
-            if step.number == 3:
-                log("lingering")
-                await_flag("end")
 
 
 def test_a_job_that_has_ended_without_its_last_snapshot_is_not_exported_until_it_is_run_again(cluster):
