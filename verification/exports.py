@@ -24,11 +24,11 @@ def sources(fleet: Fleet) -> dict[str, list]:
     return found | {"--dir": [word for host in fleet.hosts for word in ("--dir", host.disk / "instep")]}
 
 
-def export(fleet: Fleet, source: str) -> int | str:
+def export(fleet: Fleet, source: str, *options: str) -> int | str:
     """Returns the step that was exported, or why the command failed."""
     path = fleet.folder / "export.safetensors"
     path.unlink(missing_ok=True)
-    command = [INSTEP, "export", "--out", path, *sources(fleet)[source]]
+    command = [INSTEP, "export", "--out", path, *sources(fleet)[source], *options]
     environment = os.environ | fleet.hosts[0].environment
     try:
         answer = subprocess.run(command, capture_output=True, text=True, env=environment, timeout=LIMIT_S)

@@ -44,12 +44,12 @@ class Job(saved_data.Job):
         step = self.newest("receipt")
         return self.await_status(lambda status: (status.get("snapshot") or 0) > step, "a new snapshot")["snapshot"]
 
-    def export_newest(self):
+    def export_newest(self, *options: str):
         """Kills everything, exports the newest snapshot, and has the workers load it."""
         source = "--store" if self.fleet.store else "--dir"
         step = self.await_status(lambda status: status.get("leading"), "a leader")["snapshot"] or 0
         self.kill(self.fleet.machines)
-        self.export(source, range(step, sys.maxsize))
+        self.export(source, range(step, sys.maxsize), *options)
         self.start(self.fleet.machines)
 
     def flush_while_borrowed(self):
@@ -68,7 +68,8 @@ class Job(saved_data.Job):
         flag.touch()
         self.await_exit(fleet.hosts)
         flag.unlink()
-        self.export_newest()
+        # If no member had the last step's result, the job has ended without a snapshot of it.
+        self.export_newest("--allow-older")
 
     def offer_foreign_directories(self):
         """A host is started on another job's directory, which has lost more each time. It must leave it as it is."""

@@ -75,9 +75,11 @@ class Job(disasters.Job):
     def newest(self, kind: str) -> int:
         return max(event["step"] for event in self.events(kind, since=0))
 
-    def export(self, source: str, steps: range):
-        step = exports.export(self.fleet, source)
-        self.expect(step in steps, f"`instep export {source}` had to give a step in {steps}, and gave: {step}")
+    def export(self, source: str, steps: range, *options: str):
+        step = exports.export(self.fleet, source, *options)
+        # A range compares a string with each of its numbers.
+        is_right = isinstance(step, int) and step in steps
+        self.expect(is_right, f"`instep export {source}` had to give a step in {steps}, and gave: {step}")
 
     def export_amid_faults(self):
         fleet, began, noticed, done = self.fleet, time.time(), set(), 0
