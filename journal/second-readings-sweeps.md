@@ -60,3 +60,10 @@ An independent review, which wrote neither `7f32f50` nor the lock of `c1da8f6`, 
 
 **The new job is as strict.** Without an error it is unchanged. After one it adds three demands: the exit code, no receipt, and the flag with the right step in status. The old demands then follow with the same limits,
 so a saved hash that no replay can match would still fail it. The only demand that is gone is that steps come without the flag.
+
+## Two tests that failed in `make test`
+An independent review judged both replacements by reading, and accepted them.
+- `399372d`: the old test paused the spare after `commit` had returned, so the last snapshot could win the race, and the export then rightly gave step 3. The worker now waits inside the last `apply`.
+  The assertions, limits and workload are unchanged.
+- `c4973cd`: the old attack demanded a plain export from a job that may end without its last snapshot, which the fix of 706 refuses. `--allow-older` lifts only that refusal, and only in this attack.
+  The range of steps, the check of the contents, the limits, the workload and the seed are unchanged. A failed export now fails the test, where it used to hang it.

@@ -29,6 +29,7 @@ The README ranks [what is still open](../../README.md#known-issues).
 - [L6, K26: A ledger from before the first host began the job again](l6-ledger-from-before-the-first-host.md) (partly fixed)
 - [A lone host that was killed while it waited for a second lost the job](lone-host-is-killed-while-it-waits.md) (partly fixed)
 - [Links that were just mended count against the healthy hosts](mended-links-count-against-healthy-hosts.md) (partly fixed)
+- [One wrong replay is counted as two drifts](one-wrong-replay-counts-twice.md) (open)
 - [`instep recover` can take more than 20 s to answer after a lost ledger](recover-after-a-lost-ledger-is-slow.md) (open)
 - [A member that had just been removed saved no reserve](removed-member-saves-no-reserve.md) (partly fixed)
 - [A restart hides the error for a GAN that doesn't freeze](restart-hides-the-error-for-a-gan.md) (partly fixed)

@@ -1,6 +1,6 @@
 # A deletion that was under way removed a record of the job whose share had just been mounted
 
-**Status:** fixed for a directory, except for the gap that the review found. In a bucket it stays [the limit L12](l5-l9-l10-l12-l15-no-evidence-is-left.md), since a request can't check a record and delete it.
+**Status:** fixed for a directory. In a bucket it stays [the limit L12](l5-l9-l10-l12-l15-no-evidence-is-left.md), since a request can't check a record and delete it.
 
 **How it showed.** `test_nothing_is_deleted_from_another_jobs_store_that_is_mounted_in_the_place_of_ours` failed once in `make test`. The files' times showed that the leader had begun to delete its own
 record 2, and that the other job's store took the place of its own 15 ms later. That job's record 2 was gone, and the leader's was still there.
@@ -15,6 +15,6 @@ record 2, and that the other job's store took the place of its own 15 ms later. 
 
 **Review.** An independent review swapped the share in 23 runs on real processes, at different moments around a deletion, and the other job lost no file. Only one of those runs is known to have had the swap
 inside the deletion. The job's own records were still deleted after a restart of the leader, `instep store`, `instep recover`, a second job on the same URL, and beside a damaged or an unreadable record.
-A full store was not tried. **One gap is left:** the second read spares only a *sound* record of another job. A variant of the test above showed that a damaged one is still deleted, and by the code so is one of
-another format version. The leader asks only for records that it has read as sound and its own, so the deletion should keep every other. By the code, a starting leader whose fence is refused for lack of room
+A full store was not tried. It found one gap: the second read spared only a *sound* record of another job. A variant of the test above showed that a damaged one was still deleted. The deletion now keeps
+every record that is not sound and this job's, and the test has that case too. By the code, a starting leader whose fence is refused for lack of room
 can also delete a filler of the other job's reserve, which holds no data.

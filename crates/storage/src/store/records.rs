@@ -187,7 +187,7 @@ impl Store {
         let ours = *lock(&self.0.job);
         let is_foreign = move |bytes: &[u8]| match envelope::decode::<CommitRecord>(bytes) {
             Contents::Sound { value, .. } => ours.is_some_and(|job| job != value.job),
-            Contents::Damaged | Contents::OtherVersion => false,
+            Contents::Damaged | Contents::OtherVersion => ours.is_some(),
         };
         self.0.backend.delete_records(records.into_iter().map(name::of_record).collect(), is_foreign).await?;
         Ok(StoreAnswer::Done)

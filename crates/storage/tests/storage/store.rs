@@ -553,4 +553,9 @@ async fn a_deletion_spares_the_record_of_another_job_whose_share_was_mounted_mea
         assert_eq!(ours.answer(Delete { records: vec![1], objects: Vec::new() }).await, Done);
         assert_eq!(ours.answer(ListRecords).await, Records(left), "{name}");
     }
+
+    // A damaged record may be anybody's.
+    std::fs::write(mount.join("records/00000000000000000001"), "damaged").unwrap();
+    assert_eq!(ours.answer(Delete { records: vec![1], objects: Vec::new() }).await, Done);
+    assert_eq!(ours.answer(ListRecords).await, Records(vec![1]));
 }
