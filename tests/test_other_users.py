@@ -2,12 +2,16 @@
 
 import contextlib
 import os
+import shutil
 import socket
+import subprocess
+import sys
 
 import pytest
 
 import chronicle
-from harness import INSTEP, stranger, wait_until
+from harness import INSTEP, log, stranger, wait_until
+from harness.cluster import command_for
 from harness.tap import split
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a socket of another user")
@@ -100,3 +104,37 @@ def test_the_jobs_own_user_is_served_on_a_socket_that_is_bound_to_the_loopback_i
         connection.connect(split(address))
         connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
         assert connection.makefile().readline().split()[1] == "200"
+
+
+def as_nobody() -> list[str]:
+    """In a user namespace, the kernel also shows every user that is not mapped as "nobody"."""
+    prefix = ["unshare", f"--map-user={NOBODY}"]
+    if not shutil.which("unshare") or subprocess.run([*prefix, "true"], check=False).returncode:
+        pytest.skip("it needs a user namespace")
+    return prefix
+
+
+def test_a_job_that_cannot_tell_its_user_from_others_needs_a_token(cluster):
+    address = cluster.free_address()
+    coordinator = cluster.spawn(
+        "coordinator", [*as_nobody(), INSTEP, "coordinator", "--listen", address, "--dir", cluster.dir]
+    )
+    wait_until(lambda: "listening" in coordinator.output() or not coordinator.running, "the coordinator to start")
+    assert not coordinator.running and "INSTEP_TOKEN" in coordinator.output()
+
+
+def train_and_tell_socket():
+    log("socket", name=os.environ["INSTEP_AGENT"])
+    chronicle.train()
+
+
+def test_another_user_cannot_attach_to_a_job_that_sees_every_user_as_its_own(cluster):
+    cluster.env["INSTEP_TOKEN"] = "correct horse battery staple"
+    run = [INSTEP, "run", "--workers", "1", "--dir", cluster.dir / "job", "--", *command_for(train_and_tell_socket)]
+    cluster.spawn("host", [*as_nobody(), *run])
+    chronicle.step_on(cluster)
+    name = "\0" + cluster.events("socket")[0].name.removeprefix("@")
+    attach = (
+        f"import os, socket; os.setuid(4321); s = socket.socket(socket.AF_UNIX); s.connect({name!r}); print(s.recv(9))"
+    )
+    assert subprocess.run([sys.executable, "-c", attach], capture_output=True, text=True).stdout == "b''\n"

@@ -26,3 +26,5 @@ that wake from a pause then failed in four runs of seven, and in none of six onc
 address, after closing its sending side, and 2,000 times in a row. Only a socket that is bound to the interface, as by `curl --interface lo`, was wrongly
 refused, since the query to the kernel named none. It now names loopback, and the last test of `tests/test_other_users.py` fails without that. A scraper of
 another user needs a token, as documented.
+
+**A further review** ran the job in user namespaces. As user 1000 it refused another user, but as "nobody" it did not. That is [fixed](nobody-in-a-user-namespace.md).

@@ -65,8 +65,9 @@ pub async fn admit(door: UnixListener, host: HostId, heap: Arc<Heap>, desk: Desk
 }
 
 fn check_user(stream: &UnixStream) -> io::Result<()> {
-    let user = stream.peer_cred()?.uid();
-    if user != rustix::process::geteuid().as_raw() {
+    let peer = stream.peer_cred()?;
+    let user = peer.uid();
+    if !instep_worker::is_own_user(user, peer.pid().and_then(Pid::from_raw)) {
         return Err(io::Error::other(format!("it belongs to user {user}")));
     }
     Ok(())

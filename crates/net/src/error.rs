@@ -39,6 +39,11 @@ pub enum Error {
     OtherUser(u32),
     #[error("can't tell which user the other end belongs to ({0}); set INSTEP_TOKEN or give --token-file")]
     UnknownUser(io::Error),
+    #[error(
+        "this process runs as \"nobody\" in a user namespace, where other users look the same; set INSTEP_TOKEN or give \
+         --token-file"
+    )]
+    AmbiguousUser,
     #[error("--tls needs a token, which is what proves the other end; set INSTEP_TOKEN or give --token-file")]
     TlsWithoutToken,
     #[error("can't take a token from {}: {cause}", .path.display())]

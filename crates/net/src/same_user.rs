@@ -16,6 +16,14 @@ struct Socket {
     inode: u64,
 }
 
+/// Whether other users would pass for ours. In a user namespace, the kernel shows all that are not mapped as "nobody".
+pub(crate) fn is_own_user_ambiguous() -> bool {
+    const NOBODY: u32 = 65534;
+    let leaves_users_out = |map: String| !map.split_whitespace().eq(["0", "0", "4294967295"]);
+    rustix::process::geteuid().as_raw() == NOBODY
+        && std::fs::read_to_string("/proc/self/uid_map").is_ok_and(leaves_users_out)
+}
+
 /// Fails unless a process of our own user has the other end of this loopback connection open.
 pub fn check(local: SocketAddr, peer: SocketAddr) -> Result<(), Error> {
     let canonical = |address: SocketAddr| SocketAddr::new(address.ip().to_canonical(), address.port());

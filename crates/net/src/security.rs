@@ -7,8 +7,8 @@ use std::{fmt, fs};
 
 use ring::hmac;
 
-use crate::Error;
 use crate::tls::Tls;
+use crate::{Error, same_user};
 
 /// Where the token is found when there is no `--token-file`. It is never an argument, which any user could read.
 pub const TOKEN_ENV: &str = "INSTEP_TOKEN";
@@ -43,6 +43,9 @@ impl SecurityArgs {
                 Err(VarError::NotUnicode(_)) => return Err(Error::BadToken),
             },
         };
+        if token.is_none() && same_user::is_own_user_ambiguous() {
+            return Err(Error::AmbiguousUser);
+        }
         let tls = self.tls || (token.is_some() && !self.no_tls);
         Security::new(token.as_deref(), tls)
     }

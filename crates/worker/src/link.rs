@@ -14,6 +14,7 @@ use instep_protocol::{WorkerId, decode, encode, frame};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use crate::shm::{Arena, Mapping};
@@ -25,6 +26,14 @@ pub const AGENT_VARIABLE: &str = "INSTEP_AGENT";
 /// Numbers the processes that an agent has started.
 pub const LAUNCH_VARIABLE: &str = "INSTEP_LAUNCH";
 const BEAT: Duration = Duration::from_millis(60);
+
+/// Whether the process with these credentials, at the other end of a local socket, belongs to our own user.
+pub fn is_own_user(user: u32, process: Option<Pid>) -> bool {
+    // In a user namespace, every user that is not mapped has this number. The right to send signals goes by the real ones.
+    const NOBODY: u32 = 65534;
+    let may_signal = || process.is_some_and(|pid| rustix::process::test_kill_process(pid).is_ok());
+    user == rustix::process::geteuid().as_raw() && (user != NOBODY || may_signal())
+}
 
 pub fn socket_address(name: &str) -> io::Result<SocketAddr> {
     name.strip_prefix('@').map_or_else(|| SocketAddr::from_pathname(name), SocketAddr::from_abstract_name)
@@ -116,7 +125,8 @@ impl Link {
     }
 
     pub fn open(socket: UnixStream, die_with_agent: bool) -> Result<Self, Error> {
-        if rustix::net::sockopt::socket_peercred(&socket).map_err(gone)?.uid != rustix::process::geteuid() {
+        let agent = rustix::net::sockopt::socket_peercred(&socket).map_err(gone)?;
+        if !is_own_user(agent.uid.as_raw(), Some(agent.pid)) {
             return Err(Error::System("the agent's socket belongs to another user".into()));
         }
         let (mut bytes, mut space) = ([0; 256], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))]);
