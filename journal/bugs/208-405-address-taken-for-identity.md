@@ -18,3 +18,5 @@ Scenarios 208 and 405 pass.
 **Cost.** On etcd, a restarted coordinator takes office about 0.6 s later, and 3.6 s later if it resumes a stopped job.
 
 **Review.** An independent review read the fix, with a claim that fails and a ledger that is restored in mind, and found no fault.
+
+A second review ran three coordinators on an etcd whose every sync took 150, 400 or 800 ms, for a minute each. Steps went on, and the leader never changed.

@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST:PORT")]
     listen: String,
     /// The host by which others reach it, if that is not the one in --listen.
-    #[arg(long, value_name = "HOST")]
+    #[arg(long, value_name = "HOST", value_parser = crate::address::host)]
     advertise: Option<String>,
     /// Holds the ledger, unless that is in etcd.
     #[arg(long)]

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::ensure;
 use instep_agent::{Options, Outcome, RestartPolicy, Source};
 use instep_net::SecurityArgs;
 
@@ -27,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "HOST[:PORT]")]
     listen: Option<String>,
     /// The host by which others reach it, if that is not the one that it listens on.
-    #[arg(long, value_name = "HOST")]
+    #[arg(long, value_name = "HOST", value_parser = crate::address::host)]
     advertise: Option<String>,
     /// What this host is called in messages.
     #[arg(long)]
@@ -77,9 +78,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     };
     let specific = host.filter(|host| !matches!(*host, "0.0.0.0" | "[::]"));
     let advertise = args.advertise.clone().or(specific.map(String::from)).unwrap_or_else(|| route_to(&coordinators));
-    // An advertised address need not be one of this machine's own.
-    let is_loopback = advertise == "localhost" || advertise.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
-    let default = if args.advertise.is_some() && !is_loopback { "0.0.0.0" } else { &advertise };
+    ensure!(
+        !(host == Some("0.0.0.0") && args.advertise.is_none() && advertise.starts_with('[')),
+        "this host reaches the coordinators by IPv6, but --listen 0.0.0.0 serves only IPv4\n\
+         hint: give --listen [::]:{port}, or an IPv4 address in --advertise"
+    );
+    let default = if args.advertise.is_some() { interface_for(&advertise) } else { &advertise };
     let listen = format!("{}:{port}", host.unwrap_or(default));
 
     let source = match args.attach {
@@ -110,6 +114,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Outcome::ChangedState => ExitCode::from(3),
         Outcome::Interrupted => ExitCode::from(130),
     })
+}
+
+/// Where to listen for an advertised host, which need not be one of this machine's own addresses.
+fn interface_for(advertised: &str) -> &str {
+    let ip = advertised.trim_matches(['[', ']']).parse::<IpAddr>();
+    let has_only_ipv6 = || {
+        let found = format!("{advertised}:0").to_socket_addrs();
+        found.is_ok_and(|mut addresses| addresses.all(|address| address.is_ipv6()))
+    };
+    if advertised == "localhost" || ip.is_ok_and(|ip| ip.is_loopback()) {
+        advertised
+    } else if has_only_ipv6() {
+        "[::]"
+    } else {
+        "0.0.0.0"
+    }
 }
 
 /// This machine's address on the way to the coordinators. Connecting a UDP socket finds it and sends nothing.

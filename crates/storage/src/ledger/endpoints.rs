@@ -138,14 +138,22 @@ impl Member {
 
     /// Keeps a live connection ready for the moment when it is needed, and notices when this member leads.
     async fn watch(self: Arc<Self>, index: usize, preferred: Arc<AtomicUsize>) {
+        let mut has_answered = false;
         loop {
+            // A new connection begins with a lookup, which takes 5 s if the first name server is down.
+            let patience = if has_answered { WATCH_TIMEOUT } else { DEADLINE };
             match timeout(DEADLINE, self.client()).await {
-                Ok(Ok(mut client)) => match timeout(WATCH_TIMEOUT, client.status()).await {
-                    Ok(Ok(status)) if status.header().is_some_and(|header| header.member_id() == status.leader()) => {
-                        preferred.store(index, Ordering::Relaxed);
+                Ok(Ok(mut client)) => match timeout(patience, client.status()).await {
+                    Ok(status) => {
+                        has_answered = true;
+                        if status.is_ok_and(|it| it.header().is_some_and(|header| header.member_id() == it.leader())) {
+                            preferred.store(index, Ordering::Relaxed);
+                        }
                     }
-                    Ok(_) => {}
-                    Err(_) => self.disconnect(),
+                    Err(_) => {
+                        has_answered = false;
+                        self.disconnect();
+                    }
                 },
                 Ok(Err(_)) => {}
                 Err(_) => self.disconnect(),

@@ -1,0 +1,14 @@
+# A host advertised an address on which it did not listen
+
+**Status:** fixed.
+
+**How it showed.** Two hosts with an IPv6 address in `--advertise` never took a step. A host with the documented `--listen 0.0.0.0:7100` and coordinators on IPv6 started without a word, although no
+peer could dial it. So did one with a port in `--advertise`.
+
+**Cause.** With `--advertise` alone, a host always listened on 0.0.0.0. Nothing compared the family of the address that it found for itself with that of `--listen`. A port in `--advertise` got a second one appended.
+
+**Fix.** It listens on `[::]` if the advertised host has only IPv6 addresses. The other two are errors at the start, which say what to change (`crates/cli/src/run.rs`, `address.rs`).
+
+**Test.** The first three tests of `tests/test_addresses.py`, which fail without the fix.
+
+**Cost.** None.
