@@ -22,3 +22,5 @@ leads its job (`crates/agent/src/coordinators.rs`). `tests/test_shared_name.py` 
 
 A second review killed and paused the leader behind such a name, with a store and without, and steps went on within about 5 s. But while a starting leader waited for its quorum, each host dialled all three addresses
 four times a second, for as long as that lasted. It now does so every 5 s. The second test in that file fails without that.
+
+A third review cut the leader behind such a name off from etcd, moved a name from one coordinator to another, and slowed the lookups of etcd's name. Each stopped the job, and is fixed: [one name](one-name-and-a-deposed-leader.md), [etcd](slow-lookup-of-etcd.md).

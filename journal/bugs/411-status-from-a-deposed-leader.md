@@ -16,3 +16,5 @@ fails without the fix. Scenario 411 passes.
 **Cost.** A silent address delays a command by 1.5 s.
 
 **Review.** An independent review read the change, and found no fault. It ran no further case.
+
+A second review gave `status` one name for both coordinators, and it showed the deposed one. That is [fixed](one-name-and-a-deposed-leader.md).

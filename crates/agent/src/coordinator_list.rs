@@ -1,8 +1,10 @@
 //! What the addresses in `--join` have turned out to lead to: which coordinator, of which job, or a rejection.
 
-use instep_protocol::JobId;
+use std::time::{Duration, Instant};
+
 use instep_protocol::host::Link;
 use instep_protocol::message::Identity;
+use instep_protocol::{JobId, Term};
 
 /// The outcome of the last dial of one address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,34 +32,25 @@ struct Entry {
     dialled: Dialled,
     /// The coordinator at the other end, while the link is up and not quiet.
     instance: Option<u64>,
-    role: Role,
-}
-
-/// What the coordinator at the other end of a link does, by its last word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Role {
-    /// It is a standby or has no job, or the link is down or quiet.
-    Other,
-    /// It has claimed the office, and has yet to begin its term.
-    Starting,
-    Leading,
+    /// The term in which that coordinator holds the office, by its last word.
+    term: Option<Term>,
 }
 
 pub struct CoordinatorList {
     entries: Vec<Entry>,
     /// The job on the host's disk, or else the first that has welcomed it.
     job: Option<JobId>,
+    /// The highest term that any link has shown.
+    newest_term: Term,
+    /// When a link last brought an entry of the ledger, which only a leader that is not deposed can write.
+    last_entry: Instant,
 }
 
 impl CoordinatorList {
     pub fn new(addresses: &[String], job: Option<JobId>) -> Self {
-        let entry = |address: &String| Entry {
-            address: address.clone(),
-            dialled: Dialled::NotYet,
-            instance: None,
-            role: Role::Other,
-        };
-        Self { entries: addresses.iter().map(entry).collect(), job }
+        let entry =
+            |address: &String| Entry { address: address.clone(), dialled: Dialled::NotYet, instance: None, term: None };
+        Self { entries: addresses.iter().map(entry).collect(), job, newest_term: Term(0), last_entry: Instant::now() }
     }
 
     pub fn has_several(&self) -> bool {
@@ -72,12 +65,26 @@ impl CoordinatorList {
         self.entries[link].instance = instance;
     }
 
-    pub fn set_role(&mut self, link: Link, role: Role) {
-        self.entries[link].role = role;
+    pub fn set_term(&mut self, link: Link, term: Option<Term>) {
+        self.entries[link].term = term;
+        self.newest_term = self.newest_term.max(term.unwrap_or_default());
     }
 
-    pub fn highest_role(&self) -> Role {
-        self.entries.iter().map(|entry| entry.role).max().unwrap_or(Role::Other)
+    /// The highest term of a leader to which a link is up. That leader may be starting, or deposed.
+    pub fn linked_term(&self) -> Option<Term> {
+        self.entries.iter().filter_map(|entry| entry.term).max()
+    }
+
+    pub fn newest_term(&self) -> Term {
+        self.newest_term
+    }
+
+    pub fn handle_entry(&mut self) {
+        self.last_entry = Instant::now();
+    }
+
+    pub fn since_last_entry(&self) -> Duration {
+        self.last_entry.elapsed()
     }
 
     /// Whether this coordinator has the host's job or, if the host has none, that of the coordinator on `link`.

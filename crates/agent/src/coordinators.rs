@@ -11,12 +11,12 @@ use instep_protocol::message::{Greeting, Identity, ToHost, ToLeader};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, sleep, timeout};
 
-use crate::coordinator_list::{CoordinatorList, Dialled, Role, Verdict};
+use crate::coordinator_list::{CoordinatorList, Dialled, Verdict};
 use crate::desk::{Desk, Event};
 use crate::lock;
 
 const PING_EVERY: Duration = Duration::from_millis(500);
-/// After this many of our pings without a word back, a new connection is tried. They are counted, not timed, so
+/// After this many of our pings without a byte back, a new connection is tried. They are counted, not timed, so
 /// that our own pause doesn't count.
 const QUIET_PINGS: u32 = 3;
 const DIAL: Duration = Duration::from_millis(1_500);
@@ -26,7 +26,8 @@ const FIRST_TRIES: Duration = Duration::from_secs(8);
 
 /// How often a name's other addresses are asked who leads, while no link is to a leader.
 const SEEK_EVERY: Duration = Duration::from_millis(250);
-/// The same while a link is to a starting leader. That may wait for hours, and a rival of it may lead already.
+/// The same while a link is to a leader that writes no entries. It may rightly wait for hours, or it may be cut off from
+/// the ledger, and then can't know that it was deposed.
 const SEEK_RIVAL_EVERY: Duration = Duration::from_secs(5);
 
 /// Starts a task for each address. `job` is the one on the host's disk.
@@ -35,15 +36,6 @@ pub fn link_all(addresses: Vec<String>, job: Option<JobId>, security: &Security,
     for (link, address) in addresses.into_iter().enumerate() {
         let dialler = Dialler { link, address, security: security.clone(), desk: desk.clone(), list: list.clone() };
         tokio::spawn(dialler.keep_linked());
-    }
-}
-
-fn role_shown_by(message: &ToHost) -> Option<Role> {
-    match message {
-        ToHost::Ping { leading: true } | ToHost::Welcome { .. } => Some(Role::Leading),
-        ToHost::Inquiry(inquiry) if inquiry.job.is_some() => Some(Role::Starting),
-        ToHost::Ping { leading: false } | ToHost::Inquiry(_) => Some(Role::Other),
-        _ => None,
     }
 }
 
@@ -86,7 +78,7 @@ impl Dialler {
             };
             replacement = self.converse(connection).await;
             self.desk.post(Event::Unlinked(self.link));
-            lock(&self.list).set_role(self.link, Role::Other);
+            lock(&self.list).set_term(self.link, None);
             if replacement.is_none() {
                 lock(&self.list).set_instance(self.link, None);
                 sleep(Duration::from_millis(20)).await;
@@ -135,39 +127,51 @@ impl Dialler {
         Connection::open(&self.address, &self.security, identifies).await
     }
 
-    /// A name may stand for several coordinators, and a dial takes the first that answers. This waits until no link is to
-    /// a leader and another of the name's addresses has one. `current` is the coordinator that this link is to.
-    async fn seek_leader(&self, current: Option<u64>) -> Connection {
+    /// A name may stand for several coordinators, or pass from one to another, and a dial takes the first that answers.
+    /// This waits until another of the name's addresses has a better leader than any link. `linked` is this link's.
+    async fn seek_leader(&self, linked: Option<SocketAddr>, instance: Option<u64>) -> Connection {
         let mut last_try = Instant::now();
         loop {
             sleep(SEEK_EVERY).await;
-            let role = lock(&self.list).highest_role();
-            if role == Role::Leading || (role == Role::Starting && last_try.elapsed() < SEEK_RIVAL_EVERY) {
+            let has_leader = lock(&self.list).linked_term().is_some();
+            let waited = last_try.elapsed().min(lock(&self.list).since_last_entry());
+            if has_leader && waited < SEEK_RIVAL_EVERY {
                 continue;
             }
             last_try = Instant::now();
-            let addresses = instep_net::look_up(&self.address).await.unwrap_or_default();
-            if addresses.len() < 2 {
-                continue;
-            }
-            let mut dials = JoinSet::new();
-            for address in addresses {
-                let security = self.security.clone();
-                dials
-                    .spawn(async move { timeout(DIAL, Connection::open(&address.to_string(), &security, true)).await });
-            }
-            while let Some(outcome) = dials.join_next().await {
-                if let Ok(Ok(Ok(connection))) = outcome
-                    && let Some(identity) = &connection.identity
-                    && identity.is_leader
-                    && Some(identity.instance) != current
-                    && lock(&self.list).is_of_our_job(self.link, identity)
-                    && self.judge(Some(identity)).await == Verdict::Greet
-                {
-                    return connection;
-                }
+            let mut addresses = instep_net::look_up(&self.address).await.unwrap_or_default();
+            addresses.retain(|address| Some(*address) != linked);
+            if let Some((identity, connection)) = self.newest_leader(addresses, instance).await
+                && Some(identity.term) > lock(&self.list).linked_term()
+                && self.judge(Some(&identity)).await == Verdict::Greet
+            {
+                return connection;
             }
         }
+    }
+
+    /// The leader of our job with the highest term at these addresses, other than the coordinator `except`.
+    async fn newest_leader(&self, addresses: Vec<SocketAddr>, except: Option<u64>) -> Option<(Identity, Connection)> {
+        let mut dials = JoinSet::new();
+        for address in addresses {
+            let security = self.security.clone();
+            dials.spawn(async move { timeout(DIAL, Connection::open(&address.to_string(), &security, true)).await });
+        }
+        let mut leaders = Vec::new();
+        while let Some(outcome) = dials.join_next().await {
+            let Ok(Ok(Ok(connection))) = outcome else { continue };
+            let Some(identity) = connection.identity.clone() else { continue };
+            let list = lock(&self.list);
+            if !identity.is_leader || Some(identity.instance) == except || !list.is_of_our_job(self.link, &identity) {
+                continue;
+            }
+            // A takeover must not wait for the address of the leader that has died.
+            if identity.term > list.newest_term() {
+                return Some((identity, connection));
+            }
+            leaders.push((identity, connection));
+        }
+        leaders.into_iter().max_by_key(|(identity, _)| identity.term)
     }
 
     async fn judge(&self, identity: Option<&Identity>) -> Verdict {
@@ -192,11 +196,12 @@ impl Dialler {
         let (outbox, queue) = Outbox::channel();
         desk.post(Event::Linked(link, outbox.clone()));
         let (writing, redial) = (writer.drain(queue), self.dial());
-        let leader = self.seek_leader(identity.as_ref().map(|identity| identity.instance));
+        let instance = identity.map(|identity| identity.instance);
+        let leader = self.seek_leader(reader.peer_addr(), instance);
         tokio::pin!(writing, redial, leader);
         let mut pings = tokio::time::interval_at(Instant::now() + PING_EVERY, PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut quiet = 0;
+        let (mut quiet, mut received_bytes, mut term) = (0, reader.received_bytes(), None);
         loop {
             tokio::select! {
                 biased;
@@ -209,20 +214,31 @@ impl Dialler {
                     {
                         return None;
                     }
-                    if let Some(role) = role_shown_by(&message) {
-                        lock(&self.list).set_role(link, role);
+                    match &message {
+                        ToHost::Welcome { record, .. } => term = Some(record.term),
+                        ToHost::Inquiry(inquiry) => term = inquiry.job.map(|_| inquiry.ballot.term),
+                        ToHost::Ping { leading: false } => term = None,
+                        ToHost::Entry(_) => lock(&self.list).handle_entry(),
+                        _ => {}
                     }
+                    lock(&self.list).set_term(link, term);
                     desk.post(Event::Heard(link, message));
+                    received_bytes = reader.received_bytes();
                     if std::mem::take(&mut quiet) >= QUIET_PINGS {
-                        lock(&self.list).set_instance(link, identity.as_ref().map(|identity| identity.instance));
+                        lock(&self.list).set_instance(link, instance);
                     }
                 }
                 _ = pings.tick() => {
+                    // A new connection would begin a large message again, on a line that is slow already.
+                    let is_arriving = std::mem::replace(&mut received_bytes, reader.received_bytes()) < received_bytes;
+                    if is_arriving && std::mem::take(&mut quiet) >= QUIET_PINGS {
+                        lock(&self.list).set_instance(link, instance);
+                    }
                     quiet += 1;
                     if quiet == QUIET_PINGS {
                         // Another address of this coordinator may still work.
                         lock(&self.list).set_instance(link, None);
-                        lock(&self.list).set_role(link, Role::Other);
+                        lock(&self.list).set_term(link, None);
                     }
                     // Not before the greeting, which the control loop sends.
                     desk.post(Event::Say(link, Frame::of(&ToLeader::Ping)));

@@ -2,9 +2,10 @@
 //!
 //! Of several addresses, each is first asked who it is. The command then goes to one coordinator only: the leader with the
 //! highest term. A leader that is cut off from its ledger can't know that it was deposed, and an address may have passed
-//! to another job.
+//! to another job. A name counts as all the addresses that it stands for.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use instep_net::{Frame, Reader, Security, Writer};
@@ -34,9 +35,19 @@ pub struct Client {
 
 /// A coordinator that has said who it is, and waits for a command.
 struct Candidate {
+    /// As the operator gave it.
+    name: String,
     address: String,
     identity: Identity,
     connection: (Reader, Writer),
+}
+
+/// What has become of one lookup, or of the question to one of a name's addresses.
+enum News {
+    Found(Vec<String>, String),
+    Answered(Box<Candidate>),
+    /// Without an error, the address was silent.
+    Failed(String, Option<instep_net::Error>),
 }
 
 /// Why addresses gave no answer.
@@ -78,21 +89,21 @@ impl Client {
         coordinators: &[String],
         command: &Command,
     ) -> Result<Answer, Error> {
-        let (began, mut addresses) = (Instant::now(), coordinators.to_vec());
+        let began = Instant::now();
+        let mut addresses = Vec::from_iter(BTreeSet::from_iter(coordinators.iter().cloned()));
         loop {
             let (mut troubles, mut standby, mut named) = (Troubles::default(), None, None);
             if let Some((address, connection)) = self.choose(&addresses, &mut troubles).await? {
-                match timeout(ONE_ANSWER, put(connection, command)).await {
-                    Ok(Ok(Answer::Status(status))) if !status.leading => {
+                match put(connection, command).await {
+                    Ok(Some(Answer::Status(status))) if !status.leading => {
                         (named, standby) = (status.leader.clone(), Some(status))
                     }
-                    Ok(Ok(Answer::NotLeader(leader))) => {
+                    Ok(Some(Answer::NotLeader(leader))) => {
                         troubles.lines.push(format!("{address} is a standby"));
                         named = leader;
                     }
-                    Ok(Ok(answer)) => return Ok(answer),
-                    Ok(Err(error)) => troubles.note(&address, Some(error)),
-                    Err(_) => troubles.note(&address, None),
+                    Ok(Some(answer)) => return Ok(answer),
+                    outcome => troubles.note(&address, outcome.err()),
                 }
             }
             // A rejection proves nothing, since a stranger can send one. It is final only if every address gives it.
@@ -120,8 +131,9 @@ impl Client {
         addresses: &[String],
         troubles: &mut Troubles,
     ) -> Result<Option<(String, (Reader, Writer))>, Error> {
-        if let [only] = addresses {
-            timeout(LOOKUP, instep_net::look_up(only)).await.ok();
+        if let [only] = addresses
+            && addresses_of(only, &self.security).await.len() == 1
+        {
             match timeout(ONE_ANSWER, instep_net::dial(only, &self.security)).await {
                 Ok(Ok(connection)) => return Ok(Some((only.clone(), connection))),
                 outcome => troubles.note(only, outcome.ok().and_then(Result::err)),
@@ -151,25 +163,43 @@ impl Client {
     /// Asks every address who it is.
     async fn hear_all(&self, addresses: &[String], troubles: &mut Troubles) -> Vec<Candidate> {
         let mut asking = JoinSet::new();
-        for address in addresses {
-            let (address, security) = (address.clone(), self.security.clone());
-            asking.spawn(async move {
-                timeout(LOOKUP, instep_net::look_up(&address)).await.ok();
-                (timeout(ONE_ANSWER, identify(&address, &security)).await, address)
-            });
+        for name in addresses {
+            let (name, security) = (name.clone(), self.security.clone());
+            asking.spawn(async move { News::Found(addresses_of(&name, &security).await, name) });
         }
         let (mut candidates, mut deadline) = (Vec::new(), Instant::now() + LOOKUP + ONE_ANSWER);
-        while let Ok(Some(Ok((outcome, address)))) = timeout_at(deadline, asking.join_next()).await {
-            let Ok(Ok((identity, connection))) = outcome else {
-                troubles.note(&address, outcome.ok().and_then(Result::err));
-                continue;
+        let mut failures = Vec::new();
+        while let Ok(Some(Ok(news))) = timeout_at(deadline, asking.join_next()).await {
+            let candidate = match news {
+                News::Found(addresses, name) => {
+                    for address in addresses {
+                        asking.spawn(hear(name.clone(), address, self.security.clone()));
+                    }
+                    continue;
+                }
+                News::Failed(name, error) => {
+                    failures.push((name, error));
+                    continue;
+                }
+                News::Answered(candidate) => *candidate,
             };
+            let identity = &candidate.identity;
             if identity.is_leader {
                 let is_known = identity.job == self.job.get() && self.term.get().is_some_and(|it| identity.term >= it);
                 // In any case well before the leader hangs up on a connection that has brought no command.
                 deadline = deadline.min(Instant::now() + if is_known { THE_OTHERS } else { A_LEADER });
             }
-            candidates.push(Candidate { address, identity, connection });
+            candidates.push(candidate);
+        }
+        // A name fails only if all its addresses do, and then a rejection says more than a closed port.
+        let mut noted: BTreeSet<String> = candidates.iter().map(|it| it.name.clone()).collect();
+        failures.sort_by_key(|(_, error)| {
+            (!error.as_ref().is_some_and(instep_net::Error::is_rejection), error.as_ref().map(ToString::to_string))
+        });
+        for (name, error) in failures {
+            if noted.insert(name.clone()) {
+                troubles.note(&name, error);
+            }
         }
         candidates
     }
@@ -186,13 +216,40 @@ impl Client {
     }
 }
 
+/// The name itself unless it stands for several addresses. If its lookup has failed, the dial will say why.
+async fn addresses_of(name: &str, security: &Security) -> Vec<String> {
+    let Ok(Ok(mut found)) = timeout(LOOKUP, instep_net::look_up(name)).await else { return vec![name.to_owned()] };
+    found.retain(|address| security.allows(*address));
+    if found.len() > 1 { found.iter().map(ToString::to_string).collect() } else { vec![name.to_owned()] }
+}
+
+async fn hear(name: String, address: String, security: Security) -> News {
+    match timeout(ONE_ANSWER, identify(&address, &security)).await {
+        Ok(Ok((identity, connection))) => News::Answered(Box::new(Candidate { name, address, identity, connection })),
+        outcome => News::Failed(name, outcome.ok().and_then(Result::err)),
+    }
+}
+
 async fn identify(address: &str, security: &Security) -> Result<(Identity, (Reader, Writer)), instep_net::Error> {
     let (mut reader, mut writer) = instep_net::dial(address, security).await?;
     writer.send(Frame::of(&Greeting::Identify)).await?;
     Ok((reader.recv().await?.0, (reader, writer)))
 }
 
-async fn put((mut reader, mut writer): (Reader, Writer), command: &Command) -> Result<Answer, instep_net::Error> {
-    writer.send(Frame::of(&Greeting::Operator(command.clone()))).await?;
-    Ok(reader.recv().await?.0)
+/// `None` if the coordinator falls silent. A long answer on a slow line is waited for while its bytes arrive.
+async fn put(
+    (mut reader, mut writer): (Reader, Writer),
+    command: &Command,
+) -> Result<Option<Answer>, instep_net::Error> {
+    let question = writer.send(Frame::of(&Greeting::Operator(command.clone())));
+    let Ok(sent) = timeout(ONE_ANSWER, question).await else { return Ok(None) };
+    sent?;
+    loop {
+        let received = reader.received_bytes();
+        match timeout(ONE_ANSWER, reader.recv()).await {
+            Ok(answer) => return Ok(Some(answer?.0)),
+            Err(_) if reader.received_bytes() == received => return Ok(None),
+            Err(_) => {}
+        }
+    }
 }

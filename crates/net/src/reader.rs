@@ -25,6 +25,7 @@ pub struct Reader {
     start: usize,
     /// What has come of the payload of the frame at `start`, while the rest is read past the buffer.
     payload: Option<Vec<u8>>,
+    received: u64,
 }
 
 impl Reader {
@@ -33,12 +34,22 @@ impl Reader {
         local: SocketAddr,
         peer: Option<SocketAddr>,
     ) -> Self {
-        Self { stream: Box::new(stream), local, peer, buffer: Vec::new(), start: 0, payload: None }
+        Self { stream: Box::new(stream), local, peer, buffer: Vec::new(), start: 0, payload: None, received: 0 }
     }
 
     /// This end's address, which tells a host by what address the other end reaches it. `0.0.0.0:0` if not on TCP.
     pub fn local_addr(&self) -> SocketAddr {
         self.local
+    }
+
+    /// The other end's address. `None` if not on TCP.
+    pub fn peer_addr(&self) -> Option<SocketAddr> {
+        self.peer
+    }
+
+    /// How many bytes have been read so far, which tells a message that is slow to arrive from silence.
+    pub fn received_bytes(&self) -> u64 {
+        self.received
     }
 
     /// How much has arrived of the payload that an interrupted [`Self::recv`] was reading.
@@ -92,10 +103,9 @@ impl Reader {
             self.buffer.shrink_to(2 * READ_BYTES);
         }
         self.buffer.reserve(READ_BYTES);
-        match self.stream.read_buf(&mut self.buffer).await? {
-            0 => Err(Error::Closed),
-            _ => Ok(()),
-        }
+        let read = self.stream.read_buf(&mut self.buffer).await?;
+        self.received += read as u64;
+        if read == 0 { Err(Error::Closed) } else { Ok(()) }
     }
 
     /// Reads a payload of `len` bytes whose beginning is the rest of the buffer from `at`.
@@ -110,7 +120,9 @@ impl Reader {
             if payload.len() == payload.capacity() {
                 payload.reserve_exact(missing.min(payload.len()));
             }
-            if self.stream.read_buf(&mut (&mut *payload).limit(missing)).await? == 0 {
+            let read = self.stream.read_buf(&mut (&mut *payload).limit(missing)).await?;
+            self.received += read as u64;
+            if read == 0 {
                 return Err(Error::Closed);
             }
         }
