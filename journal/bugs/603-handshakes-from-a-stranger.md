@@ -19,3 +19,5 @@ then failed in 25 of 1,000 runs on a loaded machine. The thread now takes its ta
 
 **Review.** An independent review read the second fix, without running it, and found no way for `accept` to wait for ever: whenever it takes no connection, it waits for a
 timer or for a handshake that has been aborted or has a deadline, and no process that listens goes on after a fork.
+
+A second review gave a coordinator, and then twelve hosts, too few descriptors for their fleet. Those that were connected went on with their steps, and the logs named the cause once in 5 s.
