@@ -80,8 +80,10 @@ fn a_host_with_notice_does_not_stay_longer_for_each_new_leader() {
         job.run_for(ms(500));
         job.give_notice(1);
         let term = job.ledger().term;
-        job.expect_throughout(secs(9), "the host stays", |job| job.is_running(1));
-        assert!(job.ledger().term > term, "the coordinators take turns, since they hear too few workers");
+        job.expect_throughout(secs(5), "the host stays", |job| job.is_running(1));
+        job.kill_coordinator(job.leader().unwrap());
+        job.expect_throughout(secs(4), "the host stays", |job| job.is_running(1));
+        assert!(job.ledger().term > term, "the standby has taken over");
         job.expect_within(secs(5), "the host has left", |job| !job.is_running(1));
     });
 }
