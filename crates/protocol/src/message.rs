@@ -157,6 +157,8 @@ pub enum Answer {
 pub enum ToLeader {
     /// Keeps the link to a standby alive.
     Ping,
+    /// The answer to a standby's ping.
+    Reachable(Reachable),
     Heartbeat(Box<Heartbeat>),
     Roster(Box<Roster>),
     /// About the open attempt. Anything about another is dropped unread.
@@ -328,6 +330,15 @@ pub enum Rest {
     Ended,
     /// It leaves before the end of its loop. The job goes on with others, if there are any.
     Left,
+}
+
+/// What a host tells a standby, which may reach more hosts than the leader does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reachable {
+    pub workers: u32,
+    pub hears_leader: bool,
+    /// This process has followed the job.
+    pub has_followed: bool,
 }
 
 /// A host's workers, sent whenever it changes.

@@ -8,7 +8,7 @@ use super::durability::FailedCopies;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::membership::HostInfo;
-use crate::message::{Heartbeat, Hello, Roster, Sink};
+use crate::message::{Heartbeat, Hello, Reachable, Roster, Sink};
 use crate::piece::ObjectName;
 use crate::record::Record;
 use crate::transfer::Activity;
@@ -35,6 +35,8 @@ pub struct Peer {
     pub activity: Activity,
     /// Pings since its last heartbeat. Only a host that takes us for its leader sends heartbeats.
     pub bare_pings: u32,
+    /// What it last told this coordinator as a standby.
+    pub reachable: Option<Reachable>,
     /// `None` until it has sent one to this leader on this link.
     pub roster: Option<Roster>,
     /// The last epoch that changed its crew.
@@ -129,6 +131,7 @@ impl Fleet {
             committed_at_beat: Step(0),
             activity: Activity::default(),
             bare_pings: 0,
+            reachable: None,
             roster: None,
             changed: Epoch(0),
             applied: None,
@@ -182,7 +185,7 @@ impl Fleet {
             }
             (peer.roster, peer.applied, peer.changed) = (None, None, Epoch(0));
             (peer.beat, peer.bare_pings, peer.goodbye) = (Heartbeat::default(), 0, None);
-            peer.store = StoreAccess::Unchecked;
+            (peer.store, peer.reachable) = (StoreAccess::Unchecked, None);
         }
     }
 

@@ -2,22 +2,31 @@
 //!
 //! A leader can't tell hosts or a store that are gone from ones that only it can't reach. So after a while it stops its
 //! pulse, and a standby, if there is one, has a try. If the fault is everyone's, the turns get longer and longer.
+//!
+//! A leader that hears some hosts, but too few, stays. If the others are gone, a successor without a store would lack its
+//! quorum, and need an operator where this leader needs only new hosts. Hosts are linked to every coordinator, so a
+//! standby can see that they are only cut off from the leader, and then takes the office by itself.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::durability::Protection;
 use super::leader::Leader;
+use super::recovery::quorum::{self, Heard};
 use super::{Context, Coordinator, Role, StoreRequest};
-use crate::Time;
 use crate::clock::ms;
+use crate::message::Reachable;
+use crate::{DiskId, Step, Time};
 
 /// How long a hindered leader keeps the office. It doubles with each turn, up to about four minutes.
 const FIRST_TURN: Duration = ms(4_000);
 const MOST_DOUBLINGS: u32 = 6;
 /// A standby claims the office only if the ledger stands still, so the leader appends nothing for this long.
 const MAKE_WAY: Duration = ms(1_500);
-/// A host that is silent, or a commit that is late, for this long may be this coordinator's fault.
+/// A commit that is late for this long may be this coordinator's fault.
 const SUSPICIOUS: Duration = ms(1_000);
+/// A standby counts the hosts that it has heard within this time, which is three of its pings.
+const REACHABLE: Duration = ms(1_500);
 
 #[derive(Clone, Debug, Default)]
 pub struct Handover {
@@ -26,8 +35,10 @@ pub struct Handover {
     turns: u32,
     /// When this term's turn ended with the store out of reach.
     making_way_since: Option<Time>,
-    /// The job has had too few workers ever since some hosts fell silent.
-    has_lost_hosts: bool,
+    /// The job's last committed step, and since when this standby has been better placed than the leader at that step.
+    better_placed: Option<(Step, Time)>,
+    /// The step at which this coordinator last took the office for that reason, and how often it has at that step.
+    takeovers: (Step, u32),
 }
 
 impl Handover {
@@ -36,21 +47,62 @@ impl Handover {
     }
 
     pub fn handle_claim(&mut self) {
-        (self.making_way_since, self.has_lost_hosts) = (None, false);
+        (self.making_way_since, self.better_placed) = (None, None);
         if self.hindered_since.take().is_some() {
             self.turns = (self.turns + 1).min(MOST_DOUBLINGS);
         }
     }
+
+    /// Whether this standby is to take the office, since it has been better placed for a whole turn without a new step.
+    pub fn poll_better_placed(&mut self, cx: &Context) -> bool {
+        let step = cx.record.commit.step;
+        let earlier = self.better_placed.filter(|(earlier, _)| *earlier == step);
+        self.better_placed = is_better_placed(cx).then(|| earlier.unwrap_or((step, cx.now)));
+        let takeovers = if self.takeovers.0 == step { self.takeovers.1 } else { 0 };
+        let is_due = self.better_placed.is_some_and(|(_, since)| cx.since(since) >= FIRST_TURN * (1 << takeovers));
+        if is_due {
+            self.takeovers = (step, (takeovers + 1).min(MOST_DOUBLINGS));
+        }
+        is_due
+    }
+}
+
+/// Whether the hosts that this standby hears could commit steps under it, and those of them that hear the leader can't.
+fn is_better_placed(cx: &Context) -> bool {
+    let record = &cx.record;
+    if record.job.is_none() || record.recovering || record.is_over() || record.has_ended() {
+        return false;
+    }
+    let recent = cx
+        .fleet
+        .iter()
+        .filter(|peer| cx.since(peer.heard) < REACHABLE && peer.hello.job.is_none_or(|job| record.job == Some(job)));
+    let hosts = Vec::from_iter(recent.filter_map(|peer| Some((peer.info().id.disk, peer.reachable?))));
+    let has_store = record.commit.store.is_some();
+    // Without a store, one host alone commits nothing: see `lone_disk`.
+    let least_hosts = if has_store { 1 } else { cx.config.copies.min(2) as usize };
+    let suffice = |counts: fn(&Reachable) -> bool| {
+        let counted = hosts.iter().map(|(_, host)| host).filter(|host| counts(host));
+        let workers: usize = counted.clone().map(|host| host.workers as usize).sum();
+        counted.count() >= least_hosts && workers >= record.min_members()
+    };
+    suffice(|_| true) && !suffice(|host| host.hears_leader) && (has_store || has_quorum(cx, &hosts))
+}
+
+/// Whether these hosts would let a new leader begin, by the ledger's newest record.
+fn has_quorum(cx: &Context, hosts: &[(DiskId, Reachable)]) -> bool {
+    let promised: BTreeSet<DiskId> = hosts.iter().map(|(disk, _)| *disk).collect();
+    let uninterrupted = hosts.iter().filter(|(_, host)| host.has_followed).map(|(disk, _)| *disk).collect();
+    let heard = Heard { synced: promised.clone(), promised, uninterrupted, is_ledger_behind: false };
+    cx.record.commit.quorums.sets().all(|set| quorum::shortfall(set, cx.config.copies, &heard) == 0)
 }
 
 impl Coordinator {
     /// Whether this leader has been hindered for its whole turn.
     pub(super) fn is_turn_over(&mut self) -> bool {
-        let has_silent_host = self.cx.fleet.iter().any(|peer| self.cx.since(peer.heard) > SUSPICIOUS);
-        self.handover.has_lost_hosts = (self.handover.has_lost_hosts || has_silent_host) && self.is_short_of_workers();
         if !self.is_hindered() {
             if matches!(self.role, Role::Leading(_)) && self.cx.fleet.heard(self.cx.now).next().is_some() {
-                self.handover = Handover::default();
+                self.handover = Handover { takeovers: self.handover.takeovers, ..Handover::default() };
             }
             return false;
         }
@@ -62,13 +114,6 @@ impl Coordinator {
             self.handover.making_way_since.get_or_insert(self.cx.now);
         }
         is_over
-    }
-
-    /// Whether the hosts that are heard have too few workers for a step, learners included.
-    fn is_short_of_workers(&self) -> bool {
-        let Context { fleet, record, now, .. } = &self.cx;
-        let present: usize = fleet.awake(*now).map(|(_, roster)| roster.alive.len()).sum();
-        matches!(self.role, Role::Leading(_)) && !record.is_over() && present < record.min_members()
     }
 
     fn is_hindered(&self) -> bool {
@@ -83,8 +128,7 @@ impl Coordinator {
                 let is_storing = cx
                     .store_calls
                     .is_pending(|it| matches!(it, StoreRequest::CreateRecord { .. } | StoreRequest::FindObjects(_)));
-                let lacks_hosts = has_no_hosts || self.handover.has_lost_hosts;
-                (lacks_hosts && needs_no_quorum) || (has_store_trouble && (is_storing || are_commits_held(cx, leader)))
+                (has_no_hosts && needs_no_quorum) || (has_store_trouble && (is_storing || are_commits_held(cx, leader)))
             }
             Role::Standby(_) | Role::Claiming => false,
         }

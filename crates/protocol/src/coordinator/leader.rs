@@ -171,7 +171,8 @@ impl Leader {
             | ToLeader::StoreChecked { .. } => {
                 self.durability.handle_message(cx, host, message);
             }
-            ToLeader::Ping | ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
+            ToLeader::Ping | ToLeader::Reachable(_) => {}
+            ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) | ToLeader::Pieces(_) => {}
             ToLeader::Hashed { attempt, audit, replays, sum } => {
                 self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
             }

@@ -172,6 +172,9 @@ impl Coordinator {
         match (&mut self.role, message) {
             (Role::Recovering(recovery), ToLeader::Inventory(it)) => recovery.handle_inventory(&mut self.cx, host, *it),
             (Role::Recovering(recovery), ToLeader::Pieces(pieces)) => recovery.handle_pieces(host, pieces),
+            (Role::Standby(_), ToLeader::Reachable(reachable)) => {
+                self.cx.fleet.get_mut(host).into_iter().for_each(|peer| peer.reachable = Some(reachable));
+            }
             (Role::Leading(_), ToLeader::Ahead) => {
                 self.step_down(format!("{} knows of a later term or commit record", self.cx.fleet.name(host)));
             }

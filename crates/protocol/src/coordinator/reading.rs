@@ -102,6 +102,7 @@ impl Coordinator {
         } else {
             watch.quiet_reads += 1;
         }
+        let is_better_placed = self.handover.poll_better_placed(&self.cx);
         let Context { record, config, .. } = &self.cx;
         // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
         let jitter = ms(config.seed.rotate_left(record.term.0 as u32 % 64) % 100);
@@ -112,7 +113,8 @@ impl Coordinator {
         // An address proves nothing: another coordinator may have the same one, and so did our own earlier run.
         let is_ours = self.own_claim.is_some_and(|nonce| record.claims.back() == Some(&nonce));
         let vacant = !config.shared_ledger || record.leader.is_empty() || is_ours;
-        if vacant || (self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1) {
+        let is_silent = self.cx.since(watch.moved) >= patience && watch.quiet_reads >= TAKEOVER.1;
+        if vacant || is_silent || (is_better_placed && !is_misconfigured) {
             let (leader, limits) = (config.address.clone(), config.limits);
             let nonce = *self.own_claim.insert(self.cx.random());
             let claim = Body::Term { leader, nonce, limits };

@@ -51,7 +51,8 @@ use crate::lineage::Ballot;
 use crate::local::ToWorker;
 use crate::membership::HostInfo;
 use crate::message::{
-    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, Report, Roster, Sink, ToHost, ToLeader, Trouble,
+    CopyId, Heartbeat, Hello, Holdup, Inquiry, Inventory, LastStep, Reachable, Report, Roster, Sink, ToHost, ToLeader,
+    Trouble,
 };
 use crate::mismatch::Tenure;
 use crate::piece::ObjectName;
@@ -241,6 +242,11 @@ impl Host {
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
             ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Some(why))),
+            ToHost::Ping { leading: false } if !leads => {
+                let (workers, has_followed) = (self.workers.len() as u32, self.job().is_some());
+                let reachable = Reachable { workers, hears_leader: self.has_live_leader(), has_followed };
+                self.cx.out.push_back(Action::Send(link, ToLeader::Reachable(reachable)));
+            }
             _ if !leads => {}
             ToHost::Ping { leading: false } => self.handle_unlinked(link),
             ToHost::Entry(entry) => {

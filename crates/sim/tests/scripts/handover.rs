@@ -84,14 +84,46 @@ fn a_leader_whose_commits_wait_for_a_listing_hands_over() {
     });
 }
 
-/// An open bug: journal/bugs/409-leader-that-hears-too-few.md.
 #[test]
-#[should_panic(expected = "in vain until the standby commits steps")]
 fn without_a_store_a_leader_that_hears_too_few_hosts_hands_over() {
     Setup { coordinators: 2, hosts: 4, min_workers: 3, ..Setup::default() }.play(|job| {
         job.run_steps(3);
         job.cut(&[Node::Coordinator(job.leader().unwrap())], &[1, 2, 3].map(Node::Host));
         let goal = job.committed() + 10;
         job.expect_within(secs(60), "the standby commits steps", |job| job.committed() >= goal);
+    });
+}
+
+#[test]
+fn so_does_one_that_hears_a_single_host_and_can_commit_nothing_with_it() {
+    for finish in [Finish::Commit, Finish::Advance] {
+        Setup { coordinators: 3, hosts: 4, finish, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            job.cut(&[Node::Coordinator(job.leader().unwrap())], &[1, 2, 3].map(Node::Host));
+            let goal = job.committed() + 10;
+            job.expect_within(secs(20), "a standby commits steps", |job| job.committed() >= goal);
+        });
+    }
+}
+
+#[test]
+fn a_standby_without_a_quorum_leaves_the_office_to_a_leader_that_hears_too_few_hosts() {
+    Setup { coordinators: 2, hosts: 6, min_workers: 3, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let (leader, term) = (job.leader().unwrap(), job.ledger().term);
+        job.cut(&[Node::Coordinator(leader)], &[1, 2].map(Node::Host));
+        (3..6).for_each(|host| job.kill_host(host));
+        job.expect_throughout(secs(30), "the leader stays", |job| job.ledger().term == term);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_host_that_only_a_standby_hears_causes_no_takeover_while_the_leader_has_enough() {
+    Setup { coordinators: 2, hosts: 4, min_workers: 3, compute: secs(10), ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let (leader, term) = (job.leader().unwrap(), job.ledger().term);
+        job.cut(&[Node::Coordinator(leader)], &[Node::Host(3)]);
+        job.expect_throughout(secs(60), "the leader stays", |job| job.ledger().term == term);
     });
 }
