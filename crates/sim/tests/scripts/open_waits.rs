@@ -129,9 +129,7 @@ fn a_new_job_needs_no_operator_if_its_leader_dies_before_the_first_host_arrives(
     });
 }
 
-/// An open bug: journal/bugs/recover-after-a-lost-ledger-is-slow.md.
 #[test]
-#[should_panic(expected = "to check every piece that they hold")]
 fn recover_answers_within_20_s_of_a_lost_ledger_although_an_old_snapshot_gives_errors() {
     let setup = Setup { store: true, store_delay: ms(150), takeover_wait: secs(10), ..Setup::default() };
     Setup { state_bytes: 64, steady: true, ..setup }.play(|job| {

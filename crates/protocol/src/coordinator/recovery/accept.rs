@@ -161,21 +161,24 @@ impl Recovery {
         let search = self.search.get_or_insert_with(|| Search::begin(cx, decision, chosen, store));
         let searching = || wait("the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
-        if !search.advance(cx) {
+        search.advance(cx);
+        if !search.is_idle(cx) && !search.seeks_older() {
             return searching();
         }
         // The newest state that can be rebuilt if the workers die.
         let mut saved = reach(chosen, &search.found, limit);
         best.kept = best.kept.max(saved);
         if best.kept == chosen.state() {
-            return Ok(best);
+            return if search.has_waited_for_hosts(cx) { Ok(best) } else { searching() };
         }
 
+        // Older snapshots are read while hosts may still arrive. Nobody waits for those reads if a host makes them needless.
         let sighted = self.sightings.of(chosen.job).map(|sighting| &sighting.record);
         let others: Vec<_> = sighted.chain(&search.older).flat_map(|other| alternatives(chosen, other)).collect();
         search.seek_older();
         others.iter().for_each(|other| search.seek(other));
-        if !search.advance(cx) {
+        search.advance(cx);
+        if !search.is_idle(cx) || !search.has_waited_for_hosts(cx) {
             return searching();
         }
         for record in others {

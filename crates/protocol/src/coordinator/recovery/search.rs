@@ -155,8 +155,8 @@ impl Search {
         true
     }
 
-    /// Asks what is due, and returns whether every host and object has answered or is past waiting for.
-    pub fn advance(&mut self, cx: &mut Context) -> bool {
+    /// Asks what is due.
+    pub fn advance(&mut self, cx: &mut Context) {
         while self.reading.len() < READS_AT_ONCE
             && let Some(url) = &self.store
             && self.queued.front().is_some_and(|read| read.due <= cx.now)
@@ -174,9 +174,22 @@ impl Search {
         }
         // A member that died without closing its link stays in the fleet.
         self.unanswered.retain(|host| cx.fleet.get(*host).is_some_and(|peer| cx.since(peer.heard) < ARRIVAL));
-        let has_waited = !arriving || (cx.config.embedded && !self.asked.is_empty());
+    }
+
+    /// Whether every object and every host that is here has answered or is past waiting for.
+    pub fn is_idle(&self, cx: &Context) -> bool {
         let have_hosts_answered = self.unanswered.is_empty() || cx.now >= self.deadline;
-        has_waited && have_hosts_answered && self.queued.is_empty() && self.reading.is_empty()
+        have_hosts_answered && self.queued.is_empty() && self.reading.is_empty()
+    }
+
+    /// Whether hosts that are still starting have had their time.
+    pub fn has_waited_for_hosts(&self, cx: &Context) -> bool {
+        cx.since(self.began) >= ARRIVAL || (cx.config.embedded && !self.asked.is_empty())
+    }
+
+    /// Whether the search has gone on to the store's older records.
+    pub fn seeks_older(&self) -> bool {
+        self.seeks_older
     }
 
     /// Why pieces that were not found may exist all the same, and what the operator can do about it.
