@@ -98,9 +98,11 @@ impl Supply {
         steps.last().map(|(step, _)| step.attempt)
     }
 
-    /// Whether fetches keep failing, although every host has been asked.
+    /// Whether fetches keep failing, although every host has been asked. `tries` falls only slowly once a fault has ended, so
+    /// something that has failed must still be missing.
     pub fn is_failing(&self) -> bool {
-        self.tries > ASK_EVERYONE_AFTER
+        let lacks_image = self.image.as_ref().is_some_and(|(_, here)| !here);
+        self.tries > ASK_EVERYONE_AFTER && (lacks_image || !self.interrupted.is_empty())
     }
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.

@@ -153,9 +153,7 @@ fn without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_health
     cut_off_in_turn(Finish::Commit);
 }
 
-/// An open bug: journal/bugs/mended-links-count-against-healthy-hosts.md.
 #[test]
-#[should_panic(expected = "in vain until the healthy hosts commit steps")]
 fn nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps() {
     cut_off_in_turn(Finish::Advance);
 }
