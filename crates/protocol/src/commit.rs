@@ -169,6 +169,11 @@ impl CommitRecord {
         self.snapshot.as_ref().map(|snapshot| snapshot.id)
     }
 
+    /// Whether its snapshot is of a later step than this one.
+    pub fn has_snapshot_after(&self, step: Step) -> bool {
+        self.snapshot.as_ref().is_some_and(|snapshot| snapshot.step > step)
+    }
+
     pub fn ballot(&self) -> Ballot {
         self.lineage.current().ballot
     }

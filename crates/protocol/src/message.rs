@@ -20,7 +20,7 @@ use crate::mismatch::Conduct;
 use crate::piece::{ObjectName, Owner, PieceKey, PieceKind};
 use crate::plan::{Plan, StepProfile};
 use crate::record::{Entry, Record};
-use crate::reserve::Reserve;
+use crate::reserve::{AppliedStep, Reserve};
 use crate::saved::{Extent, Finishes, Segment};
 use crate::tensor::{Key, Signature};
 use crate::transfer::{Failure, FetchFailure, Moved, Progress as TransferProgress};
@@ -371,6 +371,8 @@ pub struct Roster {
     pub founder: Option<(Serial, u64)>,
     /// Workers that are no members and wait for the commit or the snapshot of their state, each with the last step in it.
     pub flushing: Vec<(Serial, Step)>,
+    /// The newest of those steps that is before the job's snapshot.
+    pub old_state: Option<AppliedStep>,
     /// A worker wants further steps of a finished job, whose state it can't fetch.
     pub is_resuming: bool,
     /// The attempt of the step at which a worker last reached the end of its last loop, and exited.

@@ -3,27 +3,51 @@
 //! If the lone host's disk lacks a piece, its workers have the only whole state. A commit record can't name their snapshot,
 //! since that would release the one that the absent hosts have. So only the ledger names it, and it releases nothing.
 //! Should the workers die and the absent hosts never return, `instep recover` goes on from it.
+//!
+//! A worker that was cut off from the others may have a state from before the job's snapshot. If that snapshot is lost, its
+//! state becomes the reserve too, since no commit record may go back to it either.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::AttemptId;
 use crate::commit::{CommitRecord, ResultHash};
+use crate::cursor::Cursor;
 use crate::record::Record;
 use crate::saved::Manifest;
+use crate::{AttemptId, Step};
+
+/// The last step in a worker's state, as its host remembers it. The job's log may no longer have that step.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AppliedStep {
+    pub step: Step,
+    pub attempt: AttemptId,
+    pub cursor: Cursor,
+    /// The saved hash of its result, if the host has seen one.
+    pub hash: Option<u64>,
+}
+
+impl AppliedStep {
+    /// The beginning of the manifest for a snapshot of this step.
+    pub fn begin_manifest(&self, record: &Record, id: u64) -> Manifest {
+        Manifest { attempt: self.attempt, cursor: self.cursor.clone(), ..Manifest::begin(record, id, self.step) }
+    }
+}
 
 /// A saved and proved snapshot that no commit record names.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reserve {
     pub snapshot: Arc<Manifest>,
     /// Under `advance` it may be of a step that is only agreed. These are the attempts of the steps before that one, from
-    /// the last that was in a commit record.
+    /// the last that was in a commit record. If it is older than the job's snapshot, this has that snapshot's attempt instead.
     earlier: Vec<AttemptId>,
 }
 
 impl Reserve {
     pub fn new(record: &Record, snapshot: Arc<Manifest>) -> Self {
+        if let Some(newer) = record.commit.snapshot.as_ref().filter(|it| it.step > snapshot.step) {
+            return Self { snapshot, earlier: vec![newer.attempt] };
+        }
         let position = record.commit.position();
         let steps = record.pending.iter().map(|step| (step.step, step.attempt));
         let steps = [(position.step, position.attempt)].into_iter().chain(steps);
@@ -37,6 +61,7 @@ impl Reserve {
     /// | --- | --- |
     /// | in the log of `chosen`, or that of its snapshot | has the rest of that log |
     /// | later, and follows from the last step of `chosen` | ends at that step. The steps between never get receipts |
+    /// | before that log, and leads to the snapshot of `chosen` | ends at that step |
     pub fn in_place_of(&self, chosen: &CommitRecord) -> Option<CommitRecord> {
         let Manifest { owner, step, attempt, state_hash, .. } = *self.snapshot;
         let is_ours = (owner.job, owner.generation) == (chosen.job, chosen.id.generation) && chosen.snapshot.is_some();
@@ -45,6 +70,9 @@ impl Reserve {
             None if let Some(last) = chosen.snapshot.as_ref().filter(|last| last.step == step) => {
                 last.attempt == attempt
             }
+            None if let Some(last) = chosen.snapshot.as_ref().filter(|last| last.step > step) => {
+                self.earlier.contains(&last.attempt)
+            }
             None => step > chosen.step && self.earlier.contains(&chosen.position().attempt),
         };
         if !is_ours || !is_on_history {
@@ -52,7 +80,9 @@ impl Reserve {
         }
         let mut record = CommitRecord { snapshot: Some(self.snapshot.clone()), keep_from: step, ..chosen.clone() };
         record.log.retain(|segment| segment.last > step);
-        if step > chosen.step {
+        if !chosen.replays_from(step) {
+            record.log.clear();
+            record.confirmed = record.confirmed.min(Some(step));
             (record.step, record.result_hash) = (step, Some(ResultHash { attempt, hash: state_hash }));
         }
         Some(record)
@@ -62,9 +92,9 @@ impl Reserve {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Generation;
     use crate::record::Body;
     use crate::saved::{AgreedStep, Segment};
-    use crate::{Generation, Step};
 
     /// The attempt at a step on one of several histories.
     fn attempt(step: u64, history: u64) -> AttemptId {
@@ -83,6 +113,23 @@ mod tests {
         };
         let log = (1..=last).map(segment).collect();
         CommitRecord { snapshot: Some(Arc::default()), log, step: Step(last), ..CommitRecord::default() }
+    }
+
+    #[test]
+    fn a_reserve_from_before_the_log_counts_only_beside_the_snapshot_that_it_leads_to() {
+        let with_snapshot = |history| {
+            let snapshot = Manifest { step: Step(8), attempt: attempt(8, history), ..Manifest::default() };
+            let mut record = CommitRecord { snapshot: Some(snapshot.into()), keep_from: Step(7), ..commit(9, history) };
+            record.log.drain(..7);
+            record
+        };
+        let state = Record { commit: Arc::new(with_snapshot(0)), ..Record::default() };
+        let reached = |step, history| {
+            let snapshot = Manifest { step: Step(step), attempt: attempt(step, 0), ..Manifest::default() };
+            let record = Reserve::new(&state, Arc::new(snapshot)).in_place_of(&with_snapshot(history))?;
+            Some((record.position().step.0, record.log.len()))
+        };
+        assert_eq!([reached(6, 0), reached(7, 0), reached(6, 1)], [Some((6, 0)), Some((9, 2)), None]);
     }
 
     #[test]

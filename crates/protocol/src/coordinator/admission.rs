@@ -136,7 +136,8 @@ impl Admission {
 
     /// A learner may be admitted a step or two behind, and then find those steps lost. It leaves if a learner can take its
     /// place, or if another member is not stranded. That one may be the only one that can save the state anew, and its
-    /// snapshot would wait for every member.
+    /// snapshot would wait for every member. Without a store it leaves in any case, since only as a spare can it save the
+    /// state that it has.
     fn replace_stranded(&mut self, cx: &Context, liveness: &Liveness) -> Option<Proposal> {
         let mut proposal = Proposal { changes: cx.record.epoch(), ..Proposal::default() };
         for &worker in &cx.record.newcomers {
@@ -155,7 +156,7 @@ impl Admission {
             cx.fleet.is_heard(cx.now, worker.host) && roster.is_some_and(|it| !it.stranded.contains(&worker.serial))
         };
         let holds_up_repair = cx.record.membership.workers().any(is_sound);
-        (holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
+        (cx.config.store.is_none() || holds_up_repair || !proposal.join.is_empty()).then_some(proposal)
     }
 
     /// Only a member's host has a step's results. If none of them can save those, a learner whose host can joins.

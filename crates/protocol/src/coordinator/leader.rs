@@ -588,10 +588,13 @@ impl Leader {
                 cx.note(format!("warning: waiting for {}", replays::describe(*limit, cx)))
             }
             Body::Forecast(forecast) => decisions::handle_forecast_recorded(cx, forecast),
-            Body::Reserve(reserve) => cx.note(format!(
-                "the only host has saved a snapshot of step {}, from which `instep recover` can go on if its workers die",
-                reserve.snapshot.step
-            )),
+            Body::Reserve(reserve) => {
+                cx.note(format!(
+                    "the only host has saved a snapshot of step {}, from which `instep recover` can go on if its workers die",
+                    reserve.snapshot.step
+                ));
+                self.snapshots.handle_reserved(cx);
+            }
             Body::LaterPieces(_) | Body::FailedReplay(..) => {}
             Body::Term { .. } | Body::Propose(_) | Body::Commit(_) | Body::ReplayLimit(None) => {}
         }

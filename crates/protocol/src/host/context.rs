@@ -24,6 +24,8 @@ pub struct Context {
     /// The newest commit record that is known to be committed.
     pub committed: Arc<CommitRecord>,
     pub leader: Option<Link>,
+    /// When the host last heard a leader after a silence. What follows at once may be old news.
+    pub back_in_touch: Time,
     /// The host has told a starting leader which steps it holds, and has heard from no leader since.
     pub has_answered_inquiry: bool,
     /// Where a starting leader has said that the job has finished, until the host follows a leader.

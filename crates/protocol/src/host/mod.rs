@@ -225,6 +225,9 @@ impl Host {
         self.cx.now = self.clock.advance(now);
         let leads = self.cx.leader == Some(link);
         if leads {
+            if self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER {
+                self.cx.back_in_touch = self.cx.now;
+            }
             (self.last_heard, self.cx.has_answered_inquiry) = (self.cx.now, false);
         }
         match message {
@@ -434,7 +437,7 @@ impl Host {
         }
         let is_new_leader = record.commit.ballot() != self.cx.record.commit.ballot();
         self.replace_record(record);
-        (self.cx.leader, self.last_heard) = (Some(link), self.cx.now);
+        (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
         self.cx.has_answered_inquiry = false;
         self.cx.reported_finish = None;
         self.result_hashes.handle_new_link();
@@ -492,7 +495,8 @@ impl Host {
 
     fn trim(&mut self) {
         let Some(before) = self.witness.releases_before(&self.cx.committed) else { return };
-        let spared = self.exported.as_ref().map(|(ids, _)| ids.clone()).unwrap_or_default();
+        let mut spared = self.exported.as_ref().map(|(ids, _)| ids.clone()).unwrap_or_default();
+        spared.extend(self.old_reserve());
         let trim = (before, spared.clone());
         if trim != self.trimmed {
             self.trimmed = trim;
@@ -500,6 +504,12 @@ impl Host {
             self.earlier_copies.handle_trimmed(before);
             self.cx.out.push_back(Action::Trim { before, spared });
         }
+    }
+
+    /// The id of the reserve, if it is older than the job's snapshot, so that a trim might delete it.
+    fn old_reserve(&self) -> Option<u64> {
+        let reserve = &self.cx.record.reserve.as_ref()?.snapshot;
+        self.cx.record.commit.has_snapshot_after(reserve.step).then_some(reserve.id)
     }
 
     /// The step before which a failing disk deletes everything, since it may be full. That takes no room, and no new record.
@@ -694,7 +704,7 @@ impl Host {
         if self.cx.disk.needs_probe(self.cx.now) {
             if let Some(before) = self.needed_from() {
                 self.earlier_copies.handle_trimmed(before);
-                self.cx.out.push_back(Action::Trim { before, spared: Vec::new() });
+                self.cx.out.push_back(Action::Trim { before, spared: Vec::from_iter(self.old_reserve()) });
             }
             self.cx.out.push_back(Action::ProbeDisk);
         }

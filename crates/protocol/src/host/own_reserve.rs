@@ -63,19 +63,18 @@ impl Host {
             return None;
         }
         let sources = self.workers.iter().filter_map(|(serial, worker)| {
-            let step = worker.steady_step(cx).filter(|step| *step >= snapshot.step)?;
-            Some((*serial, step, self.reserve_proof(*serial, worker, step)?))
+            Some((*serial, worker.steady_step(cx)?, self.reserve_proof(*serial, worker)?))
         });
         sources.max_by_key(|(_, step, _)| *step)
     }
 
-    fn reserve_proof(&self, serial: Serial, worker: &Worker, step: Step) -> Option<Proof> {
+    fn reserve_proof(&self, serial: Serial, worker: &Worker) -> Option<Proof> {
         let record = &self.cx.record;
         let attempt = self.attempt.as_ref().filter(|attempt| worker.has_opened(attempt.id));
         if attempt.is_some_and(|attempt| attempt.busy().contains(&serial)) {
             return None;
         }
-        if let Some(hash) = record.hash_after(step) {
+        if let Some(hash) = worker.saved_hash(&self.cx) {
             return Some(Proof::SavedHash(hash));
         }
         if !worker.is_sound() || record.dispute != Dispute::None {
@@ -98,7 +97,8 @@ impl Host {
             return self.refuse_open_attempt(serial);
         }
         self.save_log_after(step, id);
-        let manifest = Manifest::begin(&self.cx.record, id, step);
+        let applied = self.workers.get(&serial).and_then(Worker::applied_step);
+        let Some(manifest) = applied.map(|applied| applied.begin_manifest(&self.cx.record, id)) else { return };
         let count = slice_count(self.cx.record.commit.snapshot.as_ref().map_or(0, |last| last.bytes), 1);
         let order = Order {
             owner: manifest.owner,

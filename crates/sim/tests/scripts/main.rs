@@ -30,6 +30,7 @@ mod open_waits;
 mod other_jobs;
 mod recover;
 mod refusals;
+mod removed_member;
 mod repairs;
 mod reserve;
 mod restarts;

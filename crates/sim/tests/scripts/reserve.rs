@@ -378,7 +378,6 @@ fn so_does_a_member_that_was_removed_just_before_its_notice() {
 }
 
 #[test]
-#[should_panic(expected = "the reserve is of step None")]
 fn so_does_a_member_that_was_removed_and_has_no_notice() {
     lose_all_but_a_removed_member(false);
 }
@@ -397,7 +396,6 @@ fn give_a_removed_member_a_late_notice(job: &mut Script) {
 }
 
 #[test]
-#[should_panic(expected = "no reserve is saved")]
 fn so_does_a_member_that_was_removed_and_has_its_notice_a_second_later() {
     Setup { steady: true, ..six_hosts(Finish::Commit) }.play(|job| {
         give_a_removed_member_a_late_notice(job);

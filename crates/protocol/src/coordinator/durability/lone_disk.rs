@@ -69,8 +69,8 @@ fn has_live_member(cx: &Context) -> bool {
     })
 }
 
-/// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it.
-/// The workers that it was copied from may be gone by now.
+/// The entry that names this snapshot as the reserve, if it has to wait for a second host and the job may need it, or if it
+/// is older than the job's own. The workers that it was copied from may be gone by now.
 pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
     let is_named = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.id == saved.id)
         || cx.record.commit.snapshot_id() == Some(saved.id);
@@ -79,7 +79,11 @@ pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>) -> Option<Body> {
         newer.is_some_and(|it| it.snapshot.replicas.iter().all(|hosts| hosts.iter().any(|host| host.disk == disk)))
     };
     let lone = || Wait::of(cx).map(|wait| wait.lone.info().id.disk);
-    let is_due = !is_named && lone().is_some_and(|disk| lacks_a_piece(cx, disk) && !has_newer(disk));
+    let is_due = if cx.record.commit.has_snapshot_after(saved.step) {
+        cx.record.reserve.as_ref().is_none_or(|reserve| reserve.snapshot.step < saved.step)
+    } else {
+        !is_named && lone().is_some_and(|disk| lacks_a_piece(cx, disk) && !has_newer(disk))
+    };
     is_due.then(|| Body::Reserve(Reserve::new(&cx.record, saved.clone())))
 }
 

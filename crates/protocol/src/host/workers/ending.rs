@@ -136,10 +136,12 @@ impl Host {
     pub(super) fn see_off(&mut self, serial: Serial, worker: &mut Worker, member: bool) {
         let cx = &mut self.cx;
         let is_saving = self.saving.as_ref().is_some_and(Saving::is_under_way);
-        if member || !worker.going {
+        if member || !worker.ended {
             worker.was_removed = !member;
         }
-        if !member && !worker.ended && worker.rest.is_none() && worker.opened.is_none() {
+        worker.remember_hash(cx);
+        let has_left_behind = worker.rest == Some(Rest::Left) && !worker.released && worker.reached < cx.record.agreed;
+        if !member && !worker.ended && (worker.rest.is_none() || has_left_behind) && worker.opened.is_none() {
             worker.begin_stay(cx);
         }
         worker.update_stay(cx, member, is_saving);
@@ -160,7 +162,10 @@ impl Host {
                 worker.released = true;
                 cx.tell(serial, ToWorker::Released);
             }
-        } else if worker.going && worker.opened.is_none() && worker.stay.is_none() && !(member && cx.record.can_step())
+        } else if worker.going
+            && worker.opened.is_none()
+            && worker.stay.is_none()
+            && !(member && (cx.record.can_step() || worker.is_behind_with_last_copy(cx)))
         {
             worker.end(cx, serial, Ending::Preempted);
         } else if current && cx.record.cursor.is_exhausted(worker.introduction.pace) {

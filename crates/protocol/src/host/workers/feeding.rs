@@ -11,7 +11,8 @@ use crate::local::{Crews, Ending, ToWorker};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
 use crate::record::Record;
-use crate::saved::AgreedStep;
+use crate::reserve::AppliedStep;
+use crate::saved::{AgreedStep, Manifest};
 use crate::{Serial, Step, WorkerId};
 
 impl Worker {
@@ -80,6 +81,7 @@ impl Worker {
         cx.tell(serial, ToWorker::Apply { attempt, step, epoch, saved, hash_now, reports, rounds });
         (self.computed, self.reported) = (took_part.then_some(attempt), reports.then_some(attempt));
         (self.sent, self.given) = (Some(step), self.given.max(Some(step)));
+        self.last_sent = Some(AppliedStep { step, attempt, cursor: commit.cursor.clone(), hash: None });
         if took_part {
             self.reached = step;
             self.aborts = Aborts::default();
@@ -141,6 +143,9 @@ impl Host {
                     worker.given = worker.given.max(Some(manifest.step));
                     cx.tell(serial, ToWorker::Load { step: manifest.step, model: manifest.model, image, healing });
                     (worker.sent, worker.reached, worker.present) = (Some(manifest.step), manifest.step, false);
+                    let Manifest { step, attempt, state_hash, .. } = *manifest;
+                    let cursor = manifest.cursor.clone();
+                    worker.last_sent = Some(AppliedStep { step, attempt, cursor, hash: Some(state_hash) });
                     worker.checks.handle_loaded();
                     worker.catch_up.handle_load(cx.now, &manifest);
                 }
@@ -155,7 +160,9 @@ impl Host {
         // It stays a candidate while it applies each new step, or it would be none at the very moment of a commit.
         let behind = worker.last_to_replay(cx, serial).0.saturating_sub(worker.reached.0);
         let keeps_up = worker.present && worker.sent.is_some() && (behind == 0 || (worker.candidate && behind <= 2));
-        worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended;
+        // As a member of a job that stands still, it could neither take a step nor save its state.
+        let must_save = worker.is_stranded && !cx.record.can_step() && cx.record.commit.store.is_none();
+        worker.candidate = keeps_up && !member && !away && !worker.going && !worker.ended && !must_save;
     }
 
     pub(super) fn offer(&mut self, serial: Serial, worker: &mut Worker, crews: &mut Option<Arc<Crews>>) {

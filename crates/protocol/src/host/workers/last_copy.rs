@@ -15,6 +15,7 @@ use super::Worker;
 use crate::clock::ms;
 use crate::host::Context;
 use crate::notice::patience;
+use crate::reserve::AppliedStep;
 use crate::saved::Manifest;
 use crate::{Step, Time};
 
@@ -22,6 +23,9 @@ use crate::{Step, Time};
 const PATIENCES: u32 = 2;
 /// A worker that stays is taken to have all the steps that it will get once it has replayed none for this long.
 const IDLE: Duration = ms(500);
+
+/// What a host hears this soon after a stay has begun, or after a silence, may have waited on the link since before the loss.
+const BACKLOG: Duration = ms(200);
 
 /// What the job was like when the stay began.
 #[derive(Clone, Copy, Debug)]
@@ -50,14 +54,41 @@ impl Worker {
         is_stranded || self.stay.is_some_and(is_idle)
     }
 
-    /// Whether it has a state that this disk alone could not rebuild. A member with a notice is kept by the leader, but one
-    /// that was removed before its notice is a spare, also before it has replayed a step.
+    /// Whether it is a spare whose state this disk alone could not rebuild. A member that leaves with the newest step is kept by
+    /// the leader, but one that was removed first is a spare, also before it has replayed a step.
     fn may_have_last_copy(&self, cx: &Context) -> bool {
+        (self.computed.is_none() || self.was_removed) && self.has_state_that_the_disk_lacks(cx)
+    }
+
+    fn has_state_that_the_disk_lacks(&self, cx: &Context) -> bool {
         let commit = &cx.record.commit;
-        let has_state = self.sent.is_some() && commit.snapshot.as_ref().is_some_and(|it| it.step <= self.reached);
+        let has_state = self.sent.is_some() && commit.snapshot.is_some();
         let lacks_a_piece = || commit.needed_replicas().any(|hosts| hosts.iter().all(|host| host.disk != cx.id().disk));
-        let is_spare = self.computed.is_none() || (self.was_removed && self.going);
-        commit.store.is_none() && has_state && is_spare && !cx.record.has_ended() && lacks_a_piece()
+        commit.store.is_none() && has_state && !cx.record.has_ended() && lacks_a_piece()
+    }
+
+    /// Whether it lacks the newest step, and may have the only state. Such a member is not told to leave: it either catches
+    /// up, or is removed and stays as a spare.
+    pub(super) fn is_behind_with_last_copy(&self, cx: &Context) -> bool {
+        self.sent < Some(cx.released()) && self.has_state_that_the_disk_lacks(cx) && cx.leader.is_some()
+    }
+
+    /// The last step in its state, once it has handled all that it was sent.
+    pub(in crate::host) fn applied_step(&self) -> Option<&AppliedStep> {
+        self.last_sent.as_ref().filter(|last| Some(last.step) == self.sent && last.step == self.reached)
+    }
+
+    /// Keeps the saved hash of the worker's state, which the job's log may lose before the worker gets any further.
+    pub(super) fn remember_hash(&mut self, cx: &Context) {
+        if let Some(last) = self.last_sent.as_mut().filter(|last| last.hash.is_none() && last.step < cx.committed.step)
+        {
+            last.hash = cx.record.hash_after(last.step);
+        }
+    }
+
+    /// The saved hash of the state that it is known to have.
+    pub(in crate::host) fn saved_hash(&self, cx: &Context) -> Option<u64> {
+        cx.record.hash_after(self.reached).or_else(|| self.applied_step()?.hash)
     }
 
     /// How long a worker with a notice stays in a flush that stands still.
@@ -71,6 +102,9 @@ impl Worker {
         let Some(stay) = &mut self.stay else { return };
         if is_replaying {
             stay.replayed = cx.now;
+        }
+        if cx.since(stay.since.max(cx.back_in_touch)) < BACKLOG {
+            (stay.agreed, stay.snapshot) = (cx.record.agreed, cx.record.commit.snapshot_id());
         }
         let stay = *stay;
         let is_reserved = cx.record.reserve.as_ref().is_some_and(|reserve| reserve.snapshot.step >= self.reached);

@@ -27,6 +27,7 @@ use crate::local::{Introduction, ToAgent, ToWorker};
 use crate::message::{Rest, ToLeader, Trouble};
 use crate::mismatch::Tenure;
 use crate::piece::Buffer;
+use crate::reserve::AppliedStep;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Epoch, Serial, Step, Time};
 
@@ -41,6 +42,8 @@ pub struct Worker {
     /// The last step in its state once it has handled all that was sent, and the last that it is known to have.
     sent: Option<Step>,
     reached: Step,
+    /// The last step that it was sent.
+    last_sent: Option<AppliedStep>,
     /// It has had a state of the job's, so its own initial one is gone.
     has_lost_initial_state: bool,
     /// It has been asked to compare its own initial state with the job's.
@@ -93,7 +96,7 @@ pub struct Worker {
     stay: Option<Stay>,
     /// Such a stay has begun. There is only one, so that a notice is obeyed in time.
     has_stayed: bool,
-    /// It has been outside the membership since before any notice.
+    /// It has been outside the membership since before it was told to end its loop.
     was_removed: bool,
     /// It is a learner whose next step can be fetched from nowhere.
     is_stranded: bool,
@@ -175,8 +178,8 @@ impl Worker {
     pub fn waits_at(&self, cx: &Context) -> Option<Step> {
         let is_waiting = self.waits_for_commit() || self.stays_for_snapshot(cx) || self.offers_last_copy(cx);
         // It may have stopped before the step that checks its replay. A saved hash then tests the snapshot itself.
-        let has_saved_hash = self.sent.is_some() && cx.record.hash_after(self.reached).is_some();
-        (is_waiting && (has_saved_hash || self.is_sound())).then_some(self.reached)
+        let has_saved_hash = || self.sent.is_some() && self.saved_hash(cx).is_some();
+        (is_waiting && (has_saved_hash() || self.is_sound())).then_some(self.reached)
     }
 
     /// Whether it is in a flush that has yet to return.

@@ -103,7 +103,9 @@ impl Host {
         };
         let founder = learners().find(|(_, worker)| cx.record.commit.snapshot.is_none() && self.may_found(worker));
         let flushing = self.workers.iter().filter(|(serial, _)| !crew.contains(serial));
-        let flushing = flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))).collect();
+        let flushing = Vec::from_iter(flushing.filter_map(|(serial, worker)| Some((*serial, worker.waits_at(cx)?))));
+        let applied = flushing.iter().filter_map(|(serial, _)| self.workers.get(serial)?.applied_step());
+        let old_state = applied.filter(|it| cx.record.commit.has_snapshot_after(it.step)).max_by_key(|it| it.step);
         let is_behind = |serial: &Serial| self.workers.get(serial).is_some_and(|it| it.sent < Some(cx.released()));
         let replay_limits = self.workers.values().filter_map(|worker| worker.checks.replay_limit());
         // A member that was admitted while it caught up may reach its loop's end, or a flush, before the job's newest
@@ -118,6 +120,7 @@ impl Host {
             failed_replay: self.failed_replays.last(),
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
+            old_state: old_state.cloned(),
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,
             closed_by: self.closed_by,

@@ -388,13 +388,21 @@ impl Snapshots {
     }
 
     pub fn ready(&self, cx: &Context, step: Step) -> Option<NewSnapshot> {
-        let manifest = self.saved().filter(|_| self.is_ready(step))?.clone();
+        let manifest =
+            self.saved().filter(|it| self.is_ready(step) && !cx.record.commit.has_snapshot_after(it.step))?.clone();
         // The next step may have been agreed since the snapshot was last looked at.
         let next = cx.record.step(manifest.step.next());
         if next.is_some_and(|next| next.state_hash != manifest.state_hash) {
             return None;
         }
         Some(NewSnapshot { keep_from: retention::keep_from(cx, &manifest), manifest })
+    }
+
+    /// The ledger names a new reserve. One that is older than the job's snapshot waits for no commit record.
+    pub fn handle_reserved(&mut self, cx: &mut Context) {
+        if self.saved().is_some_and(|saved| cx.record.commit.has_snapshot_after(saved.step)) {
+            self.cancel(cx);
+        }
     }
 
     /// The ledger's newest commit record names a new snapshot.

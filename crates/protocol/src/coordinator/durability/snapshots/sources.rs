@@ -1,5 +1,6 @@
 //! Which workers a snapshot is copied from, and which ones hash the state to prove it.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use crate::coordinator::fleet::{Peer, StoreAccess};
 use crate::membership::HostInfo;
 use crate::message::Sink;
 use crate::piece::Replicas;
+use crate::reserve::AppliedStep;
 use crate::{HostId, Serial, Step, WorkerId};
 
 /// A host that is no member counts as lost after this much silence. A member is usually removed well before
@@ -29,6 +31,8 @@ pub struct Sources {
     /// Everyone who has the state, whether or not their hosts can save.
     pub hashers: BTreeMap<WorkerId, Duty>,
     pub comparison: Comparison,
+    /// What a host knows of the step, if it is before the job's snapshot.
+    pub old_state: Option<AppliedStep>,
 }
 
 impl Sources {
@@ -39,7 +43,7 @@ impl Sources {
             return Self::of_waiting_workers(cx);
         }
         let step = lone_disk::step_of_waiting_members(cx).unwrap_or(cx.record.agreed);
-        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison })
+        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state: None })
     }
 
     /// Initial states differ, so snapshot 0 is one worker's. Also returns the size of its state.
@@ -52,6 +56,7 @@ impl Sources {
             copiers: vec![(peer.info().clone(), vec![serial])],
             hashers: [(WorkerId { host: peer.info().id, serial }, Duty::Whole)].into(),
             comparison: Comparison::Whole,
+            old_state: None,
         };
         Some((sources, bytes))
     }
@@ -68,8 +73,14 @@ impl Sources {
         let commit = &cx.record.commit;
         let snapshot = commit.snapshot.as_ref()?;
         let is_lost = |replicas: &Replicas| !replicas.iter().any(|host| copies::counts(cx, *host));
-        let oldest = if snapshot.replicas.iter().any(is_lost) { snapshot.step } else { snapshot.step.next() };
-        commit.needed_replicas().any(is_lost).then(|| Self::of_newest_waiting(cx, |step| *step >= oldest))?
+        let is_snapshot_lost = snapshot.replicas.iter().any(is_lost);
+        let reserved = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.step);
+        let is_wanted = |step: &Step| match step.cmp(&snapshot.step) {
+            Ordering::Greater => true,
+            Ordering::Equal => is_snapshot_lost,
+            Ordering::Less => is_snapshot_lost && Some(*step) > reserved && old_state(cx, *step).is_some(),
+        };
+        commit.needed_replicas().any(is_lost).then(|| Self::of_newest_waiting(cx, is_wanted))?
     }
 
     fn of_newest_waiting(cx: &Context, is_wanted: impl Fn(&Step) -> bool) -> Option<Self> {
@@ -82,8 +93,15 @@ impl Sources {
         if copiers.is_empty() {
             return None;
         }
-        Some(Self { step, copiers, hashers: hashers(cx, step, Comparison::Whole), comparison: Comparison::Whole })
+        let (comparison, old_state) = (Comparison::Whole, old_state(cx, step).cloned());
+        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state })
     }
+}
+
+/// What the hosts remember of a step before the job's snapshot. One that has seen its hash is preferred.
+fn old_state(cx: &Context, step: Step) -> Option<&AppliedStep> {
+    let offered = cx.fleet.awake(cx.now).filter_map(|(_, roster)| roster.old_state.as_ref());
+    offered.filter(|it| it.step == step).max_by_key(|it| it.hash.is_some())
 }
 
 /// The workers outside the membership that wait with the state after `step`, by host.

@@ -65,6 +65,8 @@ pub struct Taking {
     unsent: BTreeSet<HostId>,
     slices: Slices,
     proof: Proof,
+    /// The saved hash of the step's result, as a host remembers it.
+    remembered_hash: Option<u64>,
     /// Two workers have copied from states of different sizes.
     do_sizes_differ: bool,
     /// Since when only a hash that is still on its way could prove it.
@@ -89,7 +91,7 @@ pub struct WriteFailure {
 impl Taking {
     /// Sends the orders. With `hold`, the user's loop waits until the slices are copied.
     pub fn begin(cx: &mut Context, sources: Sources, state_bytes: u64, hold: bool) -> Self {
-        let Sources { step, copiers, hashers, comparison } = sources;
+        let Sources { step, copiers, hashers, comparison, old_state } = sources;
         let (random, required) = (cx.random(), cx.sink());
         let id = Manifest::new_id(cx.record.commit.id.generation, random);
         let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
@@ -109,8 +111,13 @@ impl Taking {
             orders.entry(worker.host).or_insert_with(|| blank.clone()).hashers.push((worker.serial, *duty));
         }
 
+        let manifest = match &old_state {
+            Some(old_state) => old_state.begin_manifest(&cx.record, id),
+            None => Manifest::begin(&cx.record, id, step),
+        };
         let mut taking = Self {
-            manifest: Manifest::begin(&cx.record, id, step),
+            manifest,
+            remembered_hash: old_state.and_then(|it| it.hash),
             saved: None,
             unsent: orders.keys().copied().collect(),
             orders,
@@ -257,7 +264,7 @@ impl Taking {
         let (record, step) = (&cx.record, self.manifest.step);
         // A job that has no state yet may still have a hash of one that was given up.
         let saved = record.hash_after(step).filter(|_| record.commit.snapshot.is_some());
-        let known = saved.or(newest.hash.filter(|_| step == record.agreed));
+        let known = saved.or(self.remembered_hash).or(newest.hash.filter(|_| step == record.agreed));
         let copied = if self.do_sizes_differ { Copied::Differently } else { self.slices.copied() };
         match self.proof.verdict(record, known, copied) {
             Verdict::Proved(hash) => Ok(Some(hash)),
@@ -344,7 +351,13 @@ mod tests {
         cx.record.commit = Arc::new(CommitRecord { step: Step(4), snapshot: Some(first.into()), ..Default::default() });
         (cx.record.agreed, cx.record.last_agreed.index, cx.record.cursor.next) = (Step(5), 5, 50);
         let copiers = vec![(HostInfo::default(), vec![1])];
-        let sources = Sources { step: Step(4), copiers, hashers: BTreeMap::new(), comparison: Comparison::Whole };
+        let sources = Sources {
+            step: Step(4),
+            copiers,
+            hashers: BTreeMap::new(),
+            comparison: Comparison::Whole,
+            old_state: None,
+        };
         let second = Taking::begin(&mut cx, sources, 1, true).manifest;
         assert_eq!((second.attempt, second.cursor), (attempt, cursor));
     }

@@ -1,0 +1,165 @@
+//! Without a store, a member is cut off and removed, and all other hosts are then lost with their disks.
+
+use std::time::Duration;
+
+use instep_protocol::local::Finish;
+use instep_protocol::message::{Answer, DecisionKind};
+use instep_sim::script::{Node, Ongoing, Script, Setup, ms, secs};
+
+const FINISHES: [Finish; 2] = [Finish::Commit, Finish::Advance];
+
+/// Six members, of which no disk has every piece.
+fn six_hosts(finish: Finish) -> Setup {
+    Setup { hosts: 6, copies: 2, finish, state_bytes: 64 << 20, steady: true, timings: 2, ..Setup::default() }
+}
+
+fn cut_from_peers(job: &mut Script) -> Ongoing {
+    job.cut(&[Node::Host(0)], &[1, 2, 3, 4, 5].map(Node::Host))
+}
+
+/// Returns the last step that the worker of host 0 has.
+fn lose_the_others(job: &mut Script) -> u64 {
+    (1..6).for_each(|host| job.lose_disk(host));
+    job.applied_on(0).first().expect("the worker is there").0
+}
+
+fn await_newer_snapshots(job: &mut Script, count: usize) {
+    for _ in 0..count {
+        let step = job.committed();
+        job.run_until("the others have saved a newer snapshot", |job| job.snapshot() > Some(step));
+    }
+}
+
+/// Host 0 goes down and comes back with its disk, beside new hosts. The job must go on from `step` or a later one.
+fn expect_recovery_from(job: &mut Script, step: u64) {
+    job.end_all_faults();
+    if job.is_running(0) {
+        job.kill_host(0);
+    }
+    job.start_host(0);
+    job.run_for(secs(2));
+    job.kill_coordinator(0);
+    job.start_all();
+    job.run_for(secs(10));
+    let answer = job.decide(DecisionKind::Recover, true);
+    assert!(matches!(answer, Answer::Done(_)) && job.ledger().commit.step.0 >= step, "step {step} is lost: {answer:?}");
+    job.settle();
+}
+
+/// From before the worker is admitted as the only member until after it has been removed again.
+fn moments() -> [Duration; 5] {
+    [0, 200, 400, 700, 1_500].map(ms)
+}
+
+#[test]
+fn it_saves_its_state_whenever_its_notice_comes() {
+    for (finish, min_workers) in [(Finish::Commit, 1), (Finish::Commit, 3), (Finish::Advance, 1)] {
+        for (moment, is_for_the_host) in moments().into_iter().flat_map(|it| [(it, true), (it, false)]) {
+            Setup { min_workers, timings: 1, ..six_hosts(finish) }.play(|job| {
+                job.run_steps(30);
+                cut_from_peers(job);
+                job.run_until_members(5);
+                let step = lose_the_others(job);
+                job.run_for(moment);
+                if is_for_the_host {
+                    job.give_notice(0);
+                    job.expect_within(secs(25), "the worker has left", |job| job.applied_on(0).is_empty());
+                } else {
+                    job.give_worker_notice(0, 0);
+                    job.run_for(secs(25));
+                }
+                expect_recovery_from(job, step);
+            });
+        }
+    }
+}
+
+#[test]
+fn it_saves_its_state_if_the_notice_came_before_the_removal() {
+    for finish in FINISHES {
+        six_hosts(finish).play(|job| {
+            job.run_steps(30);
+            cut_from_peers(job);
+            job.run_for(ms(200));
+            job.give_notice(0);
+            job.run_until_members(5);
+            let step = lose_the_others(job);
+            job.expect_within(secs(25), "the worker has left", |job| job.applied_on(0).is_empty());
+            expect_recovery_from(job, step);
+        });
+    }
+}
+
+#[test]
+fn it_saves_its_state_if_the_notice_came_while_it_was_cut_off_from_the_leader_too() {
+    for finish in FINISHES {
+        for (moment, lasts) in (0..6).flat_map(|turn| [2, 20].map(|lasts| (ms(23 * turn), secs(lasts)))) {
+            Setup { timings: 1, ..six_hosts(finish) }.play(|job| {
+                job.run_steps(30);
+                job.run_for(moment);
+                let cut = job.isolate_host(0);
+                job.run_until_members(5);
+                let step = lose_the_others(job);
+                job.give_notice(0);
+                job.run_for(lasts);
+                job.end(cut);
+                job.expect_within(secs(25), "the worker has left", |job| job.applied_on(0).is_empty());
+                expect_recovery_from(job, step);
+            });
+        }
+    }
+}
+
+#[test]
+fn it_saves_its_state_although_the_others_had_saved_a_newer_snapshot() {
+    for (finish, snapshots) in FINISHES.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+        for (hears_leader, does_leader_restart) in [(true, false), (true, true), (false, false), (false, true)] {
+            Setup { timings: 1, compute: secs(1), ..six_hosts(finish) }.play(|job| {
+                job.run_steps(6);
+                let cut = if hears_leader { cut_from_peers(job) } else { job.isolate_host(0) };
+                job.run_until_members(5);
+                await_newer_snapshots(job, snapshots);
+                let step = lose_the_others(job);
+                if does_leader_restart {
+                    job.kill_coordinator(0);
+                    job.start_coordinator(0);
+                }
+                job.end(cut);
+                job.run_for(secs(25));
+                expect_recovery_from(job, step);
+            });
+        }
+    }
+}
+
+#[test]
+fn an_older_state_does_not_replace_the_snapshot_of_hosts_that_come_back() {
+    Setup { compute: secs(1), ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(6);
+        cut_from_peers(job);
+        job.run_until_members(5);
+        await_newer_snapshots(job, 1);
+        let snapshot = job.snapshot();
+        (1..6).for_each(|host| job.kill_host(host));
+        job.run_until("a reserve is saved", |job| job.ledger().reserve.is_some());
+        job.end_all_faults();
+        job.start_all();
+        job.expect_throughout(secs(10), "the snapshot doesn't go back", |job| job.snapshot() >= snapshot);
+        job.settle();
+    });
+}
+
+#[test]
+fn an_older_state_that_has_drifted_is_not_saved() {
+    Setup { compute: secs(1), state_bytes: 15 << 30, ..six_hosts(Finish::Commit) }.play(|job| {
+        job.run_steps(6);
+        job.make_drift(0, 0);
+        job.run_steps(1);
+        cut_from_peers(job);
+        job.run_until_members(5);
+        await_newer_snapshots(job, 2);
+        lose_the_others(job);
+        job.run_for(secs(60));
+        assert!(job.ledger().reserve.is_none());
+    });
+}
