@@ -25,8 +25,11 @@ A job with a store can end without its last snapshot too, as after a `break` wit
 A second review found three exports that still wrote the untrained state and exited with 0: with `--store`, with `--join` after an early stop, and from the directory of a host that a leader without a quorum had told of the end.
 All now fail. The tests are `test_a_store_does_not_export_an_older_step_of_a_job_that_has_ended` and `test_the_directory_of_a_host_that_has_missed_the_end_does_not_export_an_older_step`.
 The first of them also showed that members which `break` with a changed state, such as averaged weights, were taken for crashed or drifted, so that nothing said that the job had ended, and `--dir` too wrote
-the untrained state. Their hosts now report that they left by choice (`finish::is_deserted_without_members`). If the store takes no record until the hosts have left, `--store` can't know of the end, and only warns.
-`test_nor_does_a_store_that_took_no_writes_as_the_job_ended` shows that, and is expected to fail.
+the untrained state. Their hosts now report that they left by choice (`finish::is_deserted_without_members`).
+
+If the store took no record until the hosts had left, they exited with 0, and `--store` wrote the older step with a warning. The export can't mend that: such a store is the same, byte for byte, as that of a job which
+was killed after its last step, and whose export is promised to work. So the run is no longer a success. A host waits up to 13 s for that record, and otherwise exits with 1 and says what to do (`Host::is_end_unsaved`).
+One that has a notice exits as it did, since that never meant that the job had ended. `test_a_run_does_not_succeed_unless_its_store_knows_that_the_job_has_ended` fails without that.
 
 A third review ended jobs by `until`, `break` and `sys.exit(0)`, on one machine and on a fleet, with a store and without. Each was then run further and killed, finished, and run once more.
 No export by `--dir`, `--store` or `--join` was refused. Those after an end had the last step, and those after the kill warned.

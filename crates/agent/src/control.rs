@@ -172,9 +172,10 @@ impl Control {
     fn report_job_stage(&mut self) {
         let record = self.machine.record();
         let stage = if record.has_ended() || record.is_over() {
-            JobStage::Ended(LastStep { last: record.agreed, is_over: record.is_over() })
+            let is_unsaved = self.machine.is_end_unsaved();
+            JobStage::Ended(LastStep { last: record.agreed, is_over: record.is_over(), is_unsaved })
         } else if let Some(last) = self.machine.reported_end() {
-            JobStage::Ended(LastStep { last, is_over: false })
+            JobStage::Ended(LastStep { last, is_over: false, is_unsaved: false })
         } else if record.job.is_some() && record.commit.snapshot.is_none() {
             JobStage::WithoutState
         } else {

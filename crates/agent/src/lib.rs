@@ -84,6 +84,12 @@ pub enum Error {
     System(String, std::io::Error),
     #[error("the job turned this host away: {0}")]
     TurnedAway(String),
+    #[error(
+        "the job has ended at step {0}, but its store has taken neither a snapshot of that step nor a record of the end\n\
+         hint: the log has every step. Once the store takes writes, run the job again to save that snapshot. Until then, \
+         `instep export --store` would write an older step"
+    )]
+    EndUnsaved(Step),
 }
 
 fn failed_to(what: impl Into<String>) -> impl FnOnce(std::io::Error) -> Error {
@@ -129,7 +135,10 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
         desk.post(desk::Event::Shutdown);
         free_shared_memory(heap, &control_thread);
     }
-    outcome
+    match (outcome, stage) {
+        (Ok(Outcome::Succeeded), JobStage::Ended(end)) if end.is_unsaved => Err(Error::EndUnsaved(end.last)),
+        (outcome, _) => outcome,
+    }
 }
 
 /// Notes for `instep export` that the job has ended after `step`. A disk that hangs must not hold up the exit.

@@ -323,6 +323,14 @@ impl Record {
         self.step(step.next()).map(|next| next.state_hash).or(proved).or(saved.map(|saved| saved.hash))
     }
 
+    /// The attempt after which a job with a store has ended without a snapshot, if `commit` has that step and doesn't say so.
+    /// An export that has only the store would take an older snapshot for the result.
+    pub fn unsaved_end(&self, commit: &CommitRecord) -> Option<AttemptId> {
+        let has_ended = (self.has_ended() || self.is_over()) && commit.store.is_some() && commit.step == self.agreed;
+        let lacks_snapshot = commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < commit.step);
+        (has_ended && lacks_snapshot && commit.ended_after != Some(self.last_agreed)).then_some(self.last_agreed)
+    }
+
     /// What became of an attempt at `step` in which `host` had members.
     pub fn verdict(&self, host: HostId, attempt: AttemptId, step: Step) -> Verdict {
         let decided = |agreed: AttemptId| if agreed == attempt { Verdict::Agreed } else { Verdict::Void };

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::Context;
-use crate::commit::{CommitRecord, ResultHash};
+use crate::commit::ResultHash;
 use crate::message::{Rest, Roster};
 use crate::record::Record;
-use crate::{AttemptId, DiskId, Step};
+use crate::{DiskId, Step};
 
 /// A job is finished by its last sample, or by a member whose loop has reached its end. Members that leave before that,
 /// by a notice, a `break` or `sys.exit`, leave the job to whoever comes next.
@@ -93,14 +93,6 @@ pub fn has_finished(cx: &Context) -> bool {
 pub fn lacks_last_snapshot(cx: &Context) -> bool {
     let has_ended = has_finished(cx) || (cx.record.deserted && cx.record.membership.is_empty());
     has_ended && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.record.agreed)
-}
-
-/// The attempt after which a job with a store has ended without a snapshot, if `commit` has that step and doesn't say so.
-/// An export that has only the store would take an older snapshot for the result.
-pub fn unsaved_end(record: &Record, commit: &CommitRecord) -> Option<AttemptId> {
-    let has_ended = (record.has_ended() || record.is_over()) && commit.store.is_some() && commit.step == record.agreed;
-    let lacks_snapshot = commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < commit.step);
-    (has_ended && lacks_snapshot && commit.ended_after != Some(record.last_agreed)).then_some(record.last_agreed)
 }
 
 /// A job that has finished waits for nothing when its hosts take their disks away, until a worker wants further steps.

@@ -338,7 +338,7 @@ impl Leader {
         let is_committing = is_committing || self.durability.is_snapshot_named_once();
         let is_committing = is_committing || finish::unsaved_initial_result(cx).is_some();
         let is_committing = is_committing || finish::is_deserted_without_members(cx);
-        let is_committing = is_committing || finish::unsaved_end(&cx.record, &cx.committed).is_some();
+        let is_committing = is_committing || cx.record.unsaved_end(&cx.committed).is_some();
         let is_committing = is_committing || self.changed_state.is_unsaved(cx);
         let writers = self.durability.writers();
         for (host, since) in departing {

@@ -205,6 +205,12 @@ impl Host {
         self.cx.reported_finish.as_ref().map(|last| last.step)
     }
 
+    /// Whether the job has ended, and its store has neither the last snapshot nor a record that says so. To an export, that
+    /// store looks like one of a job that was killed, so the host must not report a success. One with a notice claims none.
+    pub fn is_end_unsaved(&self) -> bool {
+        !self.leaving && self.cx.record.has_ended() && self.cx.record.unsaved_end(&self.cx.committed).is_some()
+    }
+
     /// The job whose leader this process has followed.
     pub fn job(&self) -> Option<JobId> {
         self.cx.record.job
@@ -378,7 +384,9 @@ impl Host {
                 self.must_reach.push(peer);
             }
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
-            ToHost::Dismissed if self.departing_since.is_some() => self.cx.out.push_back(Action::Exit(None)),
+            ToHost::Dismissed if self.departing_since.is_some() && !self.is_end_unsaved() => {
+                self.cx.out.push_back(Action::Exit(None))
+            }
             ToHost::Dismissed | ToHost::Ping { .. } | ToHost::Holdup(_) | ToHost::Committed(_) => {}
         }
     }

@@ -41,7 +41,6 @@ pub use self::snapshots::Snapshots;
 use self::store_change::PendingChange;
 use self::window::Window;
 use super::explain::{some_of, why_unprotected};
-use super::finish::unsaved_end;
 use super::moving;
 use super::recovery::{REDIAL, Start};
 use super::store_calls::Answered;
@@ -366,7 +365,7 @@ impl Durability {
             || snapshots.is_ready(cx.record.commit.step)
             || self.new_result_hash(cx, cx.record.commit.step).is_some()
             || unsaved_change(cx).is_some()
-            || unsaved_end(&cx.record, &cx.record.commit).is_some();
+            || cx.record.unsaved_end(&cx.record.commit).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
             let change = self.store_change.as_ref().filter(|_| self.records.is_idle());
@@ -406,7 +405,7 @@ impl Durability {
             }
             update.result_hash = self.new_result_hash(cx, update.last_step(&cx.record.commit));
             update.changed_after = unsaved_change(cx);
-            update.ended_after = unsaved_end(&cx.record, &cx.record.commit);
+            update.ended_after = cx.record.unsaved_end(&cx.record.commit);
         }
         update
     }
