@@ -10,7 +10,7 @@ from safetensors import safe_open
 import chronicle
 import instep
 from chronicle import kill, start, state_after, stop_and_check, train
-from harness import await_flag, log
+from harness import await_flag, log, wait_until
 from harness.store_proxy import StoreProxy
 
 BALLAST = 3 << 20
@@ -181,14 +181,14 @@ def test_a_store_does_not_export_an_older_step_of_a_job_that_has_ended(cluster, 
         assert last.returncode == 0 and "exported step 3" in last.stderr, last.stderr
 
 
-def break_when_told():
+def break_when_told(has_ended=False):
     state = {"count": np.zeros(1000)}
 
     def apply(update):
         state["count"] += 1
 
     with instep.join(state, apply, batch=1, borrows_state=True) as job:
-        for step in job.steps():
+        for step in job.steps(until=3 if has_ended else None):
             if step.commit() and step.number == 3:
                 log("lingering")
                 await_flag("end")
@@ -196,15 +196,22 @@ def break_when_told():
                 break
 
 
-@pytest.mark.xfail(reason="nothing in a store that took no writes says that the job has ended")
-def test_nor_does_a_store_that_took_no_writes_as_the_job_ended(cluster):
-    store = cluster.s3()
+@pytest.mark.parametrize("is_store_back_in_time", [False, True])
+def test_a_run_does_not_succeed_unless_its_store_knows_that_the_job_has_ended(cluster, is_store_back_in_time):
+    """A store that takes no writes at the end is the same as that of a killed job, whose export must succeed."""
+    store, out = cluster.s3(), cluster.dir / "state.safetensors"
     with StoreProxy(cluster) as proxy:
         host = cluster.host(break_when_told, store=store)
         cluster.wait_events("lingering")
         proxy.fault = lambda method, _: (503, "SlowDown") if method == "PUT" else None
         cluster.flag("end")
-        host.wait()
+        if is_store_back_in_time:
+            wait_until(lambda: "the members have left their loops" in host.output(), "the job to end")
+            proxy.fault = lambda *_: None
+        code = host.wait()
         proxy.fault = lambda *_: None
-        result = cluster.command("export", "--out", cluster.dir / "state.safetensors", "--store", store)
-    assert result.returncode == 1 or "exported step 3" in result.stderr, result.stderr
+        if not is_store_back_in_time:
+            assert code == 1 and "nor a record of the end" in host.output(), host.output()
+            code = cluster.host(break_when_told, store=store, dir=host.dir, args={"has_ended": True}).wait()
+        result = cluster.command("export", "--out", out, "--store", store)
+    assert code == 0 and (result.returncode == 1 or "exported step 3" in result.stderr), result.stderr
