@@ -40,3 +40,29 @@ def test_it_waits_if_etcd_was_restored_during_the_pause(cluster):
     assert_waits_for(cluster, "the ledger knows of none")
     assert not goes_on(cluster, 3)
     assert_waits_for(cluster, "the ledger knows of none")
+
+
+def test_a_new_job_needs_no_operator_after_its_coordinator_has_restarted(cluster):
+    coordinator, _ = create(cluster)
+    kill(coordinator)
+    coordinator.start()
+    start_hosts(cluster, 1)
+    assert_goes_on(cluster)
+
+
+def test_a_restarted_coordinator_waits_if_etcd_was_restored_after_the_first_steps(cluster):
+    coordinator, etcd = create(cluster)
+    etcd.pause()
+    back_up(etcd.dir)
+    etcd.resume()
+    start_hosts(cluster, 1)
+    assert_goes_on(cluster)
+    kill(coordinator, etcd, *cluster.hosts)
+    restore(etcd.dir)
+    etcd.start()
+    wait_until(lambda: "ready to serve client requests" in etcd.output_since_start(), "etcd to start")
+    coordinator.start()
+    start_hosts(cluster, 1)
+    assert_waits_for(cluster, "the ledger knows of none")
+    assert not goes_on(cluster, 9)
+    assert_waits_for(cluster, "the ledger knows of none")

@@ -1,7 +1,5 @@
 //! What the other tasks tell the shell, and where they hand it in.
 
-use std::time::Duration;
-
 use instep_net::Outbox;
 use instep_protocol::HostId;
 use instep_protocol::coordinator::StoreAnswer;
@@ -23,7 +21,7 @@ pub(crate) enum Event {
     Command(Command, oneshot::Sender<Answer>),
     Identify(oneshot::Sender<Identity>),
     Page(instep_storage::Page),
-    Uptime(Duration),
+    Uptime(instep_protocol::coordinator::Uptime),
     Appended(bool),
     Stored(u64, StoreAnswer),
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use instep_net::{Frame, Listener};
 use instep_protocol::HostId;
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK, Uptime};
 use instep_protocol::demand::Demand;
 use instep_protocol::message::{Answer, Command, Identity};
 use instep_protocol::record::Item;
@@ -216,18 +216,37 @@ impl Shell {
                     "{note}"
                 );
             }
-            Action::Append { position, after, item } => spawn(async move {
-                let bytes = item.to_saved();
-                let outcome = persist("append to the ledger", || ledger.append_after(position, after, &bytes)).await;
-                desk.post(Event::Appended(outcome == Appended::Yes));
-            }),
+            Action::Append { position, after, item } => {
+                let is_new_job = matches!(&item, Item::Checkpoint(record) if record.commit.store.is_none())
+                    && self.machine.record().job.is_none();
+                // It is taken now, so that it is from before the checks that have led to this append.
+                let lease = ledger.uptime_lease().filter(|_| is_new_job);
+                spawn(async move {
+                    if let Some(lease) = lease
+                        && let Err(error) = ledger.mark_creation(position, lease).await
+                    {
+                        tracing::debug!("could not save the lease from before the job's creation: {error}");
+                    }
+                    let bytes = item.to_saved();
+                    let append = || ledger.append_after(position, after, &bytes);
+                    desk.post(Event::Appended(persist("append to the ledger", append).await == Appended::Yes));
+                })
+            }
             Action::Read { from } => {
-                spawn(async move { desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await)) })
+                let may_create_job = self.machine.record().job.is_none();
+                spawn(async move {
+                    if may_create_job && ledger.uptime_lease().is_none() {
+                        ledger.uptime().await.ok();
+                    }
+                    desk.post(Event::Page(persist("read the ledger", || ledger.read(from)).await))
+                })
             }
             Action::Pulse => spawn_unless_busy(&mut self.pulsing, async move { drop(ledger.pulse().await) }),
-            Action::ReadUptime => {
-                spawn(async move { desk.post(Event::Uptime(ledger.uptime().await.unwrap_or_default())) })
-            }
+            Action::ReadUptime => spawn(async move {
+                let at_least = ledger.uptime().await.unwrap_or_default();
+                let is_since_creation = ledger.has_run_since_creation().await.unwrap_or_default();
+                desk.post(Event::Uptime(Uptime { at_least, is_since_creation }))
+            }),
             Action::Compact { before, kept } => {
                 spawn(async move { or_later("compact the ledger", ledger.compact_before(before, kept).await) })
             }

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::commit::StoreChange;
-use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK};
+use instep_protocol::coordinator::{Action, Config, Coordinator, Page, StoreAnswer, StoreRequest, TICK, Uptime};
 use instep_protocol::message::{Answer, Command, Decision, Hello, ToHost, ToLeader};
 use instep_protocol::record::{Body, Item};
 use instep_protocol::{HostId, Time, encode};
@@ -31,7 +30,7 @@ pub enum Input {
     Link(usize, Packet),
     Appended(bool),
     Page(Page),
-    Uptime(Duration),
+    Uptime(Uptime),
     Store(u64, StoreAnswer),
     Command(Command),
     /// With the time at which the operator made it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_protocol::commit::CommitRecord;
-use instep_protocol::coordinator::Page;
+use instep_protocol::coordinator::{Page, Uptime};
 use instep_protocol::record::{Body, Item, Record};
 use instep_protocol::{Time, encode};
 use rustc_hash::FxHashSet;
@@ -60,6 +60,8 @@ pub struct Ledger {
     pub state: Record,
     recent: VecDeque<Call>,
     restored: Time,
+    /// The seat that gave it its job, and when. Only that seat has a clock to measure the uptime since then.
+    created: Option<(usize, Time)>,
     pub down_until: Time,
     /// Until then, calls time out and are repeated.
     pub flaky_until: Time,
@@ -190,6 +192,9 @@ impl World {
                 if at_end && after.is_some() && *after != ledger.items.last().map(Item::mark) {
                     self.count("appends that were meant for another history");
                 } else if at_end {
+                    if ledger.state.job.is_none() && matches!(&**item, Item::Checkpoint(_)) && !call.stray {
+                        ledger.created = Some((call.seat, call.sent));
+                    }
                     self.tally.add("appends that landed late", u64::from(orphan || call.stray));
                     if call.stray && matches!(&**item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                         self.late_claim_at = self.now;
@@ -203,7 +208,11 @@ impl World {
             }
             Request::Read(from) => Input::Page(ledger.read(*from)),
             // Any outage is taken to end with a restart or an election.
-            Request::Uptime => Input::Uptime(self.now - ledger.restored.max(ledger.down_until)),
+            Request::Uptime => {
+                let since = ledger.restored.max(ledger.down_until);
+                let is_since_creation = ledger.created.is_some_and(|(seat, at)| seat == call.seat && at > since);
+                Input::Uptime(Uptime { at_least: self.now - since, is_since_creation })
+            }
             Request::Pulse => return ledger.pulse += 1,
             Request::Compact(before, _) if *before as usize > ledger.end() => return,
             Request::Compact(before, Some(kept))

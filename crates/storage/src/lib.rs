@@ -14,7 +14,7 @@ mod store;
 
 pub use disk::Disk;
 pub use error::{Error, Result};
-pub use ledger::{Appended, ChunkReference, EtcdArgs, Ledger, Page};
+pub use ledger::{Appended, ChunkReference, EtcdArgs, Ledger, Page, UptimeLease};
 pub use store::{NewestRecord, Store};
 
 /// Locks state that every holder leaves whole at each point where it could panic.

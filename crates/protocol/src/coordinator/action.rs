@@ -50,7 +50,7 @@ pub enum Action {
     },
     Pulse,
     /// Try once to learn for how long the ledger has run without being restored, then call
-    /// [`super::Coordinator::handle_uptime`]. The answer may be too short, and is zero after a failure.
+    /// [`super::Coordinator::handle_uptime`]. The answer may understate that, and is the default after a failure.
     ReadUptime,
     Compact {
         before: u64,
@@ -134,4 +134,12 @@ pub struct Page {
     pub first: u64,
     pub items: Vec<Item>,
     pub pulse: u64,
+}
+
+/// For how long the ledger has run without being restored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Uptime {
+    pub at_least: Duration,
+    /// It has done so since before it was given its job.
+    pub is_since_creation: bool,
 }

@@ -41,7 +41,7 @@ mod uncut;
 
 use std::time::Duration;
 
-pub use self::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest};
+pub use self::action::{Action, Config, FILLERS, Page, StoreAnswer, StoreRequest, Uptime};
 use self::context::{Context, Restart};
 use self::durability::{lone_disk, retention};
 use self::fleet::Peer;

@@ -11,12 +11,14 @@
 //!
 //! It believes the ledger again once etcd shows that it has run since before that much of the gap had passed. So a paused or
 //! starved coordinator needs no operator. One does if etcd has restarted or held an election that late, which looks like a restore.
+//!
+//! A process that has restarted believes the ledger if etcd shows that it has run since before the job was created.
 
 use std::time::Duration;
 
 use super::reading::TAKEOVER;
 use super::recovery::Start;
-use super::{Action, Context, Coordinator};
+use super::{Action, Context, Coordinator, Uptime};
 use crate::Time;
 use crate::clock::ms;
 use crate::record::Item;
@@ -58,6 +60,14 @@ impl UptimeCheck {
     /// The ledger is known to have gone back.
     pub fn give_up(&mut self) {
         self.gap = None;
+        self.distrust_answer();
+    }
+
+    fn distrust_answer(&mut self) {
+        self.pages_due = STALE_PAGES;
+        if self.question == Question::Open {
+            self.question = Question::Stale;
+        }
     }
 
     pub fn handle_page(&mut self) {
@@ -89,10 +99,7 @@ impl Coordinator {
             let harmless_until = self.outside - gap + harmless;
             check.gap = Some(Gap { harmless_until, had_seen_job_led: self.cx.has_seen_job_led });
         }
-        check.pages_due = STALE_PAGES;
-        if check.question == Question::Open {
-            check.question = Question::Stale;
-        }
+        check.distrust_answer();
         (self.cx.has_seen_job_led, self.cx.has_lost_track, self.stale_pages) = (false, true, STALE_PAGES);
         // A starting leader may be past its checks, with its fence on the way.
         if self.is_leader() {
@@ -112,11 +119,15 @@ impl Coordinator {
     }
 
     /// Answers [`Action::ReadUptime`].
-    pub fn handle_uptime(&mut self, now: Time, uptime: Duration) {
+    pub fn handle_uptime(&mut self, now: Time, uptime: Uptime) {
         self.advance_clock(now);
         let check = &mut self.uptime_check;
         let is_fresh = std::mem::take(&mut check.question) == Question::Open;
-        if let Some(gap) = check.gap.take_if(|gap| is_fresh && now.saturating_sub(uptime) <= gap.harmless_until) {
+        if is_fresh && uptime.is_since_creation && self.cx.record.job.is_some() {
+            (self.cx.has_seen_job_led, self.cx.has_lost_track, check.gap) = (true, false, None);
+        }
+        let running_since = now.saturating_sub(uptime.at_least);
+        if let Some(gap) = check.gap.take_if(|gap| is_fresh && running_since <= gap.harmless_until) {
             self.cx.has_seen_job_led |= gap.had_seen_job_led;
             self.cx.has_lost_track = false;
         }

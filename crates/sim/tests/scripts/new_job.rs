@@ -221,3 +221,39 @@ fn a_leader_that_wakes_just_before_a_restore_does_not_begin_the_job_again() {
         });
     }
 }
+
+#[test]
+fn on_etcd_a_new_job_needs_no_operator_although_every_coordinator_has_restarted() {
+    for (coordinators, first) in [(1, 0), (2, 1)] {
+        Setup { coordinators, etcd: true, cold: true, ..Setup::default() }.play(|job| {
+            create(job);
+            job.kill_coordinator(0);
+            job.run_for(secs(20));
+            job.start_coordinator(first);
+            job.run_for(secs(2));
+            job.start_all();
+            job.run_steps(3);
+            job.settle();
+        });
+    }
+}
+
+#[test]
+fn a_restored_etcd_is_not_believed_however_often_its_coordinator_restarts() {
+    Setup { hosts: 1, late_hosts: 1, etcd: true, cold: true, ..Setup::default() }.play(|job| {
+        create(job);
+        let created = job.back_up_ledger();
+        job.start_host(0);
+        job.run_steps(10);
+        job.black_out();
+        job.restore_ledger(created);
+        job.start_host(1);
+        for _ in 0..2 {
+            job.start_coordinator(0);
+            job.run_for(secs(20));
+            assert!(job.waiting_for().contains(WAIT));
+            job.kill_coordinator(0);
+        }
+        job.settle();
+    });
+}

@@ -6,17 +6,20 @@
 //! | `PREFIX/chunk/POSITION/HASH/INDEX` | a part of a large entry |
 //! | `PREFIX/end` | the hash of the last entry. Its version is the ledger's end, whatever has been compacted |
 //! | `PREFIX/pulse` | its version is the pulse |
+//! | `PREFIX/created` | a lease from before the job's creation, and when it was granted. It expires with that lease |
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, TxnResponse};
+use etcd_client::{
+    Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, PutOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::chunks::{self, CHUNK_BYTES, Reference};
 use super::endpoints::{Endpoints, Pace};
-use super::uptime::Uptime;
+use super::uptime::{Lease, Uptime};
 use super::{Appended, EtcdArgs, Page};
 use crate::{Error, Result};
 
@@ -189,6 +192,30 @@ impl Etcd {
 
     pub async fn uptime(&self) -> Result<Duration> {
         self.uptime.read(&self.endpoints).await
+    }
+
+    pub fn uptime_lease(&self) -> Option<Lease> {
+        self.uptime.lease()
+    }
+
+    pub async fn mark_creation(&self, position: u64, lease: Lease) -> Result<()> {
+        let Some(grant) = lease.describe_grant() else { return Ok(()) };
+        let put = TxnOp::put(self.key("created"), grant, Some(PutOptions::new().with_lease(lease.id)));
+        let is_at_end = Compare::version(self.key("end"), CompareOp::Equal, position.cast_signed());
+        self.run(Pace::Write, Txn::new().when([is_at_end]).and_then([put])).await.map(drop)
+    }
+
+    pub async fn has_run_since_creation(&self) -> Result<bool> {
+        let read = Txn::new().and_then([TxnOp::get(self.key("created"), None), TxnOp::get(self.key("end"), None)]);
+        let [created, end] = found(&self.run(Pace::Read, read).await?)?;
+        // A younger `end` shows that the ledger's keys were deleted and written again, which the lease would not.
+        let is_of_this_ledger =
+            |row: &&KeyValue| end.first().is_some_and(|end| end.create_revision() < row.mod_revision());
+        let lease = created.first().filter(is_of_this_ledger).and_then(|row| Lease::parse(row.lease(), row.value()));
+        match lease {
+            Some(lease) => Ok(lease.uptime(&self.endpoints).await?.is_some()),
+            None => Ok(false),
+        }
     }
 
     pub async fn pulse(self: &Arc<Self>) -> Result<()> {

@@ -15,6 +15,7 @@ pub use args::EtcdArgs;
 pub use chunks::Reference as ChunkReference;
 use embedded::Embedded;
 use etcd::Etcd;
+pub use uptime::Lease as UptimeLease;
 
 use crate::{Result, unblock};
 
@@ -118,6 +119,31 @@ impl Ledger {
         match &self.0 {
             Backend::Embedded(_) => Ok(Duration::ZERO),
             Backend::Etcd(etcd) => etcd.uptime().await,
+        }
+    }
+
+    /// The lease by which [`Self::uptime`] is counted now, if there is one.
+    pub fn uptime_lease(&self) -> Option<UptimeLease> {
+        match &self.0 {
+            Backend::Embedded(_) => None,
+            Backend::Etcd(etcd) => etcd.uptime_lease(),
+        }
+    }
+
+    /// Saves a lease that is older than the job, for the processes that follow this one on its machine. The ledger must
+    /// end at `position`, where the caller has seen it without a job.
+    pub async fn mark_creation(&self, position: u64, lease: UptimeLease) -> Result<()> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(()),
+            Backend::Etcd(etcd) => etcd.mark_creation(position, lease).await,
+        }
+    }
+
+    /// Whether etcd has counted that lease down ever since. It is false on another machine, and after a reboot.
+    pub async fn has_run_since_creation(&self) -> Result<bool> {
+        match &self.0 {
+            Backend::Embedded(_) => Ok(false),
+            Backend::Etcd(etcd) => etcd.has_run_since_creation().await,
         }
     }
 
