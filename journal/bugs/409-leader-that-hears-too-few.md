@@ -1,20 +1,20 @@
 # 409: A leader that heard one host of four kept its office
 
-**Status:** partly fixed. A job without a store still waits.
+**Status:** fixed.
 
 **How it showed.** Only the leader's links had failed. The job stood below `--min-workers` for as long as the cut lasted, although either
 standby could have run it.
 
 **Cause.** A leader handed over only if it heard no host at all.
 
-**Fix.** With a store, it also hands over after its turn if the hosts that it hears have too few workers, and have had ever since some host
-fell silent. Without a store it stays, since a successor would need a quorum of hosts.
+**Fix.** Hosts answer a standby's pings with their number of workers, and whether they hear the leader. A standby takes the office if, for 4 s and without a new step, the hosts that it hears
+could commit steps and those of them that hear the leader could not (`is_better_placed` in `coordinator/handover.rs`). Without a store that takes two hosts, and the standby must also hear a quorum.
 
-**Test.** `a_leader_that_hears_too_few_hosts_hands_over` in `crates/sim/tests/scripts/handover.rs`, which fails without the fix. Scenario
-409 passes.
+**Test.** `a_leader_that_hears_too_few_hosts_hands_over`, `without_a_store_a_leader_that_hears_too_few_hosts_hands_over` and `so_does_one_that_hears_a_single_host_and_can_commit_nothing_with_it` in
+`crates/sim/tests/scripts/handover.rs`, which fail without the fix. The two scripts after them show that a standby stays out if it lacks a quorum, or if the leader has enough. Scenario 409 passes.
 
-**Cost.** If the hosts are really gone, there is one takeover that does not help. Paused hosts cause further ones, at intervals that double.
+**Cost.** Two small messages a second from each host to each standby. If hosts are lost just as a standby without a store takes over, the job needs `instep recover`, as after any takeover at such a moment.
+If no coordinator can commit a step although each hears enough hosts, they take turns, at intervals that double.
 
-**Review.** An independent review varied scenario 409: two, four and five hosts, one or two standbys, `commit` and `advance`, and cuts in either direction alone. With a store, commits stood
-still for under 7 s. Without one the job waits until the cut ends, or until an operator stops that leader. It can't tell the cut from a loss of those hosts, after which a successor would need
-`instep recover` where it needs only new hosts. `without_a_store_a_leader_that_hears_too_few_hosts_hands_over` shows that, and is expected to fail.
+**Attempts.** At first the leader handed over by itself once it had lost hosts. It can't tell a cut from a loss of those hosts, after which a successor without a store would need `instep recover`, so that
+served only jobs with a store. It also caused a needless takeover whenever the hosts were really gone. That rule is removed.

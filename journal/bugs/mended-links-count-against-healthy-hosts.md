@@ -1,6 +1,6 @@
 # Links that were just mended count against the healthy hosts
 
-**Status:** partly fixed. One case without a store is left.
+**Status:** fixed.
 
 **How it showed.** In the job `host_without_peers` of the check of the promises, on `1f71001` with seed 20270107. Each of four hosts is cut off
 from the other three in turn, for about 9 s. In the fourth cut the leader removed the three healthy hosts, one a second. The faulty host
@@ -28,8 +28,9 @@ failed since the last step. `among_three_hosts_a_cut_just_as_the_last_one_rejoin
 Without a store the same cut still left the faulty host alone, with nothing committed, since a sole veteran never made way for a newcomer. It now does if another veteran was removed after the
 same step, and so has the state. `without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_healthy_hosts_out` fails without that.
 
-**Left.** Under `advance` the third host may be removed first, because it can't fetch the last steps. One link is then all that the leader has to judge by, and if the faulty host stays, nobody can
-fetch from it. Nothing is committed until the cut ends, and nothing is lost. `nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps` is expected to fail.
+Under `advance` the third host was removed 6 ms after its admission, as unable to fetch the last steps. One link was then all that the leader had to judge by, and the faulty host stayed. But no fetch had failed:
+the host's count of failures was left over from its own cut. A host now counts as failing only while something that it failed to fetch is still missing (`Supply::is_failing`).
+`nor_does_it_if_the_third_host_has_yet_to_fetch_the_last_steps` fails without that.
 
 A second review cut three to five hosts off in turn in 36 scripts, with a store or none, `commit` or `advance`, and a restart of the leader or of the removed host. No step was wrong or lost, and every job
-went on once the cut had ended. It did not try to fix what is left: the faulty host then has the only copy of agreed steps, so making way would give those up.
+went on once the cut had ended.

@@ -110,6 +110,27 @@ fn it_saves_its_state_if_the_notice_came_while_it_was_cut_off_from_the_leader_to
     }
 }
 
+/// An open bug: journal/bugs/removed-member-saves-no-reserve.md.
+#[test]
+#[should_panic(expected = "is lost")]
+fn it_saves_its_state_although_it_hears_no_leader_before_its_machine_is_taken() {
+    for (finish, moment) in FINISHES.into_iter().flat_map(|it| (0..6).map(move |turn| (it, ms(23 * turn)))) {
+        Setup { timings: 1, ..six_hosts(finish) }.play(|job| {
+            job.run_steps(30);
+            job.run_for(moment);
+            job.isolate_host(0);
+            job.run_until_members(5);
+            let step = lose_the_others(job);
+            job.give_notice(0);
+            job.run_for(secs(25));
+            if job.is_running(0) {
+                job.power_off_host(0);
+            }
+            expect_recovery_from(job, step);
+        });
+    }
+}
+
 #[test]
 fn it_saves_its_state_although_the_others_had_saved_a_newer_snapshot() {
     for (finish, snapshots) in FINISHES.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
