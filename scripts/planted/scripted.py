@@ -162,7 +162,7 @@ SCRIPTED = [
     scripted(
         "unchecked-replay-reloaded",
         [Edit(VERDICTS, "let is_unchecked = worker.sent", "let is_unchecked = false && worker.sent")],
-        "a_learner_keeps_its_replay_when_the_unsaved_steps_after_it_are_given_up",
+        "a_learner_keeps_its_replay_when_the_only_step_that_could_check_it_is_given_up",
     ),
     scripted(
         "takeover-wait-never-ends",
@@ -271,7 +271,7 @@ SCRIPTED = [
     scripted(
         "no-hash-on-admission",
         [Edit("protocol/src/host/state_checks.rs", "|| is_awaited ||", "||")],
-        "a_learner_that_seldom_hashes_does_so_when_it_is_admitted",
+        "a_learner_that_seldom_hashes_computes_at_once_when_it_is_admitted",
     ),
     scripted(
         "recover-keeps-the-other-history",

@@ -218,3 +218,29 @@ fn a_learner_keeps_its_replay_when_the_unsaved_steps_after_it_are_given_up() {
         job.settle();
     });
 }
+
+/// A step that ends with `commit` is committed before it is applied, so only the next step has the hash of its result.
+#[test]
+fn a_learner_keeps_its_replay_when_the_only_step_that_could_check_it_is_given_up() {
+    Setup { hosts: 1, commits_one_in: Some(2), steady: true, ..Setup::default() }.play(|job| {
+        job.run_until("an advanced step follows a record without the result's hash", |job| {
+            let (ledger, commit) = (job.ledger(), &job.ledger().commit);
+            let Some(last) = ledger.step(commit.step) else { return false };
+            job.snapshot().is_some_and(|step| step + 2 < commit.step.0)
+                && commit.result_hash.is_none_or(|saved| saved.attempt != last.attempt)
+                && ledger.step(commit.step.next()).is_some_and(|next| next.finishes.advance)
+        });
+        let (committed, loads) = (job.ledger().commit.step, job.count("snapshots loaded"));
+        let writes = job.hold(|request| matches!(request, Request::WritePieces { .. }));
+        job.run_for(ms(20));
+        job.kill_host(0);
+        job.discard(writes);
+        let checkpoint = job.hold(|request| matches!(request, Request::Append { item: Item::Checkpoint(_), .. }));
+        job.start_host(0);
+        job.run_until("the log is replayed", |job| job.applied_on(0) == [committed]);
+        job.release(checkpoint);
+        job.run_steps(3);
+        assert_eq!(job.count("snapshots loaded"), loads + 1);
+        job.settle();
+    });
+}

@@ -96,6 +96,21 @@ fn a_learner_that_seldom_hashes_does_so_when_it_is_admitted() {
     });
 }
 
+/// Otherwise the members would stand still until their hash of that step's result is saved.
+#[test]
+fn a_learner_that_seldom_hashes_computes_at_once_when_it_is_admitted() {
+    Setup { hosts: 2, spares: 1, store: true, state_bytes: 15 << 30, steady: true, ..Setup::default() }.play(|job| {
+        job.run_until("the spare follows", |job| job.applied_on(2).iter().any(|step| step.0 > 5));
+        job.run_steps(3);
+        job.command(Command::Resize { min_workers: None, max_workers: Some(3) });
+        job.run_until("it is admitted", |job| job.ledger().membership.len() == 3);
+        let step = job.ledger().agreed;
+        job.run_until("the hash of that step's result is known", |job| job.ledger().hash_after(step).is_some());
+        assert!(job.ledger().agreed > step, "the next step has waited for a saved hash");
+        job.settle();
+    });
+}
+
 #[test]
 fn a_learner_is_checked_before_a_stop_between_two_steps_ends_its_loop() {
     Setup { hosts: 2, spares: 1, state_bytes: 15 << 30, timings: 2, ..Setup::default() }.play(|job| {
