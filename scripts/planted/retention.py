@@ -57,7 +57,7 @@ RETENTION = [
     scripted(
         "no-room-for-fence",
         [Edit(DELETER, "fence.log.iter().take(held)", "fence.log.iter().take(held.min(0))")],
-        "a_starting_leader_makes_room_for_its_fence",
+        "a_starting_leader_makes_room_for_its_fence_although_the_fillers_are_used_up",
     ),
     scripted(
         "fallback-ends-at-once",

@@ -221,7 +221,7 @@ SCRIPTED = [
     scripted(
         "unchecked-learner-succeeds",
         [Edit("protocol/src/host/mod.rs", "self.forget_unchecked_states();", "")],
-        "a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchecked",
+        "a_learner_that_nothing_can_check_loads_the_state_again_without_waiting_for_a_hash",
     ),
     scripted(
         "no-check-before-an-offer",
@@ -316,6 +316,6 @@ SCRIPTED = [
                 "protocol/src/coordinator/durability/proof.rs", "if !may_be_borrowed {", "if !may_be_borrowed || true {"
             )
         ],
-        "a_state_that_all_have_borrowed_alike_at_a_break_is_in_no_snapshot",
+        "a_state_that_cannot_be_proved_at_a_break_is_copied_only_once",
     ),
 ]

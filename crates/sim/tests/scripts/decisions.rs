@@ -51,6 +51,7 @@ fn another_job_is_not_adopted_while_a_host_of_ours_is_connected() {
         job.start_host(0);
         job.start_host(3);
         job.expect_throughout(secs(2), "the ledger stays empty", |job| job.ledger().job.is_none());
+        assert!(job.waiting_for().contains("Stop the others"), "the job in a host's greeting is overlooked");
         job.release(answer);
         job.run_until_waiting_for("Stop the others");
         job.lose_disk(3);

@@ -200,6 +200,10 @@ fn a_learner_finds_a_piece_on_a_host_that_no_record_names_for_it() {
         // Each host's pieces move to the next. So no host has all of them, and none is where the record says.
         let disks: Vec<_> = (0..3).map(|host| job.disk(host).pieces.clone()).collect();
         (0..3).for_each(|host| job.damage_disk((host + 1) % 3, |disk| disk.pieces.clone_from(&disks[host])));
+        let loads = job.count("snapshots loaded");
+        job.start_all();
+        job.run_steps(1);
+        assert!(job.count("snapshots loaded") <= loads + 3, "the hosts pass the steps on as snapshots");
         job.settle();
     });
 }
@@ -241,6 +245,21 @@ fn a_learner_that_has_not_hashed_lately_does_not_succeed_the_last_members_unchec
         job.kill_host(1);
         job.run_steps(3);
         assert_eq!(job.count("drifts healed"), 1);
+        job.settle();
+    });
+}
+
+#[test]
+fn a_learner_that_nothing_can_check_loads_the_state_again_without_waiting_for_a_hash() {
+    Setup { hosts: 2, spares: 1, store: true, state_bytes: 15 << 30, steady: true, ..Setup::default() }.play(|job| {
+        job.run_until_committed(20);
+        let hashes =
+            job.hold(|request| matches!(request, Request::ToCoordinator { message: ToLeader::Hashed { .. }, .. }));
+        job.run_until("the spare has the last step", |job| job.applied_on(2) == [job.ledger().agreed]);
+        let loads = job.count("snapshots loaded");
+        (0..2).for_each(|host| job.kill_host(host));
+        job.discard(hashes);
+        job.expect_within(secs(5), "it loads the state", |job| job.count("snapshots loaded") > loads);
         job.settle();
     });
 }

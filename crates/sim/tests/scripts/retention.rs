@@ -160,6 +160,22 @@ fn a_store_that_a_hold_has_filled_lets_it_go_and_the_job_goes_on() {
 }
 
 #[test]
+fn a_starting_leader_makes_room_for_its_fence_although_the_fillers_are_used_up() {
+    Setup { late_hosts: 1, ..small_state() }.play(|job| {
+        start_slow_learner(job, 3);
+        job.run_for(secs(15));
+        job.kill_coordinator(0);
+        job.run_for(secs(1));
+        job.damage_store(|store| store.fillers = 0);
+        job.limit_store(stored(job), false);
+        job.start_coordinator(0);
+        let step = job.committed();
+        job.expect_within(secs(10), "the job goes on", |job| job.committed() > step + 20);
+        job.settle();
+    });
+}
+
+#[test]
 fn a_starting_leader_makes_room_for_its_fence() {
     Setup { late_hosts: 1, ..small_state() }.play(|job| {
         start_slow_learner(job, 3);

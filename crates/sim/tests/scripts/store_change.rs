@@ -262,8 +262,9 @@ fn a_silent_host_does_not_hold_up_the_move_of_a_job_that_has_no_witnesses_yet() 
         job.run_for(secs(1));
         assert!(job.ledger().commit.quorums.is_provisional());
         job.pause_host(0);
-        let new = job.new_store();
+        let (new, since) = (job.new_store(), job.now());
         change(job, Some(new));
+        assert!(job.now() < since + secs(9), "the leader has waited until the host counted as vanished");
     });
 }
 
