@@ -40,6 +40,12 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Abandon(times));
     }
 
+    /// The same, and always by `abort`, after which no member may carry its gradients.
+    pub fn make_abort(&mut self, host: usize, worker: usize, times: u32) {
+        self.make_give_up(host, worker, times);
+        self.user(host, worker).aborts = true;
+    }
+
     /// One worker spends this long in `job.aside()` after its next step.
     pub fn make_step_aside(&mut self, host: usize, worker: usize, time: Duration) {
         self.note(&format!("worker {worker} of m{host} will step aside"), Reach::Workers);

@@ -118,6 +118,8 @@ pub struct User {
     pub noticed: bool,
     /// If it leaves its loop, it does so with other weights in one block of its state.
     pub leaves_borrowed: bool,
+    /// It gives attempts up by `abort`, and not by going on with its loop.
+    pub aborts: bool,
     pub whim: Option<Whim>,
     /// The next piece of the user's code doesn't return before this time. The process lives, and keeps its heartbeat.
     pub hangs_until: Time,
@@ -228,6 +230,7 @@ impl Worker {
             is_called_drifted: false,
             noticed: false,
             leaves_borrowed: false,
+            aborts: !pid.is_multiple_of(2),
             whim: None,
             hangs_until: Time::ZERO,
             first_hung_load: None,

@@ -288,7 +288,7 @@ impl Process for Simulated<'_> {
                 user.whim = (times > 1).then(|| Whim::Abandon(times - 1));
                 user.given_up += 1;
                 // The script goes on after an abort, and ends with `commit` as usual.
-                let way = if user.pid.is_multiple_of(2) { Move::Abandon } else { Move::Abort };
+                let way = if user.aborts { Move::Abort } else { Move::Abandon };
                 script.insert(world.rng.usize(..script.len()), way);
             }
             Some(Whim::Flush) => user.whim = whim,

@@ -3,7 +3,7 @@
 use instep_protocol::Step;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
-use instep_protocol::record::{Body, Item};
+use instep_protocol::record::{Body, Cause, Item};
 use instep_sim::script::{LedgerBackup, Node, Request, Script, Setup, ms, secs};
 
 /// The host whose worker has been dealt this sample.
@@ -150,20 +150,49 @@ fn recover_answers_within_20_s_of_a_lost_ledger_although_an_old_snapshot_gives_e
     });
 }
 
-/// An open bug: journal/bugs/k19-sample-that-every-worker-gives-up.md.
+/// Has a worker abort its step, and then restarts it, several times. `restart` returns the new
+/// worker's place among those of its host, which are counted from the oldest.
+fn give_up_and_restart(
+    job: &mut Script,
+    host: usize,
+    mut worker: usize,
+    restart: impl Fn(&mut Script, usize) -> usize,
+) {
+    job.run_for(secs(400));
+    for _ in 0..8 {
+        job.make_abort(host, worker, 1_000);
+        job.expect_within(secs(900), "it is a member", |job| job.ledger().membership.len() == 4);
+        job.expect_within(secs(900), "it aborts", |job| matches!(job.ledger().cause, Some(Cause::Abort(_))));
+        assert_eq!(job.count("errors for a failing sample"), 0, "the samples are blamed");
+        worker = restart(job, worker);
+        job.run_for(secs(5));
+    }
+}
+
+fn with_long_steps() -> Setup {
+    Setup { store: true, compute: secs(70), samples: Some(1_000_000), steady: true, ..Setup::default() }
+}
+
 #[test]
-#[should_panic(expected = "the samples are blamed")]
 fn one_faulty_worker_does_not_get_its_samples_blamed_although_it_is_restarted() {
-    let setup = Setup { hosts: 1, workers_per_host: 4, store: true, compute: secs(40), ..Setup::default() };
     for faulty in 0..4 {
-        Setup { samples: Some(1_000_000), steady: true, ..setup.clone() }.play(|job| {
-            for _ in 0..20 {
-                job.make_give_up(0, faulty, 1_000);
-                job.run_for(secs(45));
-                job.kill_worker(0, faulty);
-                job.run_for(secs(5));
-            }
-            assert_eq!(job.count("errors for a failing sample"), 0, "the samples are blamed");
+        Setup { hosts: 1, workers_per_host: 4, ..with_long_steps() }.play(|job| {
+            give_up_and_restart(job, 0, faulty, |job, worker| {
+                job.kill_worker(0, worker);
+                3
+            });
         });
     }
+}
+
+/// The host keeps the first rank, so it is dealt the samples that it has left.
+#[test]
+fn one_faulty_host_does_not_get_its_samples_blamed_although_it_is_restarted() {
+    Setup { hosts: 4, ..with_long_steps() }.play(|job| {
+        give_up_and_restart(job, 0, 0, |job, worker| {
+            job.kill_host(0);
+            job.start_host(0);
+            worker
+        });
+    });
 }
