@@ -104,6 +104,8 @@ pub struct Oracle {
     other_tips: Vec<Position>,
     /// Jobs that have run beside ours, with an excuse.
     pub other_jobs: BTreeSet<JobId>,
+    /// A stray run has replaced the initial state of a job that had committed no step.
+    pub has_begun_anew: bool,
     agreed: FxHashMap<AttemptId, Agreed>,
     histories: FxHashMap<WorkerId, WorkerHistory>,
     /// How often a worker has applied a step that had not been reported as committed.

@@ -196,6 +196,7 @@ impl World {
         let accepted =
             leader.accepted.filter(|_| newest.as_ref().is_some_and(|it| record.id.generation > it.id.generation));
         let is_stray = leader.ledger == LedgerId::STRAY;
+        let had_only_initial_state = newest.as_ref().is_some_and(|it| it.state() == Some(Step(0)));
         let present = leader.heard_at_fence.values().filter(|host| !host.has_left).flat_map(|host| &host.records);
         // The leader of a job whose store was emptied may have put its next record since this one found no record there.
         let was_emptied = matches!(authority, Authority::Store(store) if self.storage.store(store).was_emptied);
@@ -271,6 +272,8 @@ impl World {
             self.oracle.may_give_up(record, Some(since));
         } else {
             self.oracle.may_drop_carried_steps(record);
+            self.oracle.has_begun_anew |=
+                is_stray && had_only_initial_state && record.state().is_none() && self.oracle.log().is_empty();
             for (disk, host) in &self.knowledge[control].heard_at_fence {
                 self.oracle.leader_goes_on(*disk, &host.records, record)?;
             }

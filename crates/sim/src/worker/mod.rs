@@ -403,6 +403,7 @@ impl Worker {
                 world.count("workers given up for drifting");
             }
             Error::Incompatible(why) if why.contains("very beginning") && world.operator.has_accepted_a_loss => {}
+            Error::Incompatible(why) if why.contains("very beginning") && world.oracle.has_begun_anew => {}
             _ => world.check(broken(Promise::Contract, format!("{} fails: {error}", name(&self.id)))),
         }
         self.exit = Some(true);

@@ -383,3 +383,19 @@ fn another_jobs_record_is_no_evidence_of_steps_that_a_restored_store_has_lost() 
         job.run_until("a step is committed again", |job| job.excuse().is_some());
     });
 }
+
+#[test]
+fn workers_must_start_again_after_a_stray_run_has_begun_their_job_anew() {
+    Setup { hosts: 1, embedded: true, store: true, cold: true, compute: secs(2), ..Setup::default() }.play(|job| {
+        job.start_host(0);
+        job.run_until("it has a member", |job| !job.status().members.is_empty());
+        let pauses = [job.pause_host(0), job.pause_coordinator(0)];
+        let stray = job.start_stray_run();
+        job.run_until("the store has no state", |job| {
+            job.store().newest().is_some_and(|it| it.record.snapshot.is_none())
+        });
+        job.kill_host(stray);
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        job.settle();
+    });
+}
