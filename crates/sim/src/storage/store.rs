@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use super::Piece;
 use crate::Violation;
 use crate::control::Input;
+use crate::ledger::LedgerId;
 use crate::lines::Route;
 use crate::oracle::{Authority, demand};
 use crate::world::{Event, Pid, World, ms, trace};
@@ -431,6 +432,15 @@ impl World {
                 let is_blind = is_running
                     || seen.is_none_or(|job| job == record.job)
                     || contents.sound_records().any(|it| it.job == record.job);
+                // The store has been given to the ledger's job since this put was sent, and has lost that job's records too.
+                let in_ledger = self.ledgers[LedgerId::FLEET.0].newest_record().filter(|it| Some(it.job) == self.job);
+                let is_taken = contents.records.is_empty()
+                    && call.job == Some(record.job)
+                    && in_ledger.is_some_and(|it| it.job != record.job && StoreId::of(it) == Some(call.store));
+                if is_taken && self.storage.store(call.store).was_emptied {
+                    self.excuse_other_job(record.job, "excused: two jobs met in an emptied store");
+                    return Ok(());
+                }
                 if have_met && is_blind && self.storage.store(call.store).was_emptied {
                     return Ok(());
                 }

@@ -257,3 +257,23 @@ fn a_restored_etcd_is_not_believed_however_often_its_coordinator_restarts() {
         job.settle();
     });
 }
+
+#[test]
+fn a_worker_that_left_a_finished_job_is_started_again_once_that_job_has_gone_back() {
+    let setup = Setup { hosts: 2, workers_per_host: 2, min_workers: 4, last_step: Some(3), ..Setup::default() };
+    Setup { cold: true, ..setup }.play(|job| {
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        let before = job.back_up_ledger();
+        job.start_all();
+        job.run_until("the job has finished", |job| job.ledger().finished);
+        job.black_out();
+        (0..2).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(before);
+        job.allow_excused_fork();
+        job.start_all();
+        job.run_for(secs(2));
+        job.give_worker_notice(0, 0);
+        job.settle_with_operator();
+    });
+}

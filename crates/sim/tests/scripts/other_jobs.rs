@@ -3,7 +3,7 @@
 use instep_protocol::coordinator::StoreRequest;
 use instep_protocol::message::DecisionKind;
 use instep_protocol::record::{Body, Item};
-use instep_sim::script::{LedgerBackup, Request, Setup, secs};
+use instep_sim::script::{LedgerBackup, Request, Script, Setup, StoreContents, secs};
 
 #[test]
 fn a_late_fence_in_another_jobs_store_is_not_judged_by_the_job_that_was_created_since() {
@@ -137,5 +137,34 @@ fn a_finished_job_that_is_adopted_again_after_another_has_had_steps_is_over() {
         job.restore_ledger(LedgerBackup::EMPTY);
         job.allow_excused_fork();
         job.settle();
+    });
+}
+
+#[test]
+fn an_earlier_jobs_fence_that_lands_in_the_emptied_store_of_the_next_is_removed_by_the_operator() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let empty_store = |job: &mut Script| {
+            job.damage_store(|store| *store = StoreContents { has_folders: true, ..StoreContents::default() });
+        };
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        let fence = job.intercept("the fence", |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, sequence }, .. }
+                if record.lineage.current().sequence == *sequence)
+        });
+        job.black_out();
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.restore_ledger(LedgerBackup::EMPTY);
+        empty_store(job);
+        job.allow_excused_fork();
+        job.start_coordinator(0);
+        job.decide(DecisionKind::Init, false);
+        job.kill_coordinator(0);
+        job.run_for(secs(1));
+        empty_store(job);
+        job.release(fence);
+        job.start_all();
+        job.run_until_waiting_for("the right store or ledger");
+        job.settle_with_operator();
     });
 }
