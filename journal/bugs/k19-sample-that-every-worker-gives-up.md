@@ -1,6 +1,6 @@
 # K19: A sample that makes every worker give its step up doesn't end the job
 
-**Status:** partly fixed. A faulty worker that is restarted can get a sound sample blamed.
+**Status:** fixed.
 
 **How it showed.** In the simulator, whichever of 12 workers is dealt one sample gives its step up. Two minutes later the job had committed some 30 further steps without that sample,
 and had at times a single member. Seven workers had ended with an error, and each was restarted.
@@ -23,6 +23,8 @@ and gave them up again, so all four workers got the error. It now takes three wo
 On real processes, six workers that skipped three attempts in ten at random got no error in two minutes. With a data source that was down for two minutes, no sample was blamed either.
 Each worker then gets its own error for giving up every 20 s, as before, and so uses up `--restarts`.
 
-**What is left.** A second review found that a faulty worker which is restarted counts as a new worker each time. On a single host with long steps, its third process can get a sound sample blamed,
-and all workers get the error. Nothing wrong is committed. `one_faulty_worker_does_not_get_its_samples_blamed_although_it_is_restarted` is expected to fail. A fix is left to try: the leader
-would have to know which processes are restarts of one worker.
+**Restarts.** A second review found that a restarted worker counted as another worker, and a restarted host as another host. Hosts are now counted by their disks, and two workers of one host count as two only if
+the later to give up had attached before the earlier did, so that they ran side by side. `workers_of_one_host_count_as_several_only_if_they_have_run_side_by_side` in `failing_samples.rs` fails without that.
+
+That review's script was wrong: it made four different workers give the samples up in turn. No script with one restarted worker or host got a sample blamed, with steps of 40 s or 70 s, even before this change.
+A restarted worker has its host's last rank, and a restarted host is admitted a step late, so sound workers consume those samples first. Two such scripts remain in `open_waits.rs`.
