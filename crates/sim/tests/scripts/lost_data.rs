@@ -105,3 +105,29 @@ fn recover_searches_a_host_that_connects_late_and_is_there_when_it_decides() {
         job.settle();
     });
 }
+
+/// A member in the middle of a step answers with the share that it hashed for the old membership, and one in a `flush` with
+/// a share for the new. So some block has only one hash, and the next step, which would settle that, waits for the flush.
+#[test]
+fn a_repair_goes_on_if_one_member_flushes_and_the_others_have_hashed_for_another_membership() {
+    let setup = Setup { hosts: 6, store: true, finish: Finish::Advance, state_bytes: 64 << 20, ..Setup::default() };
+    // The members carry their gradients into the next attempt, and then wait for a result.
+    Setup { compute: secs(1), steady: true, ..setup }.play(|job| {
+        job.run_steps(5);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        let agreed = job.ledger().agreed;
+        job.make_flush(0, 0);
+        job.run_until("a step is agreed", |job| job.ledger().agreed > agreed);
+        let hashes = job.hold(|request| matches!(request, Request::ToCoordinator { host: 4.., .. }));
+        job.run_for(ms(20));
+        (4..6).for_each(|host| job.kill_host(host));
+        job.discard(hashes);
+        job.run_until("they are removed", |job| job.ledger().membership.len() == 4);
+        lose_step(job, Step(job.snapshot().unwrap()), 0..0);
+        job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
+        let last = job.committed();
+        job.release(puts);
+        job.expect_within(secs(15), "the job goes on", |job| job.committed() > last + 3);
+        job.settle();
+    });
+}

@@ -320,7 +320,7 @@ impl Snapshots {
         // Only workers that load the state again can follow a finding, and theirs may be the job's last copies.
         let is_second_chance_due = matches!(&outcome, Err(Failure::Drifted(finding))
             if is_held_back && !self.has_ended_flushes && taking.may_all_have_borrowed(finding));
-        let is_unproved = self.was_unprovable || is_second_chance_due;
+        let is_unproved = self.was_unprovable || is_second_chance_due || outcome == Err(Failure::Unsettled);
         if is_held_back && (is_unproved || outcome == Err(Failure::Unanswered)) {
             self.has_ended_flushes = true;
             cx.send_to_all(ToHost::SnapshotFailed { is_unproved });
@@ -348,6 +348,7 @@ impl Snapshots {
             Err(Failure::MayBeBorrowed) => "the members that were to hash part of that step's result were lost, and \
                  the others' loops may have changed it since"
                 .into(),
+            Err(Failure::Unsettled) => "only the next step can prove it, and that step has not ended".into(),
             Err(Failure::Unanswered) => {
                 self.unanswered += 1;
                 format!("workers have not copied or hashed the state in {} s", patience.as_secs())

@@ -35,6 +35,8 @@ pub enum Failure {
     Drifted(Finding),
     /// Nothing shows that the workers' loops had not borrowed the state.
     MayBeBorrowed,
+    /// The workers' hashes don't settle what the result is, and the next step, which would, has not come.
+    Unsettled,
     /// Workers have not copied or hashed the state, and have given no sign of doing so.
     Unanswered,
     Other(String),
@@ -251,6 +253,7 @@ impl Taking {
             _ if is_writing || still < if awaits_workers { patience } else { STALL } => Ok(()),
             _ if awaits_workers => Err(Failure::Unanswered),
             Some(failure) => Err(Failure::Other(failure.why.clone())),
+            None if state_hash.is_none() => Err(Failure::Unsettled),
             None => Err(Failure::Other(format!("nothing of it has moved for {} s", STALL.as_secs()))),
         }
     }
