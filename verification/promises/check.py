@@ -28,16 +28,23 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import jobs
+import procedures
 from faults import Job, Stuck
 from fleet import INSTEP, kill
 from forgeries import self_test
-from jobs import plan
 from judge import Judge
 
 # When the first process of these namespaces ends, so do all the others, and their networks and mounts go with them.
 # That process is a shell, which reaps the orphans.
 ISOLATE = [*"unshare --net --pid --fork --kill-child --mount-proc sh -c".split(), '"$@"; exit', "sh"]
 TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "timeout"
+
+
+def plan(chance):
+    return jobs.plan(chance) | procedures.plan()
+
+
 JOBS = plan(random.Random())
 
 

@@ -1,0 +1,70 @@
+"""A PyTorch program that writes down each step's samples, and the same training in one plain process."""
+
+import json
+import os
+import time
+from pathlib import Path
+
+import torch
+
+POSITIONS = 1 << 16  # More than a job of the check ever consumes.
+CLIP = 1.0
+
+
+def build():
+    """Returns a model in float64, so that rounding can't hide a wrong step, with its optimizer and scheduler."""
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(6, 8), torch.nn.Tanh(), torch.nn.Linear(8, 1)).double()
+    optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
+    return model, optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 20, 0.8)
+
+
+def loss(model, samples):
+    inputs = torch.sin(torch.tensor(samples, dtype=torch.float64)[:, None] * torch.arange(1, 7))
+    return (model(inputs) - inputs.sum(1, keepdim=True)).square().mean()
+
+
+def weights(model):
+    return torch.nn.utils.parameters_to_vector(model.parameters()).tolist()
+
+
+def distance_from_plain(batches, found):
+    model, optimizer, scheduler = build()
+    for batch in batches:
+        optimizer.zero_grad()
+        loss(model, batch).backward()
+        torch.nn.utils.clip_grad_norm_(model.parameters(), CLIP)
+        optimizer.step()
+        scheduler.step()
+    return float((torch.tensor(weights(model), dtype=torch.float64) - torch.tensor(found, dtype=torch.float64)).abs().max())
+
+
+def main():
+    import instep.torch
+
+    record = Path(os.environ["FOLDER"], "events", f"{os.environ['NAME']}.{os.getpid()}").open("a", buffering=1)
+
+    def note(kind, **facts):
+        record.write(json.dumps({"kind": kind, "at": time.monotonic(), **facts}) + "\n")
+
+    def on_apply(update):
+        note("torch_apply", step=update.step, epoch=update.epoch, samples=update["used"].nonzero()[0].tolist())
+
+    def on_commit(receipt):
+        note("torch_receipt", step=receipt.step)
+
+    model, optimizer, scheduler = build()
+    options = {"scheduler": scheduler, "clip_grad_norm": CLIP, "on_apply": on_apply, "on_commit": on_commit}
+    with instep.torch.join(model, optimizer, global_batch=7, **options) as job:
+        for step in job.steps(until=json.loads(os.environ["SETTINGS"])["until"]):
+            time.sleep(0.05)
+            used = torch.zeros(POSITIONS, dtype=torch.int32)
+            used[step.samples] = 1
+            step.submit("used", used, "sum")
+            loss(model, step.samples).backward()
+            step.advance()
+        note("torch_done", outcome=job.outcome, weights=weights(model))
+
+
+if __name__ == "__main__":
+    main()
