@@ -69,3 +69,24 @@ def test_two_names_with_one_short_hash_are_not_summed(cluster):
     cluster.run(submit_under_colliding_names, hosts=1)
     assert [event.kind for event in cluster.events("error")] == ["name"] * 2
     assert not cluster.events("applied")
+
+
+def sum_terms_that_cancel():
+    """Each element has the negative term on another rank, so one of them overflows in any order of summation."""
+    greatest = np.finfo(np.float32).max
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for step in job.steps(until=1):
+            terms = np.full(3, greatest, np.float32)
+            terms[step.membership.rank] = -greatest
+            try:
+                log("summed", is_right=bool((step.submit("total", terms, "sum").wait() == greatest).all()))
+            except instep.MismatchError as error:
+                log("summed", is_right=error.tensor == "total")
+                return
+            step.commit()
+
+
+@pytest.mark.xfail(reason="see journal/bugs/float-sum-overflows-midway.md")
+def test_a_float_sum_that_fits_its_type_is_finite_or_an_error(cluster):
+    cluster.run(sum_terms_that_cancel, hosts=1, workers=3)
+    assert [event.is_right for event in cluster.events("summed")] == [True] * 3
