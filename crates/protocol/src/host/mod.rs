@@ -348,10 +348,12 @@ impl Host {
                 self.copying.handle_discarded(&discarded);
                 self.earlier_copies.handle_discarded(&discarded);
             }
-            ToHost::Heal(serials) => {
+            ToHost::Heal(mut serials) => {
+                serials.retain(|serial| self.workers.get(serial).is_some_and(Worker::may_be_judged));
                 self.for_workers(&serials, Worker::heal);
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
+            ToHost::Tied { serial, .. } if !self.workers.get(&serial).is_some_and(Worker::may_be_judged) => {}
             ToHost::Tied { serial, step, hash } => {
                 self.for_workers(&[serial], |worker| worker.handle_tie(step, Some(hash)));
                 self.cx.tell(serial, ToWorker::Drifted);

@@ -335,9 +335,8 @@ fn a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_comm
     }
 }
 
-/// An open bug: journal/bugs/one-wrong-replay-counts-twice.md. The snapshot is ordered in about one timing of eight.
+/// The snapshot is ordered in about one timing of eight.
 #[test]
-#[should_panic(expected = "has drifted from the job's 3 times")]
 fn a_wrong_replay_counts_once_if_both_a_snapshot_and_the_worker_find_it() {
     Setup { hosts: 3, spares: 1, state_bytes: 64 << 20, steady: true, timings: 64, ..Setup::default() }.play(|job| {
         job.run_until("the spare follows", |job| job.applied_on(3).iter().any(|step| step.0 > 5));

@@ -146,6 +146,7 @@ impl Host {
                     let Manifest { step, attempt, state_hash, .. } = *manifest;
                     let cursor = manifest.cursor.clone();
                     worker.last_sent = Some(AppliedStep { step, attempt, cursor, hash: Some(state_hash) });
+                    worker.is_unjudged = true;
                     worker.checks.handle_loaded();
                     worker.catch_up.handle_load(cx.now, &manifest);
                 }

@@ -51,6 +51,9 @@ pub struct Worker {
     /// It is in its loop.
     present: bool,
     healing: bool,
+    /// It has been sent a snapshot to load and has hashed or copied nothing for the leader since, so a verdict that
+    /// arrives now is about the state that it had before.
+    is_unjudged: bool,
     /// Its state is the result of this attempt, in which it took part.
     computed: Option<AttemptId>,
     /// Its state is the result of this attempt, which it has replayed as a spare and reported the hash of.
@@ -140,6 +143,11 @@ impl Worker {
         self.rest.is_none() && self.silence(now).is_none()
     }
 
+    /// Whether a verdict of the leader can be about its present state.
+    pub fn may_be_judged(&self) -> bool {
+        !self.is_unjudged
+    }
+
     pub fn heal(&mut self) {
         if !std::mem::replace(&mut self.healing, true) {
             self.checks.handle_drifted();
@@ -208,6 +216,18 @@ impl Worker {
     }
 }
 
+/// Whether the leader may judge the worker's state by this message.
+fn shows_state(message: &ToAgent) -> bool {
+    matches!(
+        message,
+        ToAgent::Close { .. }
+            | ToAgent::Hashed { .. }
+            | ToAgent::Replayed { .. }
+            | ToAgent::HashedForSnapshot { .. }
+            | ToAgent::Copied { .. }
+    )
+}
+
 impl Host {
     pub fn handle_attached(&mut self, now: Time, serial: Serial, introduction: Introduction) {
         self.cx.now = self.clock.advance(now);
@@ -263,6 +283,7 @@ impl Host {
         let Self { cx, workers, attempt, .. } = self;
         let Some(worker) = workers.get_mut(&serial) else { return };
         worker.heard = cx.now;
+        worker.is_unjudged &= !shows_state(&message);
         let seated = |id: AttemptId| attempt.as_ref().filter(|attempt| attempt.id == id)?.seat_of(serial);
         match message {
             ToAgent::Wait(id, key) => {
