@@ -1,16 +1,18 @@
-"""After a worker has failed before step 1, a fleet goes on from its saved initial state only with the same program."""
+"""After a first try that has ended before step 1, a fleet goes on from its saved initial state only with the same program."""
 
 import os
 import random
 import signal
+import sys
 
 import pytest
 
 import instep
-from harness import await_flag, first_to, local_rank, log
+from harness import INSTEP, await_flag, first_to, local_rank, log
+from harness.cluster import command_for
 
 
-def train(rate=None, others_rate=None, trouble=None, once=False, waits=False):
+def train(rate=None, others_rate=None, trouble=None, once=False, waits=False, until=3):
     """Without a `rate`, each process draws its own."""
     state = {"rate": (local_rank() and others_rate) or rate or random.randrange(1 << 40), "sum": 0}
 
@@ -22,10 +24,12 @@ def train(rate=None, others_rate=None, trouble=None, once=False, waits=False):
         log("joined", rate=state["rate"])
         if waits:
             await_flag("go")
-        for step in job.steps(3):
+        for step in job.steps(until):
             if trouble and (not once or first_to("trouble")):
                 if trouble == "killed":
                     os.kill(os.getpid(), signal.SIGKILL)
+                if trouble == "exits":
+                    sys.exit(0)
                 raise MemoryError
             step.commit()
     log("ended", sum=state["sum"])
@@ -114,7 +118,6 @@ def test_one_faulty_host_stops_neither_a_host_of_the_same_try_nor_a_later_one(cl
     assert sums(cluster) == [30, 30]
 
 
-@pytest.mark.xfail(reason="a first try that is stopped by hand, before any worker has failed, is not recorded")
 def test_a_mended_program_does_not_train_from_the_state_of_a_first_try_that_hung(cluster):
     cluster.coordinator(store=cluster.store())
     first = cluster.host(train, 1, {"rate": 10, "waits": True})
@@ -123,3 +126,47 @@ def test_a_mended_program_does_not_train_from_the_state_of_a_first_try_that_hung
     first.wait()
     cluster.host(train, 1, {"rate": 1}).wait()
     assert sums(cluster) in ([3], [])
+
+
+def test_nor_from_that_of_one_that_exited_with_0(cluster):
+    cluster.coordinator(store=cluster.store())
+    assert cluster.host(train, 1, {"rate": 10, "trouble": "exits"}).wait() == 0
+    assert is_refused(cluster.host(train, 1, {"rate": 1}))
+
+
+@pytest.mark.parametrize("trouble", ["fails", "killed"])
+def test_nor_from_that_of_one_that_had_attached_to_the_same_agent(cluster, trouble):
+    cluster.coordinator(store=cluster.store())
+    socket = str(cluster.dir / "agent")
+    flags = ["--attach", socket, "--workers", "1", "--dir", f"{socket}.dir", "--listen", "127.0.0.1"]
+    cluster.spawn("agent", [INSTEP, "run", *flags, "--join", cluster.addresses()])
+
+    def attach(name, **args):
+        return cluster.spawn(name, command_for(train, args), {"INSTEP_AGENT": socket, "LOCAL_RANK": "0"})
+
+    assert attach("first", rate=10, trouble=trouble).wait() != 0
+    assert is_refused(attach("mended", rate=1))
+    assert attach("unchanged", rate=10).wait() == 0
+    assert sums(cluster) == [30]
+
+
+def test_a_state_that_a_loop_without_steps_has_saved_needs_no_flag_after_a_failed_try(cluster):
+    cluster.coordinator(store=cluster.store())
+    cluster.finish(cluster.host(train, 1, {"rate": 10, "until": 0}))
+    assert cluster.host(train, 1, {"trouble": "fails"}).wait() != 0
+    cluster.finish(cluster.host(train))
+    assert sums(cluster) == [0, 30]
+
+
+@pytest.mark.xfail(reason="SIGTERM and SIGKILL look the same from a user as from a preemption")
+@pytest.mark.parametrize("how", ["kill", "terminate"])
+def test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from(cluster, how):
+    cluster.coordinator(store=cluster.store())
+    first = cluster.host(train, 1, {"rate": 10, "waits": True, "trouble": "exits"})
+    cluster.wait_events("joined")
+    getattr(first, how)()
+    cluster.wait_status(lambda _: not first.running or "got notice" in first.output(), "the signal")
+    cluster.flag("go")
+    first.wait()
+    cluster.host(train, 1, {"rate": 1}).wait()
+    assert 30 not in sums(cluster)

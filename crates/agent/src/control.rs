@@ -46,6 +46,8 @@ pub struct Control {
     unproven: BTreeMap<Serial, (u32, HealthCheck)>,
     /// What the launcher was last told.
     job_stage: JobStage,
+    /// The launcher has had SIGINT, and waits to be told that it may exit.
+    is_interrupted: bool,
     scratch: Vec<u8>,
     /// The attempt that this host has a part in.
     open: Option<(AttemptId, Step)>,
@@ -106,6 +108,7 @@ impl Control {
             },
             unproven: BTreeMap::new(),
             job_stage: JobStage::Other,
+            is_interrupted: false,
             scratch: Vec::new(),
             open: None,
             slices: BTreeMap::new(),
@@ -147,6 +150,10 @@ impl Control {
                 }
             }
             self.report_job_stage();
+            if self.is_interrupted && !self.machine.has_unrecorded_first_try() {
+                self.is_interrupted = false;
+                self.exit(None);
+            }
             while let Some(action) = self.machine.poll() {
                 self.perform(action);
             }
@@ -273,7 +280,11 @@ impl Control {
             }
             Event::Starting(count) => self.machine.handle_starting(count),
             Event::FirstSlot(launch) => self.machine.handle_first_slot(launch),
-            Event::WorkerFailed => self.machine.handle_worker_failed(),
+            Event::WorkerEnded => self.machine.handle_worker_ended(),
+            Event::Interrupted => {
+                self.machine.handle_worker_ended();
+                self.is_interrupted = true;
+            }
             Event::Notice => self.machine.handle_notice(),
             Event::Departing => self.machine.handle_departing(),
             Event::Shutdown => {}

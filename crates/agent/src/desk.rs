@@ -48,8 +48,10 @@ pub enum Event {
     CopyFetched(CopyId, Result<Vec<Piece>, String>),
     Starting(u32),
     FirstSlot(u32),
-    /// A worker that had joined the job has failed, and not for a preemption.
-    WorkerFailed,
+    /// A worker that had joined the job has ended, and not for a preemption.
+    WorkerEnded,
+    /// The host has had SIGINT. [`crate::launcher::Tiding::Exit`] follows once the leader knows what it must of that.
+    Interrupted,
     Notice,
     Departing,
     /// The host's run is over, and the control loop ends.

@@ -19,6 +19,9 @@ use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verd
 use crate::desk::{Desk, Event};
 use crate::{Error, Options, Source, failed_to};
 
+/// How long a host that is interrupted before step 1 waits for the leader to record that.
+const REPORT_WAIT: Duration = Duration::from_secs(5);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     Succeeded,
@@ -166,13 +169,13 @@ impl<'a> Brood<'a> {
         for (launch, verdict) in verdicts.collect::<Vec<_>>() {
             let Some(child) = self.children.remove(&launch) else { continue };
             let worker = format!("worker {} (pid {})", child.slot, Pid::as_raw(child.pid));
+            let may_have_joined = child.has_attached() || !self.anonymous_workers.is_empty();
             let verdict = match verdict {
                 Verdict::NeverJoined => judge_by_anonymous_worker(&child, &mut self.anonymous_workers),
                 verdict => verdict,
             };
-            let has_failed = matches!(verdict, Verdict::Failed(_) | Verdict::ChangedState);
-            if has_failed && child.has_attached() && !self.is_leaving && !child.may_be_preempted() {
-                self.desk.post(Event::WorkerFailed);
+            if may_have_joined && !self.is_leaving && !child.may_be_preempted() {
+                self.desk.post(Event::WorkerEnded);
             }
             match verdict {
                 Verdict::NeverJoined if !self.joined_slots.contains(&child.slot) => self.fail(&format!(
@@ -257,7 +260,12 @@ pub async fn supervise(
                     (attached, ever_attached) = (attached + 1, ever_attached + 1);
                     brood.handle_attached(launch, worker);
                 }
-                Some(Tiding::Detached) => attached -= 1,
+                Some(Tiding::Detached) => {
+                    attached -= 1;
+                    if matches!(options.source, Source::Attach { .. }) && !brood.is_leaving {
+                        desk.post(Event::WorkerEnded);
+                    }
+                }
                 Some(Tiding::Exited(serial)) => brood.children.values_mut().for_each(|child| child.handle_worker_exited(serial)),
                 Some(Tiding::Healthy(launch)) => {
                     if let Some(child) = brood.children.get_mut(&launch) {
@@ -305,6 +313,9 @@ pub async fn supervise(
             }
             _ = interrupt.recv() => {
                 brood.interrupt().await;
+                desk.post(Event::Interrupted);
+                let may_exit = async { while !matches!(tidings.recv().await, Some(Tiding::Exit(_)) | None) {} };
+                timeout(REPORT_WAIT, may_exit).await.ok();
                 return Ok(Outcome::Interrupted);
             }
             () = &mut orphaned => return Ok(brood.outcome),

@@ -119,7 +119,7 @@ pub fn is_blocking(cx: &Context) -> bool {
 /// What has been recorded.
 pub fn cause(cx: &Context) -> String {
     match cx.record.agreed {
-        Step(0) => "a worker has failed before step 1".into(),
+        Step(0) => "a worker has failed before step 1, or was stopped there".into(),
         step if cx.record.is_program_wrong() => {
             format!("a worker has found a mistake in the program after step {step}")
         }
@@ -131,8 +131,8 @@ pub fn cause(cx: &Context) -> String {
 pub fn describe(cx: &Context) -> String {
     let step = cx.record.agreed;
     if cx.record.has_failed_first_try() {
-        return "a host that may go on from the saved initial state, since a worker has failed before step 1. If the \
-                program's own state differs, start it with `instep run --mended 0`, or create a new job"
+        return "a host that may go on from the saved initial state, since a worker has failed before step 1, or was \
+                stopped there. If the program's own state differs, start it with `instep run --mended 0`, or create a new job"
             .into();
     }
     format!("a mended program, since {}. Start it with `instep run --mended {step}`", cause(cx))

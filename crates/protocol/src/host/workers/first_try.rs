@@ -1,10 +1,11 @@
-//! The saved initial state of a job whose worker has failed before step 1.
+//! The saved initial state of a job whose first try has ended before step 1, and not by a preemption.
 //!
 //! The user may mend the program and start it again with other weights or settings, which that state would replace in
 //! silence. It can't be dropped, since it may be the only copy of pretrained weights. So the failure is recorded like a
 //! change after step 0 (`coordinator/changed_state.rs`), and some member must then be on a host that is *exempt*:
 //!
-//! - it was part of the job before the failure was recorded, so it runs the same program;
+//! - it was part of the job before the failure was recorded, so it runs the same program. Under `--attach` that holds only
+//!   while it has a worker, since the next may be any program;
 //! - its worker with `LOCAL_RANK` 0 has the very state that was saved; or
 //! - it was started with `--mended 0`.
 //!
@@ -15,8 +16,8 @@ use crate::host::Host;
 use crate::local::ToWorker;
 use crate::{Serial, Step};
 
-const REFUSAL: &str = "a worker has failed before this job's first step, and the initial state that the job saved then is \
-    not this program's. Training from it would ignore any new weights or settings\nhint: to go on from the saved state, start \
+const REFUSAL: &str = "a worker has failed or was stopped before this job's first step, and the initial state that the job \
+    saved then is not this program's. Training from it would ignore any new weights or settings\nhint: to go on from the saved state, start \
     a host with `instep run --mended 0`. To begin with this program's state, create a new job: give the coordinators, the \
     hosts and the store empty directories, and run `instep init`";
 
@@ -24,23 +25,48 @@ const REFUSAL: &str = "a worker has failed before this job's first step, and the
 pub struct FirstTry {
     /// The host has followed the job while it had no failed first try.
     is_of_first_try: bool,
-    /// Whether the last worker that was asked has the saved initial state as its own.
-    pub(super) has_saved_state: Option<bool>,
+    /// Whether a worker that was asked has the saved initial state as its own.
+    has_saved_state: Option<bool>,
+}
+
+impl FirstTry {
+    pub(super) fn handle_compared(&mut self, is_same: bool) {
+        self.has_saved_state = self.has_saved_state.max(Some(is_same));
+    }
 }
 
 impl Host {
-    /// A worker that had joined the job has failed, and not for a preemption.
-    pub fn handle_worker_failed(&mut self) {
+    /// A worker that had joined the job has ended or is being stopped, and not for a preemption.
+    pub fn handle_worker_ended(&mut self) {
         let record = &self.cx.record;
-        if record.agreed == Step(0) && record.commit.snapshot.is_some() && !record.finished {
+        // The state that a loop without steps has left is a result, from which any later run is meant to go on.
+        let mut finished_by = self.workers.values().map(|worker| worker.finished_by).chain([self.finished_by]);
+        let has_finished = record.finished || finished_by.any(|attempt| attempt == Some(record.last_agreed));
+        let is_result = has_finished || record.commit.result_hash.is_some();
+        if record.agreed == Step(0) && record.commit.snapshot.is_some() && !is_result {
             self.changed_state_after = Some(record.last_agreed);
             self.tend_workers();
         }
     }
 
-    pub(super) fn follow_first_try(&mut self) {
+    /// Whether this host has reported a failed first try that the ledger doesn't have yet.
+    pub fn has_unrecorded_first_try(&self) -> bool {
+        self.knows_of_failed_first_try() && !self.cx.record.has_failed_first_try()
+    }
+
+    fn knows_of_failed_first_try(&self) -> bool {
         let record = &self.cx.record;
-        self.first_try.is_of_first_try |= record.job.is_some() && !record.has_failed_first_try();
+        let is_before_step_1 = record.agreed == Step(0) && record.commit.snapshot.is_some();
+        let has_reported = is_before_step_1 && self.changed_state_after == Some(record.last_agreed);
+        has_reported || record.has_failed_first_try()
+    }
+
+    pub(super) fn follow_first_try(&mut self) {
+        if !self.knows_of_failed_first_try() {
+            self.first_try.is_of_first_try |= self.cx.record.job.is_some();
+        } else if self.first_slot.is_none() && self.workers.is_empty() {
+            self.first_try = FirstTry::default();
+        }
     }
 
     fn accepts_first_state(&self) -> bool {
@@ -64,7 +90,7 @@ impl Host {
     /// Whether the worker may be given the job's state. If that depends on its own, this has the two compared.
     pub(super) fn poll_first_try(&mut self, serial: Serial, worker: &mut Worker) -> bool {
         let record = &self.cx.record;
-        if !record.has_failed_first_try() || self.accepts_first_state() || worker.sent.is_some() {
+        if !self.knows_of_failed_first_try() || self.accepts_first_state() || worker.sent.is_some() {
             return true;
         }
         let has_members = !record.membership.is_empty();

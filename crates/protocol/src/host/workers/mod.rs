@@ -347,7 +347,7 @@ impl Host {
                 worker.is_flushing = worker.given > Some(worker.confirmed);
                 cx.send(ToLeader::Flush);
             }
-            ToAgent::ComparedInitialState { is_same } => self.first_try.has_saved_state = Some(is_same),
+            ToAgent::ComparedInitialState { is_same } => self.first_try.handle_compared(is_same),
             ToAgent::Noticed => worker.going = true,
             ToAgent::Closed => self.closed_by = worker.finished_by.filter(|_| !worker.going).or(self.closed_by),
             ToAgent::Drifted { passed } => {
