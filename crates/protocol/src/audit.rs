@@ -12,9 +12,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::ms;
 use crate::record::{Cause, Dispute, Record};
 use crate::saved::part_range;
 use crate::{Step, WorkerId};
@@ -26,6 +28,22 @@ const WINDOWS: u64 = 256;
 const FEW_SHARES: u32 = 3;
 /// Hashing this much takes about 4 ms.
 const SMALL_STATE_BYTES: u64 = 32 << 20;
+/// How fast one core hashes.
+const HASHED_BYTES_PER_MS: u64 = 8 << 20;
+/// How fast a member on a busy machine is taken to hash.
+const SLOWLY_HASHED_BYTES_PER_MS: u64 = HASHED_BYTES_PER_MS / 4;
+/// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
+const SHORTEST_WAIT: Duration = ms(250);
+
+/// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
+pub fn wait_for_others(state_bytes: u64) -> Duration {
+    ms(state_bytes / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT)
+}
+
+/// The time that is allowed for one hash of a whole state.
+pub fn time_to_hash(state_bytes: u64) -> Duration {
+    ms(state_bytes / SLOWLY_HASHED_BYTES_PER_MS)
+}
 
 /// A saved hash of the whole state, which a replay of one step can be compared with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -279,7 +279,7 @@ pub struct Heartbeat {
     /// Members that are not waiting for anyone.
     pub busy: Vec<Serial>,
     pub stage: Stage,
-    /// Workers that wait in `flush` or `commit` for a step to be saved.
+    /// Workers that wait in `flush` or `commit` for a step to be saved, or that hash all of a result since others' hashes are late.
     pub flushing: Vec<Serial>,
     /// Members whose processes have shown no sign of life, and for how long.
     pub silent: Vec<(Serial, Duration)>,

@@ -8,7 +8,7 @@ use super::first_step::{Activity, FirstStep, OVERDUE, Stall};
 use super::fleet::Peer;
 use super::laggards::{LEAST_LAG, Laggards, Runner};
 use super::patience::{PATIENCE, Patience};
-use crate::audit::Duty;
+use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
 use crate::cursor::Samples;
 use crate::membership::{Crew, Proposal};
@@ -33,8 +33,6 @@ const DOUBLINGS_FOR_SAMPLES: u32 = 2;
 const MOST_DOUBLINGS_FOR_SAMPLES: u32 = 16;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
-/// How fast a member on a busy machine is taken to hash its state. It is about a quarter of what one core can.
-const HASHED_BYTES_PER_MS: u64 = 2 << 20;
 /// After a stop, the least time that members whose loops have ended wait for the others.
 const LEAST_WAIT_AFTER_STOP: Duration = ms(10_000);
 /// How long removals are held against anyone.
@@ -229,12 +227,7 @@ impl Liveness {
     /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
     fn hashing_time(cx: &Context, worker: WorkerId) -> Duration {
         let state_bytes = cx.record.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        if Duty::is_whole(&cx.record, worker) { 2 * Self::time_to_hash(state_bytes) } else { Duration::ZERO }
-    }
-
-    /// The time that is allowed for one hash of a whole state.
-    pub fn time_to_hash(state_bytes: u64) -> Duration {
-        ms(state_bytes / HASHED_BYTES_PER_MS)
+        if Duty::is_whole(&cx.record, worker) { 2 * time_to_hash(state_bytes) } else { Duration::ZERO }
     }
 
     /// Whether the last veteran is loading the state again after a dispute. Whoever took its place would be believed

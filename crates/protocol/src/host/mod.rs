@@ -740,7 +740,9 @@ impl Host {
     fn send_heartbeat(&mut self) {
         self.last_heartbeat = self.cx.now;
         let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
-        let flushing = self.workers.iter().filter(|(_, worker)| worker.is_held_by_saving());
+        let flushing = self.workers.iter().filter(|(serial, worker)| {
+            worker.is_held_by_saving() || self.result_hashes.may_hash_for_others(&self.cx, **serial)
+        });
         let mut beat = Heartbeat {
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),

@@ -1,11 +1,11 @@
 //! The workers' hashes of the newest step's result, on their way to the leader. See journal/state-hash.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
-use crate::audit::{Audit, Hashes};
+use crate::audit::{Audit, Hashes, time_to_hash, wait_for_others};
 use crate::message::ToLeader;
-use crate::{AttemptId, Serial, WorkerId};
+use crate::{AttemptId, Serial, Time, WorkerId};
 
 /// They outlive the workers that took them, and are repeated to every new leader.
 #[derive(Clone, Debug, Default)]
@@ -16,12 +16,17 @@ pub struct ResultHashes {
     /// The leader's sum of all hosts' reports.
     sum: Option<u64>,
     is_sent: bool,
+    /// When each worker began to wait for that sum, unless it came in good time.
+    waiting_since: BTreeMap<Serial, Time>,
 }
 
 impl ResultHashes {
     pub fn handle_hashed(&mut self, cx: &Context, serial: Serial, attempt: AttemptId, hashes: Hashes) {
         if self.accepts(cx, attempt) {
             self.audit.add(WorkerId { host: cx.id(), serial }, hashes);
+            if self.sum.is_none() && !hashes.is_whole_worthwhile() {
+                self.waiting_since.insert(serial, cx.now);
+            }
         }
     }
 
@@ -36,7 +41,21 @@ impl ResultHashes {
         let was_sent = self.is_sent || attempt != self.attempt;
         if self.accepts(cx, attempt) {
             (self.sum, self.is_sent) = (Some(sum), was_sent);
+            // The worker's wait began a little before this host heard of it.
+            let good_time = wait_for_others(self.audit.state_bytes()) / 2;
+            self.waiting_since.retain(|_, since| cx.since(*since) >= good_time);
         }
+    }
+
+    /// Whether the worker may be hashing all of the result, or is about to, since the other members' hashes were late.
+    /// That takes seconds with a large state, and is not the worker's fault.
+    pub fn may_hash_for_others(&self, cx: &Context, serial: Serial) -> bool {
+        let Some(since) = self.waiting_since.get(&serial).filter(|_| self.attempt == cx.record.last_agreed) else {
+            return false;
+        };
+        let state_bytes = self.audit.state_bytes();
+        let wait = wait_for_others(state_bytes);
+        (wait / 2..wait + time_to_hash(state_bytes)).contains(&cx.since(*since))
     }
 
     /// Whether a hash of this attempt's result is of use. If so, a report is due.

@@ -4,15 +4,9 @@ use std::time::Duration;
 
 use super::baseline::Baseline;
 use super::{Process, Snapshot, StepResults};
-use crate::audit::{Duty, Hashes, SavedHash};
-use crate::clock::ms;
+use crate::audit::{Duty, Hashes, SavedHash, wait_for_others};
 use crate::local::{AttemptStart, Chore, ToAgent};
 use crate::{AttemptId, Step};
-
-/// A member waits for the others' hashes of a result about as long as it would take to hash all of it.
-const HASHED_BYTES_PER_MS: u64 = 8 << 20;
-/// Members that share busy cores end `apply` at very different times, and hashing more would only widen that gap.
-const SHORTEST_WAIT: Duration = ms(250);
 
 /// Where the state has come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -185,7 +179,7 @@ impl Replica {
     /// A member that has hashed all of the result itself needn't wait.
     pub fn wait_for_coverage(&self) -> Option<Duration> {
         self.partly_hashed.filter(|attempt| self.covered != Some(*attempt) && !self.baseline.has_whole_result())?;
-        Some(ms(self.baseline.best()?.state_bytes() / HASHED_BYTES_PER_MS).max(SHORTEST_WAIT))
+        Some(wait_for_others(self.baseline.best()?.state_bytes()))
     }
 
     pub fn hash_uncovered_result<P: Process>(&mut self, process: &mut P) -> Result<(), P::Error> {

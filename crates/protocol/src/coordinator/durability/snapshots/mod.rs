@@ -16,10 +16,9 @@ use self::taking::{Failure, NewestResult, Taking};
 use super::copies::Protection;
 use super::proof::Comparison;
 use super::retention::{self, disk_room};
-use crate::audit::Finding;
+use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
-use crate::coordinator::liveness::Liveness;
 use crate::coordinator::result_hash::ResultHashes;
 use crate::coordinator::store_calls::Answered;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
@@ -311,7 +310,7 @@ impl Snapshots {
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
         self.next_review = cx.now + REVIEW_EVERY;
         // A worker shows no progress while it applies or hashes, so the wait is doubled until a slow one gets there.
-        let patience = STALL + ms(cx.record.typical_ms.into()) * 2 + Liveness::time_to_hash(self.state_bytes);
+        let patience = STALL + ms(cx.record.typical_ms.into()) * 2 + time_to_hash(self.state_bytes);
         let patience = patience * (1 << self.unanswered.min(6));
         let unconfirmed = if newest_hash.is_none() { reported.unconfirmed(&cx.record) } else { None };
         let newest = NewestResult { hash: newest_hash, unconfirmed, comparison: Comparison::of(cx), is_held_back };
