@@ -33,11 +33,11 @@ pub fn is_closed_by_a_worker(cx: &Context) -> bool {
     record.finished && !record.closed && rosters.any(|roster| roster.closed_by == Some(record.last_agreed))
 }
 
-/// What a job on one machine that has finished without a step has yet to save in its store. A run that finds only the
-/// store would otherwise take the state for that of a failed first try, and drop it.
+/// What a job that has finished without a step has yet to save in its store. A later run that finds only the
+/// store would otherwise take the state for that of a failed first try, and drop or refuse it.
 pub fn unsaved_initial_result(cx: &Context) -> Option<ResultHash> {
     let record = &cx.record;
-    let has_finished_at_once = cx.config.embedded && record.finished && record.agreed == Step(0);
+    let has_finished_at_once = record.finished && record.agreed == Step(0);
     let is_unsaved = cx.committed.store.is_some() && cx.committed.result_hash.is_none();
     let snapshot = cx.committed.snapshot.as_ref().filter(|_| has_finished_at_once && is_unsaved)?;
     Some(ResultHash { attempt: record.last_agreed, hash: snapshot.state_hash })
