@@ -1,36 +1,36 @@
 # 513: The initial state of a failed first run replaced that of the mended program
 
-**Status:** partly fixed. It is open for a fleet whose first try ends without a failure that a launcher sees.
+**Status:** partly fixed. It is open for a fleet whose first try is ended by SIGTERM or SIGKILL, where no fix is possible that lets a preempted job go on.
 
 **How it showed.** A first run died in its first forward pass. The user mended the script, changed the learning rate or the pretrained weights, and ran the same command
 again. The job trained from the old weights with the old rate, and exited with 0.
 
 **Cause.** The first run had saved the snapshot of step 0, and the job was resumed from it as from any other.
 
-**Fix.** A starting `instep run` without a coordinator drops that snapshot, by the same fence as `instep recover` uses, and says so. It does that only if the job was created by such
-a run, no record in sight has a step, and the job has not finished. The record must be in the store, or else both in the ledger and on the host's disk. In a fleet the first worker
-may be the only one that had the pretrained weights, so its state is never dropped.
+**Fix on one machine.** A starting `instep run` without a coordinator drops that snapshot, by the same fence as `instep recover` uses, and says so. It does that only if the job was created by such
+a run, no record in sight has a step, and the job has not finished. The record must be in the store, or else both in the ledger and on the host's disk. A job that finishes with `until=0`,
+as one does to put pretrained weights into a store, saves the hash of its result in one more commit record, and a record that has one is never dropped.
 
-**Test.** `tests/test_first_try.py::test_a_run_after_failed_first_tries_begins_with_its_own_state`, which fails without the fix. Scenario 513 passes.
+**Fix on a fleet.** The first worker may be the only one that had the pretrained weights, so its state is never dropped. Instead a host reports every end of a worker before step 1 that is no
+preemption: a failure, an exit with 0, Ctrl-C, `instep stop` or `evict`, and under `--attach` any end without a notice to the host. That is saved like [a changed state](501-restart-hides-a-usage-error.md) after step 0.
+Step 1 then needs a member on a host that was there before, whose first worker has the saved state as its own, or that has `--mended 0`. Under `--attach`, having been there counts only until the host's last worker has gone.
+Without such a host, `join` raises `StateMismatch`, and says how to go on and how to begin anew (`host/workers/first_try.rs`).
 
-**Cost.** The initial state is saved again. The job begins a new generation, so its epochs are numbered from the next million.
+**Test.** `tests/test_first_try.py`, `tests/test_first_try_on_a_fleet.py` and scenario 513. The tests for Ctrl-C, an exit with 0 and `--attach` fail without the fix.
+`test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from` is expected to fail.
 
-**Review.** An independent review ran a job with `until=0`, as one does to put pretrained weights into a store, and then trained
-on it. With `--store` and a new directory the second run dropped those weights, since only the lost ledger said that the job had
-finished. Such a job now saves the hash of its result in one more commit record, and a record that has one is never dropped.
-`test_a_run_that_has_finished_without_a_step_is_no_failed_try` tests that. By reading, a rolled-back store loses no committed step
-while the ledger or the disk has a later record.
+**Cost.** On one machine the initial state is saved again, and epochs are numbered from the next million. On a fleet, after such a report and the loss of all hosts of that time, an unchanged program with a random initial state needs
+the flag too. Each later host hashes its own state once. A host that gets Ctrl-C before step 1 waits for the leader to record that, for 5 s at most.
 
-**On a fleet.** A later review ran the scenario under a coordinator, and the mended program trained from the old state there. Now a launcher reports a worker that fails before step 1,
-unless it was killed for the first time or its host has notice. That is saved like [a changed state](501-restart-hides-a-usage-error.md) after step 0. Step 1 then needs a member
-on a host that was there before the failure, whose first worker has the saved state as its own, or that has `--mended 0`. Without such a host, `join` raises `StateMismatch`, and says how
-to go on and how to begin anew (`host/workers/first_try.rs`). Nothing is deleted. `tests/test_first_try_on_a_fleet.py` and the last test in `tests/test_first_try.py` test it.
+**What is left.** Two histories look the same. In both, the only host saves its state, gets SIGTERM or SIGKILL before step 1, and is followed by a host whose worker has another initial state.
 
-Refusing every other state while the job has neither a step nor a member would be simpler, but would stop a sound job whose first host is preempted. The rule costs this much: after a failure
-and the loss of all hosts of that time, an unchanged program with a random initial state needs the flag too. Each later host hashes its own state once.
+| A | B |
+| --- | --- |
+| The host was preempted. The state differs because it is random, or because only the first host had the weights. The job must go on by itself, from the saved state. | A user ended the host, as `scancel` and `kubectl delete` do, and changed the weights. The job must not go on from the saved state. |
 
-An independent review of this rule ran a program with a random state that failed through all its restarts. On a fleet the next run was refused with the hint, `--mended 0` finished the job, and a later run needed no flag.
-On one machine, with a store and without, the next run needed none either.
+Comparing the two programs doesn't tell them apart. The hosts of a sound job may have different commands, and a user may mend a file that the program reads.
+A Ctrl-C that no leader hears of in those 5 s is a kill as far as the job can know.
 
-**Open.** A first try that is killed or stopped by hand before any worker has failed is not recorded, and neither is the failure of a worker under `--attach`, which no launcher judges. A kill or a notice
-can't be told from a preemption. `test_a_mended_program_does_not_train_from_the_state_of_a_first_try_that_hung` shows it for Ctrl-C, and is expected to fail.
+**Attempts.** Every other initial state was refused once the hosts of the first try were gone, however they had ended. The test of B then passed for both signals. But a sound job whose first host was preempted
+stopped with an error, so both cases of `test_the_state_of_a_first_host_that_is_preempted_is_kept` failed, and so did the test of a worker that is killed once. It was undone: B is a restart of a job that
+[the documents](../../docs/api.md#state) say keeps its first state, while A is the fault that instep exists to survive. Beginning anew from the later host's state was not built, since in A it drops the only copy of the weights.

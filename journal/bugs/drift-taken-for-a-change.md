@@ -1,6 +1,6 @@
 # A sole survivor can't tell a drift from a change by its loop
 
-**Status:** partly fixed. No change is dropped any more. With eight or more members and a large state, a drift can still be taken for a change.
+**Status:** partly fixed. No change is dropped any more. With eight or more members and a large state, a drift can still be taken for a change, and only reading the whole state in every step could prevent that.
 
 **How it showed.** Two mistakes, each of which needs the loss of every member that has hashed some part of a result.
 - Among four members, one element goes wrong in one's `apply`, and the other three are killed. The survivor got the `UsageError` for a state that was changed outside `apply`, and the
@@ -14,6 +14,12 @@ happened. A survivor without such a hash says so, and gets the error, since an e
 
 **What is left.** With eight or more members and a larger state, survivors that have all drifted alike, in the very step in which the hashers of that part are lost, get the error. No wrong step is
 committed, and `instep run --mended` goes on from the saved state. A whole hash by every member would close this too, but would take 2 s in every step at 15.8 GB, in place of 46 ms.
+
+**Why nothing cheaper can do.** Take a byte that the survivor has not read between `apply` and its loop. In A, its `apply` wrote a wrong value there. In B, `apply` was right, and the loop wrote that same value. The others
+hashed the right result and died before they ended the next step. The survivor's memory and every hash are the same in both, but A needs a reload, and in B a reload drops the user's change in silence.
+Any byte may be that byte, so every member would have to read all of them. Loading the state and watching the loop again tells nothing, since a loop may make its change only once.
+Write-protecting the pages would avoid the reading, but it misses what a device writes, makes system calls into the state fail, and can't tell a change from a state that was borrowed and put back. It was not built.
+Of the two possible mistakes, the error is the one that leaves the model right.
 
 **Test.** `test_a_change_outside_the_share_of_the_only_survivor_is_an_error_too` and `test_a_change_is_an_error_although_no_survivor_has_hashed_the_whole_result` in `tests/test_changed_state.py`,
 and the case of two survivors in `tests/test_lone_drift.py`, fail without the fix. The case of eight members in that file is expected to fail.

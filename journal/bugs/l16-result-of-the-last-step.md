@@ -1,6 +1,6 @@
 # L16: A replay of the very last step is not checked
 
-**Status:** partly fixed. One attempt at the rest has failed, and a more careful one is left to try.
+**Status:** partly fixed. No fix is possible for the rest. Two attempts to narrow it further were undone.
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.
@@ -10,14 +10,22 @@ That takes an `apply` which gives the same bits for all earlier steps of the log
 **Fix.** Under `advance` a step is applied while its log is saved. If the result's hash is known by then, the record that commits the step now carries it. Otherwise the next record does, at once.
 Under `commit`, and under `advance` if `apply` takes longer than saving, the gap stays.
 
-**The attempt that failed.** Hosts withheld the news of a commit until a record had the result's hash, the leader saved each hash at once, and `commit` waited for that.
-- A step of two workers with `commit` and a store in a local directory took 24 ms in place of 15, in three runs on a busy machine.
-- 5 of 4,000 seeds hung, and none had before. Six scripts failed, among them those on the snapshot at a `break`. The causes were not traced.
-- The script below still failed. It cuts the power at the commit, before any worker has the result, so no wait can satisfy it. In that case nobody has seen another result, and the replay is as
-  unchecked as any step of a lone worker.
+**Why no fix is possible.** Let `apply` compute the last step, show its result to the user, as by logging the loss, and let the power fail before it returns. The result has been seen, and the runtime has had no turn
+to hash it. The disks are then the same whether that `apply` was `f`, or a `g` that equals `f` on all earlier steps. A restart with `f` must go on in the first case and be refused in the second.
+Under `advance` the whole loop sees the result before anything is saved, which is its purpose. Replaying the step twice doesn't help, since `f` agrees with itself in both cases. A hash on the host's own disk
+comes after `apply` too, and a job with a store may neither wait for those disks nor count on them.
 
-So it was undone: it brought hangs and cost every step, against a fault that needs a blackout within half a second of a step and an `apply` that differs in only that step. What is left to try is
-the same wait, ended by the host as soon as the hash can't come.
+**Attempts.** Both tried for less: that no worker has a receipt before the result's hash is saved. Hosts withheld the news of a commit until a record had that hash, the leader saved each hash at once, and `commit` waited for that.
+
+| | the wait has no limit | the host ends it at a dispute, at the worker's removal, or after 1 s |
+| --- | --- | --- |
+| seeds that hung | 5 of 4,000 | none of 2,000 |
+| scripts that failed | 6 | 8 of 505, and none without the wait |
+| a step of two workers with `commit` and a store in a directory, on a busy machine | 24 ms in place of 15 | 27 to 36 ms in place of 19 to 20 |
+
+In one of those eight a healthy member was removed as late, and in one the store held more records than is allowed, since each step had two. The other six were read and not traced: they seem to depend on when `commit` returns.
+The script below failed in both attempts. The limit that ends the hangs also gives the receipt without the hash whenever the leader or the store stalls first, or the hashers of a share die first.
+So the second attempt kept no promise that could be stated, and was undone too. Saving each hash at once without any wait made five scripts fail.
 
 **Test.** `the_record_that_commits_an_applied_step_has_the_hash_of_its_result` in `crates/sim/tests/scripts/result_hashes.rs`, which fails without the fix.
 `a_replay_of_the_very_last_step_must_give_the_result_that_the_members_had` in `crates/sim/tests/scripts/limits.rs` is expected to fail.
@@ -25,4 +33,4 @@ the same wait, ended by the host as soon as the hash can't come.
 **Cost.** Under `advance`, one more commit record in a step whose hash arrives while its record is on the way to the store.
 
 **Review.** An independent review found nothing to fix in the part that was kept. In the simulator it also holds among four, six and eight members with a store, of which one comes back alone
-(`a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_commit`). The attempt that is left was not made.
+(`a_lone_replay_is_checked_by_the_hash_that_several_members_had_before_the_commit`).
