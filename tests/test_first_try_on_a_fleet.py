@@ -1,4 +1,4 @@
-"""After a first try that has ended before step 1, a fleet goes on from its saved initial state only with the same program."""
+"""After a first try that has ended before step 1, a fleet goes on from its saved state only with the same program."""
 
 import os
 import random
@@ -132,6 +132,19 @@ def test_nor_from_that_of_one_that_exited_with_0(cluster):
     cluster.coordinator(store=cluster.store())
     assert cluster.host(train, 1, {"rate": 10, "trouble": "exits"}).wait() == 0
     assert is_refused(cluster.host(train, 1, {"rate": 1}))
+
+
+@pytest.mark.parametrize("has_store", [False, True], ids=["no store", "store"])
+def test_nor_from_that_of_one_that_an_operator_has_stopped(cluster, has_store):
+    leader = cluster.coordinator(store=cluster.store() if has_store else None)
+    first = cluster.host(train, 1, {"rate": 10, "waits": True})
+    cluster.wait_events("joined")
+    cluster.operate("stop")
+    cluster.flag("go")
+    cluster.finish(first)
+    leader.kill()
+    leader.start()
+    assert is_refused(cluster.host(train, 1, {"rate": 1}, dir=first.dir))
 
 
 @pytest.mark.parametrize("trouble", ["fails", "killed"])

@@ -37,7 +37,9 @@ pub fn is_closed_by_a_worker(cx: &Context) -> bool {
 /// store would otherwise take the state for that of a failed first try, and drop or refuse it.
 pub fn unsaved_initial_result(cx: &Context) -> Option<ResultHash> {
     let record = &cx.record;
-    let has_finished_at_once = record.finished && record.agreed == Step(0);
+    // A fleet that an operator has stopped before step 1 is a first try like any other.
+    let has_result = record.finished && (cx.config.embedded || !record.stopped);
+    let has_finished_at_once = has_result && record.agreed == Step(0);
     let is_unsaved = cx.committed.store.is_some() && cx.committed.result_hash.is_none();
     let snapshot = cx.committed.snapshot.as_ref().filter(|_| has_finished_at_once && is_unsaved)?;
     Some(ResultHash { attempt: record.last_agreed, hash: snapshot.state_hash })

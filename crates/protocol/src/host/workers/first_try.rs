@@ -42,7 +42,7 @@ impl Host {
         // The state that a loop without steps has left is a result, from which any later run is meant to go on.
         let mut finished_by = self.workers.values().map(|worker| worker.finished_by).chain([self.finished_by]);
         let has_finished = record.finished || finished_by.any(|attempt| attempt == Some(record.last_agreed));
-        let is_result = has_finished || record.commit.result_hash.is_some();
+        let is_result = (has_finished && !record.stopped) || record.commit.result_hash.is_some();
         if record.agreed == Step(0) && record.commit.snapshot.is_some() && !is_result {
             self.changed_state_after = Some(record.last_agreed);
             self.tend_workers();
