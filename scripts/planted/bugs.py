@@ -268,7 +268,7 @@ BUGS = [
     scripted(
         "majority-ties-in-a-snapshot",
         [Edit(AUDIT, "if believed.is_none() && groups", "if saved.is_none() && groups")],
-        "of_three_members_only_the_one_that_differs_in_the_last_snapshot_loads_the_state_again",
+        "a_member_that_was_found_right_keeps_its_state_when_the_other_right_one_dies",
     ),
     scripted("tie-charges-both", TIE_CHARGES_BOTH, "of_two_members_only_the_one_that_drifts_is_given_up"),
     Bug("unproved-snapshot", UNPROVED_SNAPSHOT, "churn", ("simulator",)),
@@ -289,7 +289,7 @@ BUGS = [
     scripted(
         "last-step-in-shares",
         LAST_STEP_IN_SHARES,
-        "a_worker_that_drifts_in_the_last_step_loads_the_state_again_before_it_finishes",
+        "every_member_hashes_the_whole_state_for_the_snapshot_of_the_last_step",
     ),
     scripted(
         "second-founder", SECOND_FOUNDER, "a_second_founder_is_not_blamed_when_the_first_ones_record_lands_after_all"
@@ -298,7 +298,7 @@ BUGS = [
     scripted(
         "silent-hasher-kept",
         [Edit("protocol/src/coordinator/leader.rs", "awaits_snapshot && Self::has_state(cx)", "false")],
-        "a_repair_does_not_wait_for_the_hashes_of_silent_members_while_the_others_flush",
+        "a_repair_does_not_wait_for_silent_members_that_have_not_reported_the_last_result",
     ),
     scripted("stranger-removed", STRANGER_REMOVED, OUTSIDE_THE_MEMBERSHIP),
     Bug("first-abort-fails", FIRST_ABORT_FAILS, "churn", ("simulator",)),

@@ -58,7 +58,7 @@ LEARNERS = [
     scripted(
         "cut-off-by-an-old-report",
         [Edit(COPIES, "const PROBED_AGAIN: Duration = ms(1_000);", "const PROBED_AGAIN: Duration = ms(0);")],
-        "a_spare_that_could_not_reach_a_paused_host_counts_as_soon_as_that_host_returns",
+        "a_third_copy_is_waited_for_as_soon_as_the_paused_members_return",
     ),
     scripted(
         "repair-awaits-the-next-step",
@@ -73,7 +73,7 @@ LEARNERS = [
     scripted(
         "straggler-for-committing",
         [Edit(LIVENESS, "&& !began_apart", "&& (true || !began_apart)")],
-        "members_that_wait_for_each_commit_are_no_stragglers_beside_members_that_advance",
+        "members_that_begin_each_long_step_after_its_commit_are_no_stragglers",
     ),
     scripted(
         "straggler-for-one-hiccup",

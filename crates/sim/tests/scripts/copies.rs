@@ -192,6 +192,27 @@ fn a_spare_that_could_not_reach_a_paused_host_counts_as_soon_as_that_host_return
     });
 }
 
+/// With two members, the rule for a single copy doesn't make the step wait for the spare.
+#[test]
+fn a_third_copy_is_waited_for_as_soon_as_the_paused_members_return() {
+    Setup { hosts: 2, spares: 1, steady: true, ..Setup::default() }.play(|job| {
+        job.run_for(secs(3));
+        // The spare must not take a member's place.
+        job.pause_worker(2, 0);
+        let order = job.intercept("the spare is told to copy", |request| {
+            matches!(request, Request::ToHost { host: 2, message: ToHost::Copy(order), .. } if order.id.kind == PieceKind::Shard)
+        });
+        let pauses = [0, 1].map(|host| job.pause_host(host));
+        job.release(order);
+        job.run_for(ms(2_700));
+        pauses.into_iter().for_each(|pause| job.end(pause));
+        let last = job.committed();
+        job.expect_throughout(secs(3), "every piece has three copies", |job| fewest_copies(job, 0..3) == 3);
+        assert!(job.committed() > last);
+        job.settle();
+    });
+}
+
 fn is_copy_of_snapshot(request: Request) -> bool {
     matches!(request, Request::ToHost { message: ToHost::Copy(order), .. } if order.id.kind == PieceKind::Slice)
 }

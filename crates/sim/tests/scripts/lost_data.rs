@@ -131,3 +131,23 @@ fn a_repair_goes_on_if_one_member_flushes_and_the_others_have_hashed_for_another
         job.settle();
     });
 }
+
+#[test]
+fn a_repair_does_not_wait_for_silent_members_that_have_not_reported_the_last_result() {
+    let setup = Setup { hosts: 4, store: true, finish: Finish::Advance, state_bytes: 64 << 20, ..Setup::default() };
+    Setup { steady: true, ..setup }.play(|job| {
+        job.run_steps(5);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        let agreed = job.ledger().agreed;
+        job.make_all_flush();
+        job.run_until("a step is agreed", |job| job.ledger().agreed > agreed);
+        (1..4).for_each(|host| job.power_off_host(host));
+        job.run_for(secs(4));
+        lose_step(job, Step(job.snapshot().unwrap()), 0..0);
+        job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
+        let last = job.committed();
+        job.release(puts);
+        job.expect_within(secs(8), "the job goes on", |job| job.committed() > last + 3);
+        job.settle();
+    });
+}

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use instep_protocol::audit::Duty;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{ToHost, ToLeader};
 use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
@@ -380,5 +381,18 @@ fn a_member_that_hashes_all_of_a_large_result_because_hashes_are_late_is_not_rem
         job.end(pause);
         job.run_until("the next steps are agreed", |job| job.ledger().agreed.0 > agreed.0 + 2);
         assert_eq!(job.ledger().epoch(), epoch, "a healthy member was removed");
+    });
+}
+
+#[test]
+fn every_member_hashes_the_whole_state_for_the_snapshot_of_the_last_step() {
+    Setup { hosts: 6, last_step: Some(20), ..Setup::default() }.play(|job| {
+        job.run_until_committed(19);
+        let order = job.intercept("the order for that snapshot, with whole hashes", |request| {
+            matches!(request, Request::ToHost { message: ToHost::Order(order), .. }
+                if order.step.0 == 20 && order.hashers.iter().all(|(_, duty)| *duty == Duty::Whole))
+        });
+        job.release(order);
+        job.settle();
     });
 }

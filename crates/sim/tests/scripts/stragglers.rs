@@ -116,3 +116,13 @@ fn a_member_that_flushes_after_every_step_is_no_straggler() {
         assert!(!job.has_logged(REMOVED_AS_STRAGGLER));
     });
 }
+
+/// The commit is over before most members have finished, so the leader never sees them wait for it.
+#[test]
+fn members_that_begin_each_long_step_after_its_commit_are_no_stragglers() {
+    let fleet = Setup { hosts: 4, workers_per_host: 4, compute: ms(600), steady: true, ..Setup::default() };
+    Setup { store: true, store_delay: ms(200), mixes_finishes: true, ..fleet }.play(|job| {
+        job.run_steps(40);
+        assert!(!job.has_logged(REMOVED_AS_STRAGGLER));
+    });
+}
