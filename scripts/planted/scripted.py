@@ -232,7 +232,7 @@ SCRIPTED = [
     scripted(
         "waiting-learner-saves-no-repair",
         [
-            Edit(WORKERS, "(has_saved_hash || self.is_sound())", "(has_saved_hash && false || self.is_sound())"),
+            Edit(WORKERS, "(has_saved_hash() || self.is_sound())", "(has_saved_hash() && false || self.is_sound())"),
             Edit(FEEDING, "&& !is_flushing)", "&& (true || !is_flushing))"),
         ],
         "a_learner_that_waits_for_a_commit_saves_the_repair_although_it_has_been_sent_later_steps",
