@@ -2,11 +2,9 @@
 
 The bugs that are open are ranked under [Known issues](../README.md#known-issues) in the README, and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
 This page has the smaller findings of the reviews up to `17b4704`, by area. Those that have been fixed since are removed, but the rest have not all been checked again.
-The simulator's failing seeds are listed in [sweeps.md](sweeps.md) and [simulator.md](simulator.md#open).
+The simulator's failing seeds are listed in [sweeps.md](sweeps.md).
 
 ## Snapshots
-- Seed 103053 on `195b9e5` hangs. After an accepted loss the only members have lost their states and the store lacks the snapshot, so
-  a repair is ordered from them again and again. It was not run again after the later fixes of recovery, which reshuffled the seeds.
 - With a store, a snapshot in progress is given up and taken again if all three holders of one slice are lost before it is put.
   That costs time, and [no committed data](copies.md#a-slice-that-loses-its-holders).
 - A worker shows no progress while it copies. The leader waits 10 s and two steps for it, and twice as long after each failure.
@@ -15,9 +13,6 @@ The simulator's failing seeds are listed in [sweeps.md](sweeps.md) and [simulato
 
 ## Copies
 - A host that was silent for more than 3 s deletes its older copies as soon as it returns, which is before the repair has given it new ones.
-- The [sweeps aimed at copies](copies.md#the-simulator) had four failures of other kinds, on a build from before `a5cc7d2`. These two were read only briefly:
-  - A worker that missed the end of a job stops during `instep recover`, after an excused fork, although its loop has steps left.
-  - A foreign job's fence lands just after its coordinator was killed and corrected, as in seed 91076915.
 - A lost copy is replaced only by a new snapshot from members. A job that has finished, or has no members, replaces none.
 - A host that is silent for a quarter of a second stops counting, so steps may be committed with fewer copies until it is heard again.
   `survives` says so, and a snapshot follows when it returns.
@@ -91,17 +86,11 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - Each gradient's checksum is compared by itself, which on an accelerator would synchronise once for each tensor.
 
 ## Recovery
-- **A job with a sound ledger can wait needlessly** for `instep recover`, which then costs no step. A leader that gives up agreed steps lowers the ledger's agreed step, and their
-  pieces stay on the disks. If a second blackout damages one commit record before the job is that far again, those pieces are taken as a sign that the ledger is behind.
-  It is a [listed wait](../docs/promises.md#where-the-job-waits), but the table of failures says that the job goes on even if that disk is lost altogether. A host could delete the pieces that a fence has given up.
-- A leader that goes on from a record which the store has lost gives up a step that a leader on another ledger has agreed since, although the hosts hold it. No committed step is lost.
-  The oracle objects to it in a script, both before and after `91351af`.
-- Without a store, a host's fence with no step of its own is no second history, since its disk doesn't say whether that fence was committed. So
-  after two ledgers and a partition, a listed limit, a worker may replay an attempt that it was refused, and nothing stops the job. The other side's workers
-  have their receipts by then. This was found by reading. With a store [the job stops](shared-store.md#two-live-leaders-and-a-lost-fence).
+[K29, K30, K32](bugs/k29-k30-k32-takeovers.md) and [K33](bugs/k33-needless-reloads.md) have files of their own.
 - A worker is told that steps which it has applied are given up before its host has synced that fence, and so is one whose host's disk has failed. A power cut
   then erases the evidence, should the store lose the fence too and another leader commit those steps.
 - If the store's listing or its newest record only gives errors, `instep recover` ends only at its `--timeout`.
+- When the hosts of a finished job return, `status` can advise `instep recover` for about a millisecond, if another host had failed to fetch their last snapshot meanwhile.
 
 ## Changing the store
 - Whether the hosts can write to a new store is found out only after the change. The job then waits and says so, and `instep store`
@@ -122,9 +111,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 ## Second readings
 - When `instep recover` gives up steps that could not be replayed, the oracle demands those before the first that any worker applied wrongly.
   It doesn't demand that the limit is the furthest that any replay reached.
-- Three seeds fail on `a5c74dc`, and on `871b3c3` before the last tightenings. None loses a committed step. They were read only briefly, and not run on later commits:
-  - 123759360 of the full sweep and 123416980 of [mix D](sweeps.md) are [K33](bugs/k33-needless-reloads.md).
-  - 123523544 of mix B: a stray run's job has fenced the store, and the leader waits for "the right store or ledger", which the oracle takes for a hang.
 - No test needs the saved hash in `Worker::waits_at` any more. Its script passes without it, since a worker in a `flush` is now sent no steps.
 - No planted bug reaches the excuses of `fc0f3d0`, `12c1227` and `a3994b7`, or tells `8a19bf4` from the form before it ([second-readings.md](second-readings.md#the-changes-after-d5c2965)).
 - No sweep makes a lone member drift, takes a disk's label away, or gives a dry run before `--accept-data-loss`. Scripts do the last two.
@@ -132,11 +118,6 @@ The [second review](review-saved-data.md#a-second-review) left these:
 - `other-job-adopted` and `no-seniority` are caught by their scripts' own assertions. No script shows that the oracle would catch them.
 - The campaign's `damage_store` always waits for a new snapshot first. It needs to only if data is damaged and a blackout follows. So it no
   longer damages a snapshot that no host's disk has while members run on.
-- Three of 12,000 seeds fail on `b722fd3` with
-  `--faults LedgerBack,StoreBack,StoreDamage,SecondLedger,StrayRun,NewFleet,Isolate,KillMachine,DiskLoss,PausedRestore,SwapDisk,AcceptLoss`:
-  - 4660 is the oracle's error. It compared a finished job with the steps of a stray run's job, since `World::job` stays the first. `32725b2` corrects that.
-  - In 481 a leader puts its lost fence back into an emptied store, 6 ms after a stray run has created another job there. `301fbb5` excuses that.
-  - 2704 waits for a snapshot after two ledgers and a partition, and doesn't name the two histories. It has not been read further, and still fails on `bf49ea7`.
 
 ## Structure
 These come from reading, and no failure is known to follow from them.
@@ -156,16 +137,12 @@ These come from reading, and no failure is known to follow from them.
 - `make test` takes 18 minutes from a fresh clone on 32 cores, where ten are wanted. The tests on real processes that share the machine are 8 of those, and those that don't are 5.
 - A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile.
 - `test_a_trace_sizes_the_fleet` failed once on an overloaded machine, on 059feb4: the last hosts of the trace were not yet members at its end. It was not diagnosed.
-- No script needs the rule that removes silent members while a snapshot is taken and no step can run (`awaits_snapshot` in `Leader::take_census`). It may no longer be needed.
 - None of the drills of `make planted` has been run since commit records.
 - The oracle follows one job at a time. If an empty ledger creates a second job and is then restored to before that, while a host's
   disk has the first, the oracle takes a necessary wait for a hang. On `ae775bd`: `--faults SwapDisk,AcceptLoss,KillMachine,NewFleet,LedgerBack --trace 2291`.
 - After an excused fork, deletions are judged only for the history that was last in use, and a second job's takeovers are not judged.
-- "Step 1 is reported unsaved" was once said of the foreign job. No sweep has shown it since the check of that job's snapshots was changed,
-  but no script covers it.
 - The planted bug `joiner-behind-bare` now fails every seed as a hang, and no longer shows a wrong state. Its missing hashes probably
   keep every snapshot from being proved.
-- With `INSTEP_SIM_TIMINGS=30`, the script `slow_down_is_answered_with_few_requests` counts 81 refused requests and fails. All others passed.
 - No test fails if a learner is admitted to save a step while an earlier one waits in `commit` (the condition on `pending` in
   `Admission::add_writer`). The condition may no longer be needed.
 - `old-chunk` and `receipt-by-step-number` fail only 2 or 3 of 1,000 seeds, so a change that gives the seeds other runs may let
@@ -179,11 +156,7 @@ These come from reading, and no failure is known to follow from them.
 - An admitted learner that has not hashed the newest result waits for the members to save that hash, usually half a second, and reloads after 10 s.
   If they have all just left their loops there will be none, and the job stands still for those 10 s (112435874).
 - Spares that have the state wait until the last snapshot of members that have left has all of its copies (111913086: 20 s at 16 GB). They could go on at once.
-- With steps of 1 ms and several short terms, the snapshot got 2,079 steps old where the oracle allows 2,048 (111411831, on 45728ef). A new one was being taken.
 
 ## The full sweep
-- A leader that woke before any host had arrived wrote 70 records with no step in 0.1 s (181024938).
-- **An epoch number can be used twice after two accepted losses,** if the first has left no record within reach, and either no host remembers its term or it
-  went through 1,000 epochs. Seed 118547765 had neither, and is fixed: each term that left no record now skips 1,000 epochs.
-- [sweeps.md](sweeps.md#what-the-last-round-left-open) lists older seeds that were not traced. In two of them the job waited without naming a command after two ledgers were in use.
+- In two [older seeds](sweeps.md#what-the-last-round-left-open) the job waited without naming a command after two ledgers were in use. They were not traced, and the sweeps since `05eda2c` have shown no such wait.
 - A store may release a snapshot's log for two later snapshots that no disk has named. If all their records are then lost, the oracle may take the wait for a hang.

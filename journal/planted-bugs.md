@@ -102,11 +102,22 @@ In both other cases a later fix had taken the sting out of a script, which nobod
 
 So the whole run is needed after changes to the rules, and running each bug once when it is added is not enough.
 
-## Three bugs that the scripts had stopped catching
-On `b35971f` no script failed with any of these. The other bugs were not run then.
+## Bugs that the scripts had stopped catching
+On `b35971f` no script failed with the first three of these. On `be907a1` each of the 159 bugs that name a script was built and played against that script, and 11 more had gone unnoticed.
+In each case a later rule had taken over, so that the bug now only costs time or a copy, or needs a further fault. Each is caught again, and no rule was found to be redundant.
 
-| bug | why, by reading | now |
+| bug | what had masked it | what the script now looks at |
 | --- | --- | --- |
-| `no-hash-without-members` | A state that was not hashed is checked or loaded again before an offer, so the bug only costs a reload. | A new script counts the loads, and catches it. |
-| `no-hash-on-admission` | The same check before an offer finds the wrong replay a little later. | **Not caught.** `make planted` fails for it. |
-| `unchecked-replay-reloaded` | The commit record now has the hash of the step's result, so the script's learner needs no other. | **Not caught.** Two tries at a script whose last record lacks that hash failed. |
+| `no-hash-without-members` | A state is checked or loaded again before an offer. | The number of loads. |
+| `no-hash-on-admission` | The same check. | The next step doesn't wait for a saved hash. |
+| `unchecked-replay-reloaded` | A commit record has the hash of an advanced step's result. | The last committed step ended with `commit`, so its record has none. |
+| `unchecked-learner-succeeds` | A learner reloads after waiting 10 s for a hash. | It reloads sooner. |
+| `other-job-adopted` | A later check of recovery waits too. | The reason in `status`. |
+| `only-replicas-asked` | The hosts pass each step on as a snapshot. | The number of loads. |
+| `no-room-for-fence` | The fillers make room. | They are used up first. |
+| `move-waits-for-a-silent-host` | A host counts as vanished after 10 s. | The move ends sooner. |
+| `cut-off-by-an-old-report` | No step is committed with a single copy. | The third copy. |
+| `straggler-for-committing` | A member that is seen to wait for a commit is not late. | The commit ends before most members have finished. |
+| `silent-hasher-kept` | The members' reports of the result prove the snapshot. | The silent members have made none. |
+| `last-step-in-shares` | The members' reports of the result show the drift. | Only that whole hashes are ordered. No script shows harm from shares. |
+| `borrowed-state-believed`, `majority-ties-in-a-snapshot` | The members' reports of the result, by reading. | Other scripts did catch them, and are now named. |

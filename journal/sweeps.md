@@ -1,7 +1,25 @@
 # Long sweeps
 
 A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../README.md#known-issues) lists what is open.
-The sections after the first two are history: "open" there means that a seed had not been traced at the time.
+The sections after the first three are history: "open" there means that a seed had not been traced at the time.
+
+## On `be907a1`
+100,000 seeds of each sweep ran once, in ranges that were fixed beforehand, with every fault and every check.
+**None failed in the everyday sweep, from 700,000,000, and one in the full one, from 701,000,000.** That was 701057100, [a repair that waits for ever](bugs/snapshot-waits-for-a-step-that-waits-for-a-flush.md), which is fixed.
+
+Every script was also played once with `INSTEP_SIM_TIMINGS=60`. Of 504, 476 passed and 14 failed. The other 14 were stopped after a minute of CPU time each, so they have had fewer timings.
+Seven of those are in `large_spares.rs`. The failures were read in their traces, and no script was changed for them.
+
+| script (its first words) | what happens in that timing | verdict |
+| --- | --- | --- |
+| `among_three_hosts_a_cut_just_as`, `without_a_store_a_cut_just_as` | The host that is cut off ends as the only member, and the healthy two stay out. | The bugs [407](bugs/407-healthy-hosts-removed-for-a-faulty-one.md) and [mended links](bugs/mended-links-count-against-healthy-hosts.md). |
+| `a_job_is_finished_by_workers_that_are_aside` | The simulator restarts the hosts that have left, and `status` names a loss for a millisecond. | A [small finding](open-findings.md#recovery). |
+| `a_lost_copy_is_replaced_on_a_spare`, `a_spare_that_is_cut_off_keeps`, `a_full_store_lets_the_fallback_go`, `among_three_members_no_healthy_host`, `a_learner_that_is_admitted_between` | Some of the simulator's random slow steps use up the script's time, or get a member removed. | The script depends on its timing. |
+| `a_last_snapshot_with_one_copy` | The member's host is restarted before the spare has exited. The spare has said goodbye, so the new run saves a single copy, as it may. | The same. |
+| `recover_searches_a_host_that_connects_late`, `a_job_that_is_adopted_again_after` | One more step is committed before the script looks, or cuts the power. | The same. |
+| `another_job_is_adopted_once` | The full disk fails a write before it has become a witness. | The same. |
+| `a_finished_job_is_not_judged` | The stray run never puts the fourth record that the script waits for. | Probably the same. It was not traced further. |
+| `slow_down_is_answered` | The store refuses 81 requests, where the script allows 79. | The script depends on its timing. |
 
 ## After the fixes that followed `17b4704`
 100,000 seeds of each sweep ran once on `05eda2c`, in ranges that were fixed beforehand, with every fault and every check. A seed took 31 ms of one core on average.
@@ -24,9 +42,9 @@ Further fresh seeds ran after those corrections, while other fixes were landing.
 | `05eda2c` with the first fixes | 50,000 with `--always`, from 503,000,000; 62,000 aimed at five sets of faults, from 504,000,000 | 4: [a host with notice](bugs/host-with-notice-stays-for-each-leader.md) and [a minute's wait on one machine](bugs/gathering-waits-for-a-commit.md), both fixed, and two of [K33](bugs/k33-needless-reloads.md) |
 | `1f5021c` | 50,000 everyday from 505,000,000, and 50,000 full from 506,000,000 | 506023276, which is that minute's wait |
 | `f18e309` | 50,000 of each, from 507,000,000 and 508,000,000 | none |
-| `cd04b98` | 50,000 of each, from 509,000,000 and 510,000,000 | 510039786. An earlier job's fence lands late in an emptied store. The leader rightly asks for the right store or ledger, and the oracle expects another wait. That is not corrected. |
+| `cd04b98` | 50,000 of each, from 509,000,000 and 510,000,000 | 510039786. An earlier job's fence lands late in an emptied store. The leader rightly asks for the right store or ledger, and the oracle expected another wait. That is corrected, with a script. |
 | `f94d6d0` | 20,000 of each, from 511,000,000 and 512,000,000 | none |
-| `b35971f` | 85,000 of each, from 600,000,000 and 601,000,000; 5,000 everyday with `--always huge-state`, from 602,000,000 | 601023375. A stray run begins a job anew that has committed no step, so the first run's workers must restart, which the oracle doesn't excuse. That is not corrected. 601079661. A worker is given up for three drifts after only two wrong replays. By its trace, a wrong hash for a snapshot was counted after it had loaded the state again. That is [open](bugs/one-wrong-replay-counts-twice.md). |
+| `b35971f` | 85,000 of each, from 600,000,000 and 601,000,000; 5,000 everyday with `--always huge-state`, from 602,000,000 | 601023375. A stray run begins a job anew that has committed no step, so the first run's workers must restart, which the oracle didn't excuse. That is corrected, with a script. 601079661. A worker is given up for three drifts after only two wrong replays. By its trace, a wrong hash for a snapshot was counted after it had loaded the state again. That is [open](bugs/one-wrong-replay-counts-twice.md). |
 | `a0becfc` with the fix of `a039e24` | 60,000 of each, from 600,500,000 and 601,500,000 | 601510843. **[A refused step was committed](bugs/check-refuses-an-ended-step.md).** That is fixed, and the seed passes. |
 | `dfe687d` with that fix | 5,000 full, from 603,000,000 | none |
 

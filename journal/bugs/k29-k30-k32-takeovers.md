@@ -12,6 +12,7 @@ That skip is also multiplied by the number of records that can't be read, which 
 
 **K32: a needless wait for `instep recover`.** A takeover gives agreed steps up, and a second blackout damages one host's commit record. The pieces of those steps look like a sign that the ledger is behind,
 so the job waits although two hosts of three are sound. A host could delete such pieces, but they are also the evidence that protects committed steps from a restored ledger.
+A fix that is left to try: a host could say in which term a piece was written, and the leader could ignore one that a fence in its own ledger has given up.
 
 **Test.** These are expected to fail: `a_step_that_was_refused_beyond_a_partition_is_never_replayed_there` and `pieces_of_steps_that_were_given_up_do_not_stop_a_job_that_has_lost_one_record` in
 `crates/sim/tests/scripts/open_waits.rs`, and `two_leaders_that_accept_a_loss_from_one_record_use_different_epochs` in `coordinator/recovery/tests.rs`.

@@ -12,7 +12,7 @@
 | 191132990 (K37) | Steps go on throughout. One worker of 16 has had several of the simulator's random slow steps, and is kept out for 64 s, which would end 2 s after the oracle's deadline. | unchanged |
 | 171266426 (K37) | `instep store --none` with a state of 16 GB takes 13 s, and the snapshot after it is being written when the oracle's 20 s are over. | unchanged |
 | 172505070 (K37) | One machine creates several jobs on empty ledgers, and the disk of an earlier one returns. That job has rightly finished, and the oracle waits for the last one. | unchanged |
-| 411029994 | A worker left with notice after the job had finished, so the simulator didn't replace it. A restored ledger and `instep recover` then began the job again, one worker below `--min-workers`, and `status` said so. | unchanged |
+| 411029994 | A worker left with notice after the job had finished, so the simulator didn't replace it. A restored ledger and `instep recover` then began the job again, one worker below `--min-workers`, and `status` said so. | Such a recovery now counts as an accepted loss, after which the simulator does replace the worker. A script in `new_job.rs` shows that. |
 
 "Unchanged" means that the simulator may report such a run again. That rests on reading the traces, and none of those runs was continued to its end.
 
