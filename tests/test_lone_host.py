@@ -49,3 +49,29 @@ def test_the_last_host_saves_the_state_although_the_coordinator_restarts_with_th
     assert cluster.status()["committed"] >= confirmed
     step_on(cluster, members=2)
     stop_and_check(cluster, last, new)
+
+
+def test_the_last_host_saves_the_state_on_its_notice_although_it_hears_no_coordinator(cluster):
+    coordinator = cluster.coordinator(copies=2)
+    last, *others = [cluster.host(train, 1, ARGS) for _ in range(5)]
+    step_on(cluster, members=5)
+    first = newest_receipt(cluster)
+    cluster.wait_status(lambda status: status["snapshot"] > first and status["copies"] == 2, "a snapshot", 90)
+
+    for host in others:
+        host.pause()
+    cluster.status()
+    kill(coordinator, *others)
+    last.terminate()
+    slots = last.dir / "pieces"
+    wait_until(lambda: any(any(slot.read_bytes()) for slot in slots.glob("reserve-*")), "the last host's snapshot")
+    confirmed = newest_receipt(cluster)
+    kill(last)
+    coordinator.start()
+    last.start()
+    new = cluster.host(train, 1, ARGS)
+    wait_until(lambda: "host has saved a snapshot" in coordinator.output(), "the ledger to name that snapshot")
+    cluster.operate("recover", "--accept-data-loss")
+    assert cluster.status()["committed"] >= confirmed
+    step_on(cluster, members=2)
+    stop_and_check(cluster, last, new)

@@ -1,6 +1,6 @@
 # A member that had just been removed saved no reserve
 
-**Status:** partly fixed. It is open for a host that is cut off from the leader for the whole of its notice.
+**Status:** fixed.
 
 **How it showed.** In a job without a store, one host was removed as a straggler, and the others took one more step and were lost with their disks. That host had the only state, and saved no
 [reserve](no-reserve-after-a-restart-or-a-notice.md). `instep recover` gave up every committed step.
@@ -10,13 +10,16 @@
 | It has a notice, from before or after its removal. | Only a worker that had replayed its last step counted as a spare. | One that was removed before it was told to end its loop stays as any spare does (`host/workers/last_copy.rs`). |
 | It has a later notice, or none. | The leader admitted it as the only member, and ordered snapshots of a step that it could not fetch. | Such a member is always removed, and is no candidate while the job stands still. It offers the state that it has. |
 | Its notice came while it was cut off from the leader too. | The news of later steps and snapshots had waited on the link, and ended its stay. | What a host hears in the first 200 ms of a stay, or after a silence, doesn't end it. |
+| It hears no coordinator until its machine is taken. | Only a leader asked for a reserve, and only the host's memory described it. | After 1.5 s the host saves one unasked. It keeps the description on its disk, and tells the next leader (`host/own_reserve.rs`). |
 | The others had saved a newer snapshot. | No state from before the job's snapshot was saved, and the log no longer described its step. | The host remembers that step's attempt, cursor and hash. The snapshot becomes the reserve, no commit record names it, and trims spare it (`reserve.rs`). |
 
-The steps that only the lost hosts had can't be saved.
+The steps that only the lost hosts had can't be saved, and [nor can a state whose machine goes before it is written](lone-host-is-killed-while-it-waits.md).
 
-**Test.** The scripts in `crates/sim/tests/scripts/removed_member.rs`, and the three in `reserve.rs` that begin with `so_does_a_member_that_was_removed`. They fail without the fix.
+**Test.** The scripts in `crates/sim/tests/scripts/removed_member.rs`, and the three in `reserve.rs` that begin with `so_does_a_member_that_was_removed`. Those that expect a reserve fail without the fix.
+`tests/test_lone_host.py` gives a real host its notice while no coordinator runs.
 
-**Cost.** Without a store, such a worker leaves up to two steps after its notice, or after 6 s if no step runs. A host's roster has one more field.
+**Cost.** Without a store, such a worker leaves up to two steps after its notice, or after 6 s if no step runs. A host's roster has two more fields, and its directory may have two more files.
+A host that has a notice and hears no coordinator writes the whole state, and stays until that is done.
 
 **Attempts.** Offering the state without a notice once made `without_a_store_a_cut_just_as_the_third_host_rejoins_does_not_keep_the_healthy_hosts_out` stand still, and was undone. That script passes with the present fix.
 

@@ -86,8 +86,13 @@ impl Control {
         let server =
             peers::Server { me, inbox: inbox.clone(), shelf: shelf.clone(), disk: disk.clone(), gate: gate.clone() };
         data.spawn(server.run(listener));
-        let contents =
-            DiskContents { record: disk.record(), promised: disk.promise(), pieces: disk.keys(), label: disk.label() };
+        let contents = DiskContents {
+            record: disk.record(),
+            promised: disk.promise(),
+            reserve: disk.reserve(),
+            pieces: disk.keys(),
+            label: disk.label(),
+        };
         let mut machine = Host::new(host, contents);
         if let Some(step) = options.mended_after {
             machine.handle_mended(step);
@@ -264,6 +269,7 @@ impl Control {
             Event::Written(id, sink, outcome) => self.machine.handle_written(id, sink, outcome),
             Event::WriteDropped(id) => self.machine.handle_write_dropped(id),
             Event::RecordSaved(id, saved) => self.machine.handle_record_saved(id, saved),
+            Event::ReserveKept => self.machine.handle_reserve_kept(),
             Event::PromiseSaved(ballot, saved) => self.machine.handle_promise_saved(ballot, saved),
             Event::StoreChecked(probe, outcome) => self.machine.handle_store_checked(probe, outcome),
             Event::DiskProbed(works) => self.machine.handle_disk_probed(works),
@@ -317,6 +323,7 @@ impl Control {
                 self.data.spawn_blocking(move || drop(slices));
             }
             Action::SaveRecord(record) => self.disk_writer.save_record(record),
+            Action::KeepReserve(reserve) => self.disk_writer.keep_reserve(reserve),
             Action::SavePromise(ballot) => self.disk_writer.save_promise(ballot),
             Action::Fetch { what, pieces, peers } => self.fetch(what, pieces, peers),
             Action::FetchCopy { id, pieces, peers } => self.fetch_copy(id, pieces, peers),

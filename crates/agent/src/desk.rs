@@ -42,6 +42,7 @@ pub enum Event {
     WriteDropped(WriteId),
     RecordSaved(RecordId, bool),
     PromiseSaved(Ballot, bool),
+    ReserveKept,
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),
     Fetched(tokio::task::Id, Wanted, Result<(), FetchFailure>),

@@ -15,6 +15,7 @@ use instep_protocol::host::{Link, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::{Sink, ToLeader};
 use instep_protocol::piece::PieceKind;
+use instep_protocol::reserve::KeptReserve;
 use instep_protocol::transfer::{Failure, Flow, STALL};
 use instep_storage::Disk;
 
@@ -56,6 +57,7 @@ struct Room {
 enum WitnessWrite {
     Record(Arc<CommitRecord>),
     Promise(Ballot),
+    Reserve(Box<KeptReserve>),
 }
 
 enum Maintenance {
@@ -156,6 +158,10 @@ impl DiskWriter {
         self.witness.send(WitnessWrite::Promise(ballot)).ok();
     }
 
+    pub fn keep_reserve(&self, reserve: Box<KeptReserve>) {
+        self.witness.send(WitnessWrite::Reserve(reserve)).ok();
+    }
+
     /// If this is dropped, the next one makes up for it.
     pub fn trim(&self, before: Step, spared: Vec<u64>) {
         self.maintenance.try_send(Maintenance::Trim { before, spared }).ok();
@@ -183,6 +189,7 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
         let outcome = match &write {
             WitnessWrite::Record(record) => disk.save_record(record),
             WitnessWrite::Promise(ballot) => disk.save_promise(*ballot),
+            WitnessWrite::Reserve(reserve) => disk.save_reserve(reserve),
         };
         if let (Err(error), true) = (&outcome, was_saved) {
             tracing::warn!("{error}");
@@ -191,6 +198,7 @@ fn write_for_witness(disk: &Disk, desk: &Desk, writes: mpsc::Receiver<WitnessWri
         desk.post(match write {
             WitnessWrite::Record(record) => Event::RecordSaved(record.id, was_saved),
             WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot, was_saved),
+            WitnessWrite::Reserve(_) => Event::ReserveKept,
         });
     }
 }

@@ -101,6 +101,7 @@ impl Site {
         let contents = DiskContents {
             record: disk.record.clone(),
             promised: disk.promised,
+            reserve: None,
             pieces: disk.pieces.iter().copied().collect(),
             // The only job is named after the command that creates it.
             label: Some(JobId(1)),

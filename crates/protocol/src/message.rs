@@ -373,6 +373,8 @@ pub struct Roster {
     pub flushing: Vec<(Serial, Step)>,
     /// The newest of those steps that is before the job's snapshot.
     pub old_state: Option<AppliedStep>,
+    /// One that the host has saved without a leader, until the ledger names it or a newer one.
+    pub reserve: Option<Reserve>,
     /// A worker wants further steps of a finished job, whose state it can't fetch.
     pub is_resuming: bool,
     /// The attempt of the step at which a worker last reached the end of its last loop, and exited.

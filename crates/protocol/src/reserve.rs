@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::Cursor;
+use crate::lineage::Lineage;
 use crate::record::Record;
 use crate::saved::Manifest;
 use crate::{AttemptId, Step};
@@ -43,7 +44,40 @@ pub struct Reserve {
     earlier: Vec<AttemptId>,
 }
 
+/// A reserve that a host has saved without a leader, as it keeps it on its disk until a ledger names it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeptReserve {
+    pub reserve: Reserve,
+    /// The history that the host had followed.
+    pub lineage: Lineage,
+}
+
+impl KeptReserve {
+    /// Whether its step is on the history of `commit`, and no loss has been accepted since.
+    pub fn is_of(&self, commit: &CommitRecord) -> bool {
+        let Manifest { owner, step, .. } = *self.reserve.snapshot;
+        (owner.job, owner.generation) == (commit.job, commit.id.generation)
+            && commit.lineage.shared_with(&self.lineage).includes(Some(step))
+    }
+}
+
 impl Reserve {
+    /// This reserve of a host as the ledger would name it, unless its step is not agreed there. The caller must know it to
+    /// be on the ledger's history, since the host may not have heard of the snapshot that its own leads to.
+    pub fn for_ledger(&self, record: &Record) -> Option<Self> {
+        let Manifest { step, attempt, .. } = *self.snapshot;
+        let is_old = record.commit.has_snapshot_after(step);
+        let reserve = if is_old { Self::new(record, self.snapshot.clone()) } else { self.clone() };
+        let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
+        (is_agreed && reserve.in_place_of(&record.commit).is_some()).then_some(reserve)
+    }
+
+    /// The same, if the ledger has no reserve that is as new.
+    pub fn if_news_to(&self, record: &Record) -> Option<Self> {
+        self.for_ledger(record)
+            .filter(|_| record.reserve.as_ref().is_none_or(|it| it.snapshot.step < self.snapshot.step))
+    }
+
     pub fn new(record: &Record, snapshot: Arc<Manifest>) -> Self {
         if let Some(newer) = record.commit.snapshot.as_ref().filter(|it| it.step > snapshot.step) {
             return Self { snapshot, earlier: vec![newer.attempt] };

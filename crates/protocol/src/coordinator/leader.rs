@@ -385,6 +385,9 @@ impl Leader {
         if !tick {
             return None;
         }
+        if let Some(reserve) = cx.fleet.awake(cx.now).find_map(|(_, it)| it.reserve.as_ref()?.if_news_to(&cx.record)) {
+            return Some(Body::Reserve(reserve));
+        }
         if let Some(body) = self.replays.decide(cx) {
             return Some(body);
         }

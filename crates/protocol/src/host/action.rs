@@ -12,6 +12,7 @@ use crate::membership::{HostInfo, Membership};
 use crate::message::{CopyId, ToLeader};
 use crate::mismatch::Mismatch;
 use crate::piece::{Buffer, Location, ObjectName, PieceKey, PieceKind};
+use crate::reserve::KeptReserve;
 use crate::saved::{AgreedStep, Extent, Manifest};
 use crate::tensor::Signature;
 use crate::{AttemptId, JobId, Rank, Serial, Step};
@@ -42,6 +43,8 @@ pub enum Action {
     /// Replace the promise on the disk and sync it, then call [`Host::handle_promise_saved`]. One is in flight at a
     /// time. It should be written in place, in room that was set aside, so that it works on a full disk.
     SavePromise(Ballot),
+    /// Sync it in place of any earlier one, then call [`super::Host::handle_reserve_kept`], also after an error.
+    KeepReserve(Box<KeptReserve>),
     /// Fill the buffers, then call [`Host::handle_fetched`].
     Fetch {
         what: Wanted,
@@ -101,6 +104,8 @@ pub struct DiskContents {
     pub record: Option<Arc<CommitRecord>>,
     /// From the last [`Action::SavePromise`].
     pub promised: Option<Ballot>,
+    /// From the last [`Action::KeepReserve`].
+    pub reserve: Option<KeptReserve>,
     /// The keys of its pieces.
     pub pieces: Vec<PieceKey>,
     /// The job that its pieces name: that of the last [`Action::SaveRecord`] that was begun before they were written.

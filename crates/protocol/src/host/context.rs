@@ -13,6 +13,8 @@ use crate::membership::HostInfo;
 use crate::message::{Cadence, LastStep, Sink, ToLeader};
 use crate::piece::Buffer;
 use crate::record::Record;
+use crate::reserve::KeptReserve;
+use crate::saved::Manifest;
 use crate::transfer::{Activity, Backlog, Flow, Progress};
 use crate::{HostId, Serial, Step, Time};
 
@@ -32,6 +34,8 @@ pub struct Context {
     pub reported_finish: Option<LastStep>,
     /// The last step that this host saw while the job could take another. At first, that of the disk's commit record.
     pub seen_running_at: Option<Step>,
+    /// See [`super::own_reserve`].
+    pub kept_reserve: Option<KeptReserve>,
     pub disk: DiskHealth,
     pub disk_snapshots: DiskSnapshots,
     /// When this host last moved bytes.
@@ -52,6 +56,12 @@ impl Context {
         let uncommitted = (self.committed.step.0..self.record.agreed.0).rev();
         let mut steps = uncommitted.map_while(|before| self.record.step(Step(before + 1)));
         steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step)
+    }
+
+    /// The snapshots of the ledger's reserve and of this host's own.
+    pub fn reserves(&self) -> impl Iterator<Item = &Manifest> {
+        let own = self.kept_reserve.iter().map(|kept| &kept.reserve);
+        self.record.reserve.iter().chain(own).map(|reserve| &*reserve.snapshot)
     }
 
     /// With no leader a message is dropped: the next one voids the attempt, and is told the rest anew.

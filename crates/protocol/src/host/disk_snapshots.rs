@@ -34,9 +34,9 @@ pub fn unrecorded(cx: &Context, synced: Option<u64>) -> Vec<u64> {
 }
 
 fn unnamed(cx: &Context, synced: Option<u64>) -> impl Iterator<Item = (u64, Step)> {
-    let reserve = cx.record.reserve.as_ref().map(|reserve| reserve.snapshot.id);
-    let named = [synced, reserve, cx.record.commit.snapshot_id(), cx.committed.snapshot_id()];
-    cx.disk_snapshots.0.iter().map(|(id, step)| (*id, *step)).filter(move |(id, _)| !named.contains(&Some(*id)))
+    let named = [synced, cx.record.commit.snapshot_id(), cx.committed.snapshot_id()];
+    let is_named = move |id: u64| named.contains(&Some(id)) || cx.reserves().any(|reserve| reserve.id == id);
+    cx.disk_snapshots.0.iter().map(|(id, step)| (*id, *step)).filter(move |(id, _)| !is_named(*id))
 }
 
 /// Deletes those of these snapshots that no record of this host names, and returns their ids. They were given up, or

@@ -139,7 +139,7 @@ pub struct Host {
 impl Host {
     pub fn new(info: HostInfo, disk: DiskContents) -> Self {
         let seen_running_at = disk.record.as_ref().and_then(|record| record.state());
-        let mut cx = Context { info, seen_running_at, ..Context::default() };
+        let mut cx = Context { info, seen_running_at, kept_reserve: own_reserve::kept_on(&disk), ..Context::default() };
         cx.disk_snapshots.add(disk.pieces.iter().copied());
         Self {
             clock: AwakeClock::default(),
@@ -506,7 +506,7 @@ impl Host {
     fn trim(&mut self) {
         let Some(before) = self.witness.releases_before(&self.cx.committed) else { return };
         let mut spared = self.exported.as_ref().map(|(ids, _)| ids.clone()).unwrap_or_default();
-        spared.extend(self.old_reserve());
+        spared.extend(self.old_reserves());
         let trim = (before, spared.clone());
         if trim != self.trimmed {
             self.trimmed = trim;
@@ -516,10 +516,9 @@ impl Host {
         }
     }
 
-    /// The id of the reserve, if it is older than the job's snapshot, so that a trim might delete it.
-    fn old_reserve(&self) -> Option<u64> {
-        let reserve = &self.cx.record.reserve.as_ref()?.snapshot;
-        self.cx.record.commit.has_snapshot_after(reserve.step).then_some(reserve.id)
+    /// The ids of the reserves that are older than the job's snapshot, so that a trim might delete them.
+    fn old_reserves(&self) -> impl Iterator<Item = u64> {
+        self.cx.reserves().filter(|it| self.cx.record.commit.has_snapshot_after(it.step)).map(|it| it.id)
     }
 
     /// The step before which a failing disk deletes everything, since it may be full. That takes no room, and no new record.
@@ -534,6 +533,7 @@ impl Host {
     }
 
     fn follow_record(&mut self) {
+        self.forget_needless_reserve();
         if self.cx.record.can_step() {
             self.cx.seen_running_at = Some(self.cx.record.agreed);
         }
@@ -704,6 +704,7 @@ impl Host {
     }
 
     fn do_chores(&mut self) {
+        self.save_reserve_if_cut_off();
         self.must_reach.retain(|peer| self.cx.record.membership.crew(peer.id).is_some());
         self.cx.out.extend(self.must_reach.iter().cloned().map(Action::ProbePeer));
         self.copying.do_chores(&mut self.cx);
@@ -714,7 +715,7 @@ impl Host {
         if self.cx.disk.needs_probe(self.cx.now) {
             if let Some(before) = self.needed_from() {
                 self.earlier_copies.handle_trimmed(before);
-                self.cx.out.push_back(Action::Trim { before, spared: Vec::from_iter(self.old_reserve()) });
+                self.cx.out.push_back(Action::Trim { before, spared: self.old_reserves().collect() });
             }
             self.cx.out.push_back(Action::ProbeDisk);
         }
@@ -731,7 +732,8 @@ impl Host {
             self.cx.send(ToLeader::Goodbye);
             // Each new leader would keep the host for its whole time again.
             let is_overdue = self.cx.since(since) > crate::notice::LINGER + LINGER_ALONE;
-            if is_overdue || self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default() {
+            let is_alone = self.cx.since(self.last_heard) > LINGER_ALONE || self.begun == AttemptId::default();
+            if (is_overdue || is_alone) && !self.is_writing_reserve() {
                 self.cx.out.push_back(Action::Exit(None));
             }
         }

@@ -1,7 +1,8 @@
 //! The [reserve](crate::reserve) that a host saves by itself, while a starting leader waits for absent hosts.
 //!
 //! Such a leader can order no snapshot, and may hand over to another every few seconds. So it only asks for one. The host
-//! sees it through, and tells of it in every answer until it follows a leader again.
+//! sees it through. A host that hears no coordinator at all saves one unasked, before a worker leaves with its notice.
+//! Either way it keeps the reserve's description on its disk, and tells every leader of it until the ledger names it.
 //!
 //! | the hash of the step's result | the worker | the copy must have |
 //! | --- | --- | --- |
@@ -12,15 +13,17 @@
 
 use std::sync::Arc;
 
+use twox_hash::XxHash3_64;
+
 use super::saving::Saving;
 use super::workers::Worker;
-use super::{Host, Source, Write, WriteId, disk_snapshots};
+use super::{Action, DiskContents, Host, LEADER_SILENT, Source, Write, WriteId, disk_snapshots};
 use crate::audit::Duty;
 use crate::message::{Order, ReserveStatus, Sink};
 use crate::record::Dispute;
-use crate::reserve::Reserve;
+use crate::reserve::{KeptReserve, Reserve};
 use crate::saved::{Manifest, slice_count};
-use crate::{AttemptId, Serial, Step};
+use crate::{AttemptId, Serial, Step, encode};
 
 /// How far the host has got since it last followed a leader.
 #[derive(Clone, Debug, Default)]
@@ -29,7 +32,9 @@ pub enum OwnReserve {
     None,
     /// The manifest lacks what the slices will show.
     Saving(Box<Manifest>, Proof),
-    Saved(Reserve),
+    /// Its description is on its way to the disk.
+    Keeping,
+    Saved,
     /// A second try would write the same bytes.
     Failed,
 }
@@ -43,23 +48,71 @@ pub enum Proof {
     AfterRefusal,
 }
 
+/// The reserve that an earlier process has kept, if its slices are still there and the disk's record has not given it up.
+pub fn kept_on(disk: &DiskContents) -> Option<KeptReserve> {
+    let kept = disk.reserve.as_ref().filter(|kept| disk.record.as_ref().is_some_and(|record| kept.is_of(record)))?;
+    let snapshot = &kept.reserve.snapshot;
+    let slices = disk.pieces.iter().filter(|key| **key == Manifest::slice_key(snapshot.step, snapshot.id, key.index));
+    (slices.count() == snapshot.hashes.len()).then(|| kept.clone())
+}
+
 impl Host {
     pub(super) fn reserve_status(&self) -> ReserveStatus {
-        match &self.own_reserve {
-            OwnReserve::None => {
-                self.reserve_source().map_or(ReserveStatus::Unable, |(_, step, _)| ReserveStatus::Able(step))
+        let able = self.reserve_source().filter(|_| matches!(self.own_reserve, OwnReserve::None));
+        match (&self.own_reserve, &self.cx.kept_reserve, able) {
+            (OwnReserve::Saving(..), ..) => ReserveStatus::Saving,
+            (_, Some(kept), _) if able.is_none_or(|(_, step, _)| step <= kept.reserve.snapshot.step) => {
+                ReserveStatus::Saved(kept.reserve.clone())
             }
-            OwnReserve::Saving(..) => ReserveStatus::Saving,
-            OwnReserve::Saved(reserve) => ReserveStatus::Saved(reserve.clone()),
-            OwnReserve::Failed => ReserveStatus::Unable,
+            (.., Some((_, step, _))) => ReserveStatus::Able(step),
+            (.., None) => ReserveStatus::Unable,
         }
+    }
+
+    /// A host that hears nobody can't know that the others are alive, and its machine may be taken before it does.
+    pub(super) fn save_reserve_if_cut_off(&mut self) {
+        let cx = &self.cx;
+        let is_cut_off = cx.since(self.last_heard.max(self.last_holdup)) >= LEADER_SILENT;
+        let is_leaving = |worker: &Worker| worker.going && worker.has_state_that_the_disk_lacks(cx);
+        if is_cut_off
+            && self.workers.values().any(is_leaving)
+            && matches!(self.reserve_status(), ReserveStatus::Able(_))
+        {
+            let random = XxHash3_64::oneshot(&encode(&(cx.id(), cx.now)));
+            let id = Manifest::new_id(cx.record.commit.id.generation, random);
+            // A leader that is heard again must welcome the host anew, and run the attempt again.
+            self.cx.leader = None;
+            self.begin_reserve(id);
+        }
+    }
+
+    /// Whether the host would lose a reserve by exiting now.
+    pub(super) fn is_writing_reserve(&self) -> bool {
+        matches!(self.own_reserve, OwnReserve::Saving(..) | OwnReserve::Keeping)
+            && !self.cx.disk.is_failing(self.cx.now)
+    }
+
+    /// Answers [`Action::KeepReserve`].
+    pub fn handle_reserve_kept(&mut self) {
+        if matches!(self.own_reserve, OwnReserve::Keeping) {
+            self.own_reserve = OwnReserve::Saved;
+        }
+    }
+
+    /// Lets go of the host's own reserve once the ledger has it, or can have no use for it.
+    pub(super) fn forget_needless_reserve(&mut self) {
+        let record = &self.cx.record;
+        self.cx.kept_reserve.take_if(|kept| !kept.is_of(&record.commit) || kept.reserve.if_news_to(record).is_none());
     }
 
     /// The worker with the newest state that can be proved.
     fn reserve_source(&self) -> Option<(Serial, Step, Proof)> {
         let cx = &self.cx;
         let snapshot = cx.record.commit.snapshot.as_ref().filter(|_| cx.record.commit.store.is_none())?;
-        if cx.leader.is_some() || cx.disk.is_failing(cx.now) || cx.disk.room.is_some_and(|room| room < snapshot.bytes) {
+        if self.has_live_leader()
+            || cx.disk.is_failing(cx.now)
+            || cx.disk.room.is_some_and(|room| room < snapshot.bytes)
+        {
             return None;
         }
         let sources = self.workers.iter().filter_map(|(serial, worker)| {
@@ -91,7 +144,7 @@ impl Host {
 
     /// A starting leader asks for a reserve with this id. It asks again for as long as the host says that it could save one.
     pub(super) fn begin_reserve(&mut self, id: u64) {
-        let is_first = matches!(self.own_reserve, OwnReserve::None);
+        let is_first = matches!(self.own_reserve, OwnReserve::None) && self.cx.leader.is_none();
         let Some((serial, step, proof)) = self.reserve_source().filter(|_| is_first) else { return };
         if proof == Proof::AfterRefusal {
             return self.refuse_open_attempt(serial);
@@ -143,7 +196,13 @@ impl Host {
             Proof::AfterRefusal => false,
         };
         self.own_reserve = match saving.completed(&self.cx, begun).filter(is_proved) {
-            Some(manifest) => OwnReserve::Saved(Reserve::new(&self.cx.record, Arc::new(manifest))),
+            Some(manifest) => {
+                let reserve = Reserve::new(&self.cx.record, Arc::new(manifest));
+                let kept = KeptReserve { reserve, lineage: self.cx.record.commit.lineage.clone() };
+                self.cx.out.push_back(Action::KeepReserve(Box::new(kept.clone())));
+                self.cx.kept_reserve = Some(kept);
+                OwnReserve::Keeping
+            }
             None => {
                 disk_snapshots::discard(&mut self.cx, self.witness.synced_snapshot(), &[begun.id]);
                 OwnReserve::Failed

@@ -150,7 +150,8 @@ impl Agent {
         let info = HostInfo { id, address: format!("m{machine}:{pid}"), name: format!("m{machine}/a{pid}") };
         let (record, promised) = (disk.contents.record.clone(), disk.contents.promised);
         let (pieces, label) = (disk.contents.pieces.keys().copied().collect(), disk.contents.label);
-        let mut host = Host::new(info, DiskContents { record, promised, pieces, label });
+        let reserve = disk.contents.reserve.clone();
+        let mut host = Host::new(info, DiskContents { record, promised, reserve, pieces, label });
         let committed = disk.contents.record.clone().filter(|record| record.store.is_some());
         let seats = match world.embedded_seat(machine) {
             Some(seat) => seat..seat + 1,
@@ -442,6 +443,7 @@ impl Agent {
             Action::KeepSlice(key, source) => self.keep_slice(world, key, &source),
             Action::ReleaseSlices => self.slices.clear(),
             Action::SaveRecord(record) => self.save_record(world, record),
+            Action::KeepReserve(reserve) => self.start_write(world, Unsynced::Reserve(reserve)),
             Action::SavePromise(ballot) => self.start_write(world, Unsynced::Promise(ballot)),
             Action::Fetch { what, pieces, peers } => {
                 if let Wanted::Step(step) = &what

@@ -9,6 +9,7 @@ use instep_protocol::host::{Source, Write, WriteId};
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::Sink;
 use instep_protocol::piece::{ObjectName, PieceKey, PieceKind};
+use instep_protocol::reserve::KeptReserve;
 use instep_protocol::saved::part_hash;
 use instep_protocol::transfer::{Failure, FailureKind, Flow, Retries};
 use instep_protocol::{Step, Time};
@@ -43,6 +44,7 @@ pub enum Unsynced {
     Object(WriteId, Put),
     Record(Arc<CommitRecord>),
     Promise(Ballot),
+    Reserve(Box<KeptReserve>),
     /// A probe object, once the store has shown this fence.
     Probe(RecordId, Put),
     /// It fails, since its bytes or its store are not there.
@@ -197,6 +199,7 @@ impl Agent {
             Unsynced::Impossible(id, sink) => self.host.handle_written(id, sink, outcome),
             Unsynced::Record(record) => self.host.handle_record_saved(record.id, outcome.is_ok()),
             Unsynced::Promise(ballot) => self.host.handle_promise_saved(ballot, outcome.is_ok()),
+            Unsynced::Reserve(_) => self.host.handle_reserve_kept(),
             Unsynced::Probe(_, put) => self.host.handle_store_checked(put.name, outcome.map_err(|it| it.message)),
         }
     }
@@ -267,6 +270,10 @@ impl Agent {
                 Ok(Ok(()))
             }
             _ if world.now < disk.full_until => Ok(Err("its disk is full".into())),
+            Unsynced::Reserve(reserve) => {
+                disk.contents.reserve = Some(KeptReserve::clone(reserve));
+                Ok(Ok(()))
+            }
             Unsynced::Pieces(_, pieces) => {
                 disk.contents.label = self.host.job();
                 disk.contents.pieces.extend(pieces.iter().cloned());

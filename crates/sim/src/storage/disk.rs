@@ -6,6 +6,7 @@ use std::sync::Arc;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::PieceKey;
+use instep_protocol::reserve::KeptReserve;
 use instep_protocol::{DiskId, JobId, Time};
 
 use super::{Piece, foreign_record};
@@ -15,6 +16,7 @@ pub struct DiskContents {
     pub pieces: BTreeMap<PieceKey, Piece>,
     pub record: Option<Arc<CommitRecord>>,
     pub promised: Option<Ballot>,
+    pub reserve: Option<KeptReserve>,
     /// The job that the pieces were written for. It is a file's name, like the disk's id, so damage to files leaves it.
     pub label: Option<JobId>,
 }
@@ -70,7 +72,7 @@ impl Disk {
         let piece = Piece { bytes: vec![0; 8].into(), len: 8 };
         let pieces = record.needed().map(|location| (location.key, piece.clone())).collect();
         Self {
-            contents: DiskContents { pieces, label: Some(record.job), record: Some(record), promised: None },
+            contents: DiskContents { pieces, label: Some(record.job), record: Some(record), ..DiskContents::default() },
             ..Self::new(id)
         }
     }

@@ -110,9 +110,7 @@ fn it_saves_its_state_if_the_notice_came_while_it_was_cut_off_from_the_leader_to
     }
 }
 
-/// An open bug: journal/bugs/removed-member-saves-no-reserve.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn it_saves_its_state_although_it_hears_no_leader_before_its_machine_is_taken() {
     for (finish, moment) in FINISHES.into_iter().flat_map(|it| (0..6).map(move |turn| (it, ms(23 * turn)))) {
         Setup { timings: 1, ..six_hosts(finish) }.play(|job| {
@@ -183,4 +181,22 @@ fn an_older_state_that_has_drifted_is_not_saved() {
         job.run_for(secs(60));
         assert!(job.ledger().reserve.is_none());
     });
+}
+
+#[test]
+fn a_reserve_that_was_saved_during_a_pause_of_the_leader_does_not_hold_the_job_up() {
+    for (finish, pause) in FINISHES.into_iter().flat_map(|it| [1_900, 2_300, 8_000].map(|pause| (it, ms(pause)))) {
+        Setup { state_bytes: 1 << 30, ..six_hosts(finish) }.play(|job| {
+            job.run_steps(30);
+            let leaver = job.status().members[0].clone();
+            let fault = job.pause_coordinator(0);
+            job.give_notice(0);
+            job.run_for(pause);
+            job.end(fault);
+            let goal = job.committed() + 5;
+            job.expect_within(secs(10), "steps are committed", |job| job.committed() >= goal);
+            assert!(!job.status().members.contains(&leaver));
+            job.settle();
+        });
+    }
 }

@@ -24,6 +24,7 @@ use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::message::PieceList;
 use instep_protocol::piece::{PieceKey, PieceKind};
+use instep_protocol::reserve::KeptReserve;
 use instep_protocol::{JobId, Step};
 use pins::Pins;
 use reader::SkippingReader;
@@ -71,6 +72,7 @@ pub struct Disk {
     /// Each is held for a whole write, sync included.
     record: Mutex<Slots<Arc<CommitRecord>>>,
     promise: Mutex<Slots<Ballot>>,
+    reserve: Mutex<Slots<KeptReserve>>,
 }
 
 impl Disk {
@@ -152,6 +154,7 @@ impl Disk {
             pins,
             is_id_saved: Mutex::default(),
             promise: Mutex::new(promise),
+            reserve: Mutex::new(Slots::load(dir, "reserve", RECORD_SLOT_BYTES, sync)?),
             record: Mutex::new(record),
         };
         Ok((disk, empty))
@@ -193,6 +196,17 @@ impl Disk {
     pub fn save_promise(&self, ballot: Ballot) -> Result<()> {
         self.writable()?;
         self.with_all_space(|| lock(&self.promise).save(&ballot))
+    }
+
+    /// The description of the last snapshot that the host has saved without a leader. Its slices may be gone.
+    pub fn reserve(&self) -> Option<KeptReserve> {
+        lock(&self.reserve).newest()
+    }
+
+    /// As [`Self::save_record`], for such a description. No room is set aside for it.
+    pub fn save_reserve(&self, reserve: &KeptReserve) -> Result<()> {
+        self.writable()?;
+        self.with_all_space(|| lock(&self.reserve).save(reserve))
     }
 
     /// Marks that the job of the saved commit record has ended after `step`, in place of any earlier mark.

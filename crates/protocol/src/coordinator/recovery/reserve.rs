@@ -65,19 +65,14 @@ impl Recovery {
     /// A host's reserve that the ledger should name: one of the ledger's own history, and newer than any that it has.
     pub(super) fn due_reserve(&self, cx: &Context) -> Option<Reserve> {
         let record = &cx.record;
-        let saved = self.reserve_statuses(cx).filter_map(|(host, status)| match status {
-            // A host that was cut off may not know of the snapshot that its own leads to.
-            ReserveStatus::Saved(Reserve { snapshot, .. }) if record.commit.has_snapshot_after(snapshot.step) => self
-                .is_on_history(cx, &self.answers[&host], &record.commit, Some(snapshot.step))
-                .then(|| Reserve::new(record, snapshot.clone())),
-            ReserveStatus::Saved(reserve) => Some(reserve.clone()),
-            _ => None,
+        let saved = self.reserve_statuses(cx).filter_map(|(host, status)| {
+            let ReserveStatus::Saved(reserve) = status else { return None };
+            let step = reserve.snapshot.step;
+            // Any other is checked by its attempt.
+            let is_old = record.commit.has_snapshot_after(step);
+            let is_ours = !is_old || self.is_on_history(cx, &self.answers[&host], &record.commit, Some(step));
+            reserve.for_ledger(record).filter(|_| is_ours && Some(step) > self.reserved_step(cx))
         });
-        let is_due = |reserve: &Reserve| {
-            let Manifest { step, attempt, .. } = *reserve.snapshot;
-            let is_agreed = step <= record.commit.step || record.step(step).is_some_and(|it| it.attempt == attempt);
-            Some(step) > self.reserved_step(cx) && is_agreed && reserve.in_place_of(&record.commit).is_some()
-        };
-        saved.filter(is_due).max_by_key(|reserve| reserve.snapshot.step)
+        saved.max_by_key(|reserve| reserve.snapshot.step)
     }
 }

@@ -60,7 +60,7 @@ impl Worker {
         (self.computed.is_none() || self.was_removed) && self.has_state_that_the_disk_lacks(cx)
     }
 
-    fn has_state_that_the_disk_lacks(&self, cx: &Context) -> bool {
+    pub(in crate::host) fn has_state_that_the_disk_lacks(&self, cx: &Context) -> bool {
         let commit = &cx.record.commit;
         let has_state = self.sent.is_some() && commit.snapshot.is_some();
         let lacks_a_piece = || commit.needed_replicas().any(|hosts| hosts.iter().all(|host| host.disk != cx.id().disk));

@@ -121,6 +121,7 @@ impl Host {
             stranded: crew.iter().copied().filter(|serial| self.supply.is_failing() && is_behind(serial)).collect(),
             flushing,
             old_state: old_state.cloned(),
+            reserve: cx.kept_reserve.as_ref().map(|kept| kept.reserve.clone()),
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,
             closed_by: self.closed_by,
